@@ -1,0 +1,27 @@
+package io.tidemark.protocol;
+
+/** Fixed limits of the protocol and of a log's replicated state. */
+public final class Limits {
+  /** The largest value of the log setting {@code max-record-bytes}. */
+  public static final int MAX_RECORD_BYTES = 16 << 20;
+
+  /** The largest record batch: one record of the largest size, with room for its framing. */
+  public static final int MAX_BATCH_BYTES = MAX_RECORD_BYTES + (1 << 20);
+
+  /** The largest frame on a connection, header included. */
+  public static final int MAX_FRAME_BYTES = 64 << 20;
+
+  /** The number of batches per session whose offsets a log remembers; a client has at most this many unanswered. */
+  public static final int SESSION_WINDOW_BATCHES = 8;
+
+  /** The largest part of a snapshot in one message. */
+  public static final int MAX_SNAPSHOT_CHUNK_BYTES = 1 << 20;
+
+  /** The longest name of a log, session, consumer, rack or snapshot kind. */
+  public static final int MAX_NAME_LENGTH = 200;
+
+  /** The longest free text: an actor, owner, reason or URI. */
+  public static final int MAX_TEXT_LENGTH = 2048;
+
+  private Limits() {}
+}

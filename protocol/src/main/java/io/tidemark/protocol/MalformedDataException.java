@@ -1,0 +1,14 @@
+package io.tidemark.protocol;
+
+/** Bytes that do not follow the format that their reader expects. */
+public final class MalformedDataException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public MalformedDataException(String message) {
+    super(message);
+  }
+
+  public MalformedDataException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

@@ -1,0 +1,45 @@
+package io.tidemark.protocol;
+
+import java.util.regex.Pattern;
+
+/** Validates the names and texts that users supply. */
+public final class Names {
+  private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
+  private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\u2028\\u2029]");
+  private static final int MAX_QUOTED_LENGTH = 256;
+
+  private Names() {}
+
+  /**
+   * Returns {@code name} if it is valid for a log, session, consumer, rack or snapshot kind.
+   *
+   * @param role what the name is for, such as "log name"
+   * @throws IllegalArgumentException otherwise
+   */
+  public static String requireValidName(String role, String name) {
+    if (name.length() > Limits.MAX_NAME_LENGTH || !VALID_NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(role + " " + quote(name) + " is invalid: use 1 to " + Limits.MAX_NAME_LENGTH
+          + " ASCII letters, digits, '.', '_' or '-', starting with a letter or digit");
+    }
+    return name;
+  }
+
+  /**
+   * Returns {@code text} if it is one line of limited length.
+   *
+   * @throws IllegalArgumentException otherwise
+   */
+  public static String requireValidText(String role, String text) {
+    if (text.length() > Limits.MAX_TEXT_LENGTH || CONTROL_CHARACTER.matcher(text).find()) {
+      throw new IllegalArgumentException(role + " " + quote(text) + " is invalid: use at most "
+          + Limits.MAX_TEXT_LENGTH + " characters and no control characters");
+    }
+    return text;
+  }
+
+  /** Quotes unvalidated text for an error message or a log line. */
+  public static String quote(String text) {
+    String prefix = text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
+    return "'" + CONTROL_CHARACTER.matcher(prefix).replaceAll("?") + "'";
+  }
+}

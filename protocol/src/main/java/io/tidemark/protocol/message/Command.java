@@ -1,0 +1,103 @@
+package io.tidemark.protocol.message;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.codec.WireTag;
+import java.util.Map;
+
+/** A change to a log's replicated state. Commands are stored in the log, so their encoding is a disk format. */
+public sealed interface Command {
+  /** Opens or closes a session. */
+  sealed interface SessionCommand extends Command {}
+
+  /** Changes consumers, snapshots, settings or the floor. */
+  sealed interface RetentionCommand extends Command {}
+
+  /**
+   * Answered with {@link Response.SessionOpened}.
+   *
+   * @param name empty for an anonymous session; otherwise the session that last had this name is fenced
+   */
+  @WireTag(1)
+  record OpenSession(String name) implements SessionCommand {}
+
+  /** Fences a session. Answered with {@link Response.Done}. */
+  @WireTag(2)
+  record CloseSession(long sessionId) implements SessionCommand {}
+
+  /**
+   * Registers a new or evicted consumer. Answered with {@link Response.ConsumerResult}.
+   *
+   * @param fromOffset the first checkpoint, or {@link LogRequest#FROM_FLOOR} or {@link LogRequest#FROM_END}
+   * @param snapshotKind the kind of snapshot that the consumer can restore from, or empty
+   * @param owner whom to contact about the consumer, or empty
+   */
+  @WireTag(10)
+  record RegisterConsumer(String name, long fromOffset, boolean evictable, String snapshotKind, String owner)
+      implements
+        RetentionCommand {}
+
+  /** Takes a new epoch, which fences the previous instance. Answered with {@link Response.ConsumerResult}. */
+  @WireTag(11)
+  record OpenConsumer(String name) implements RetentionCommand {}
+
+  /**
+   * Moves a checkpoint forward. Answered with {@link Response.Done}; an offset below the current checkpoint is
+   * refused with {@link ErrorCode#INVALID_ARGUMENT}.
+   *
+   * @param epoch the consumer's epoch, or {@link #ANY_EPOCH} for an operator's command
+   */
+  @WireTag(12)
+  record Checkpoint(String name, long epoch, long offset) implements RetentionCommand {
+    public static final long ANY_EPOCH = -1;
+  }
+
+  /** Moves a checkpoint back and fences the current instance. Answered with {@link Response.ConsumerResult}. */
+  @WireTag(13)
+  record RewindConsumer(String name, long offset) implements RetentionCommand {}
+
+  /** Answered with {@link Response.Eviction}. */
+  @WireTag(14)
+  record EvictConsumer(String name, String reason) implements RetentionCommand {}
+
+  /** Answered with {@link Response.Done}. */
+  @WireTag(15)
+  record UnregisterConsumer(String name) implements RetentionCommand {}
+
+  /** Opens the upload of a stored snapshot. Answered with {@link Response.UploadOpened}. */
+  @WireTag(20)
+  record BeginSnapshot(long offset, String kind, long sizeBytes) implements RetentionCommand {}
+
+  /** Abandons an upload. Answered with {@link Response.Done}. */
+  @WireTag(21)
+  record AbortSnapshot(long snapshotId) implements RetentionCommand {}
+
+  /**
+   * Publishes a snapshot that is kept elsewhere. Answered with {@link Response.SnapshotPublished}.
+   *
+   * @param sha256 lowercase hexadecimal, or empty if the publisher gave none
+   */
+  @WireTag(22)
+  record PublishExternalSnapshot(long offset, String kind, String uri, long sizeBytes, String sha256)
+      implements
+        RetentionCommand {}
+
+  /** Cuts to the lower of {@code toOffset} and the safe limit. Answered with {@link Response.Trimmed}. */
+  @WireTag(30)
+  record Trim(long toOffset) implements RetentionCommand {}
+
+  /** Changes the named settings. Answered with {@link Response.Settings}. */
+  @WireTag(31)
+  record UpdateSettings(Map<String, String> changes) implements RetentionCommand {}
+
+  /** Refuses all later appends and commands, unless consumers are registered. Answered with {@link Response.Done}. */
+  @WireTag(32)
+  record MarkDeleted() implements RetentionCommand {}
+
+  /** Records that a replica was made active without proof. Answered with {@link Response.Done}. */
+  @WireTag(33)
+  record RecordTrustedDisk(int nodeId, String reason) implements RetentionCommand {}
+
+  /** Sets the log's byte budget, as the controller divided it. Answered with {@link Response.Settings}. */
+  @WireTag(34)
+  record SetBudget(long budgetBytes) implements RetentionCommand {}
+}

@@ -1,0 +1,68 @@
+package io.tidemark.protocol.message;
+
+import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.LogPosition;
+
+/** The body of a {@link PeerMessage.Consensus}. Messages may be lost, repeated and reordered. */
+public sealed interface ConsensusMessage {
+  /** Sent only by the leader of the envelope's term. */
+  sealed interface FromLeader extends ConsensusMessage {}
+
+  /** Addressed to the leader of the envelope's term. */
+  sealed interface ToLeader extends ConsensusMessage {}
+
+  /** Asks whether the receiver would vote in the sender's next term. Changes no state. */
+  @WireTag(1)
+  record PreVoteRequest(long round, long lastIndex, long lastTerm) implements ConsensusMessage {}
+
+  @WireTag(2)
+  record PreVoteReply(long candidateNonce, long round, boolean granted, boolean lost) implements ConsensusMessage {}
+
+  /** Only the replica with {@code voterNonce} may answer. */
+  @WireTag(3)
+  record VoteRequest(long voterNonce, long lastIndex, long lastTerm) implements ConsensusMessage {}
+
+  /** A granted vote, valid only for the replica with {@code candidateNonce}. */
+  @WireTag(4)
+  record Vote(long candidateNonce, boolean lost) implements ConsensusMessage {}
+
+  /** The payload holds the entries that follow {@code previous}; it may be empty. */
+  @WireTag(5)
+  record AppendEntries(LogPosition previous, LogPosition commit) implements FromLeader {}
+
+  /** Carries the commit point. It is answered with {@link Progress} if {@code replyRequired}. */
+  @WireTag(6)
+  record Heartbeat(LogPosition commit, long readRound, boolean replyRequired) implements FromLeader {}
+
+  /** Replaces the follower's log with the encoded state checkpoint. */
+  @WireTag(7)
+  record InstallCheckpoint(byte[] checkpoint) implements FromLeader {}
+
+  /** Tells the follower to campaign now. */
+  @WireTag(8)
+  record TimeoutNow() implements FromLeader {}
+
+  @WireTag(9)
+  record ReadIndexReply(long requesterNonce, long requestId, long readIndex) implements FromLeader {}
+
+  /**
+   * How much of the leader's log the follower has.
+   *
+   * @param receivedIndex for flow control only
+   * @param durable the only position that counts toward commit
+   * @param readRound the highest round that the follower has seen in this term
+   */
+  @WireTag(10)
+  record Progress(long receivedIndex, LogPosition durable, long readRound) implements ToLeader {}
+
+  /** The follower lacks the entry at {@code rejectedIndex}; its log may match at the hint, and does at its commit. */
+  @WireTag(11)
+  record AppendRejected(long rejectedIndex, long hintIndex, long hintTerm, long commitIndex) implements ToLeader {}
+
+  @WireTag(12)
+  record ReadIndexRequest(long requestId) implements ToLeader {}
+
+  /** Tells a sender with an older term about the envelope's term. */
+  @WireTag(13)
+  record StaleTerm() implements ConsensusMessage {}
+}

@@ -1,0 +1,94 @@
+package io.tidemark.protocol.message;
+
+import io.tidemark.protocol.codec.WireTag;
+
+/** A request to one replica of a log. Each names its response; any may be answered with a {@link Failure}. */
+public sealed interface LogRequest extends Message {
+  /** The value of {@link Append#firstNumber} and {@link Append#lastNumber} for records without numbers. */
+  long NO_NUMBER = -1;
+
+  /** The {@link Subscribe#fromOffset} that means the floor. */
+  long FROM_FLOOR = -1;
+
+  /** The {@link Subscribe#fromOffset} that means the end of the log. */
+  long FROM_END = -2;
+
+  long logId();
+
+  /**
+   * Appends the one record batch in the payload. The leader answers with {@link Response.Appended} after commit. A
+   * retry repeats the request unchanged.
+   *
+   * @param sequence numbers the session's batches consecutively from 0
+   * @param firstNumber the lowest caller-supplied number in the batch; above every number that the session has stored
+   * @param lastNumber the highest caller-supplied number in the batch
+   */
+  @WireTag(20)
+  record Append(long logId, long sessionId, long sequence, long firstNumber, long lastNumber) implements LogRequest {}
+
+  /**
+   * Commits a command through the leader.
+   *
+   * @param token a random number; a retry with the same nonzero token gets the response of the first attempt
+   * @param actor who asks, for the decision records
+   */
+  @WireTag(21)
+  record Control(long logId, long token, String actor, Command command) implements LogRequest {}
+
+  /** Answers a query from the replicated state, after a ReadIndex barrier. Any active replica serves it. */
+  @WireTag(22)
+  record Inspect(long logId, Query query) implements LogRequest {}
+
+  /**
+   * Opens a subscription, identified by the frame's request id. The replica sends {@link Response.Subscribed}, then
+   * {@link Response.Records} while it has credit, until a {@link Failure} ends the subscription.
+   *
+   * @param local whether to skip the ReadIndex barrier, and keep serving without a leader
+   * @param consumerName the consumer on whose behalf the client reads, or empty; selects the snapshot in a failure
+   * @param creditBytes payload bytes that the replica may send; the last message may exceed the remaining credit
+   */
+  @WireTag(23)
+  record Subscribe(long logId, long fromOffset, boolean local, String consumerName, int creditBytes)
+      implements
+        LogRequest {}
+
+  /** Answered at once, from the replica's own knowledge, with {@link Response.ReplicaReport}. */
+  @WireTag(24)
+  record DescribeReplica(long logId) implements LogRequest {}
+
+  /**
+   * Makes a recovering replica active without proof, and has it commit a decision record. Answered with
+   * {@link Response.ReplicaReport}.
+   */
+  @WireTag(25)
+  record TrustDisk(long logId, String actor, String reason) implements LogRequest {}
+
+  /**
+   * Asks the leader to hand leadership to a voter, or with {@code nodeId} 0 to the most current one. Answered with
+   * {@link Response.Done} once the handover has started.
+   */
+  @WireTag(26)
+  record TransferLeadership(long logId, int nodeId) implements LogRequest {}
+
+  /**
+   * Sends the payload as the next part of an upload that {@link Command.BeginSnapshot} opened on the same leader.
+   * Answered with {@link Response.Done}; a client has at most four chunks unanswered. After any retriable failure or
+   * lost connection it aborts the upload and starts a new one.
+   */
+  @WireTag(27)
+  record WriteSnapshotChunk(long logId, long snapshotId, long position) implements LogRequest {}
+
+  /**
+   * Completes an upload. Answered with {@link Response.SnapshotPublished} once a majority has flushed the bytes and the
+   * manifest is committed. Any later leader gives the same answer if the manifest was committed.
+   */
+  @WireTag(28)
+  record FinishSnapshot(long logId, long snapshotId, String sha256) implements LogRequest {}
+
+  /**
+   * Reads part of a stored snapshot from any replica that holds it. Answered with {@link Response.Done} and the bytes
+   * as payload.
+   */
+  @WireTag(29)
+  record ReadSnapshotChunk(long logId, long snapshotId, long position, int length) implements LogRequest {}
+}

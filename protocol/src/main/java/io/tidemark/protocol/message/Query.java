@@ -1,0 +1,49 @@
+package io.tidemark.protocol.message;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.codec.WireTag;
+
+/** A question about a log's committed state. */
+public sealed interface Query {
+  /** Asks about consumers, snapshots, settings or decisions. */
+  sealed interface RetentionQuery extends Query {}
+
+  /** Answered with {@link Response.Offsets}. */
+  @WireTag(1)
+  record GetOffsets() implements Query {}
+
+  /**
+   * Answered with {@link Response.OffsetFound}: the first offset appended at or after the time, by the leader's clock,
+   * or the end of the log. Fails with {@link ErrorCode#BELOW_FLOOR} if such records may have been deleted.
+   */
+  @WireTag(2)
+  record FindOffset(long timeMillis) implements Query {}
+
+  /** Answered with {@link Response.Settings}. */
+  @WireTag(10)
+  record GetSettings() implements RetentionQuery {}
+
+  /** Answered with {@link Response.ConsumerList}. */
+  @WireTag(11)
+  record ListConsumers() implements RetentionQuery {}
+
+  /** Answered with {@link Response.SnapshotList}. */
+  @WireTag(12)
+  record ListSnapshots() implements RetentionQuery {}
+
+  /** Answered with the {@link Response.Eviction} that evicting the consumer now would give. */
+  @WireTag(13)
+  record PreviewEviction(String name) implements RetentionQuery {}
+
+  /** Answered with {@link Response.DecisionList}: some decisions from {@code fromId} on, or none at the end. */
+  @WireTag(14)
+  record ListDecisions(long fromId) implements RetentionQuery {}
+
+  /** Answered with a {@link Response.DecisionList} of the floor advance that deleted {@code offset}, or of none. */
+  @WireTag(15)
+  record FindDecision(long offset) implements RetentionQuery {}
+
+  /** Answered with {@link Response.Explanation}. */
+  @WireTag(16)
+  record ExplainRetention() implements RetentionQuery {}
+}

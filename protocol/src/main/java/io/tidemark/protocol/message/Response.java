@@ -1,0 +1,108 @@
+package io.tidemark.protocol.message;
+
+import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.model.ReplicaStatus;
+import io.tidemark.protocol.model.RetentionExplanation;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.List;
+import java.util.Optional;
+
+/** A node's answer. It repeats the request id of the frame that it answers. */
+public sealed interface Response extends Message permits Failure, Response.Done, Response.ClusterDescription,
+    Response.LogLocation, Response.LogList, Response.Appended, Response.SessionOpened, Response.Subscribed,
+    Response.Records, Response.ReplicaReport, Response.Offsets, Response.OffsetFound, Response.Settings,
+    Response.ConsumerResult, Response.ConsumerList, Response.Eviction, Response.UploadOpened,
+    Response.SnapshotPublished, Response.SnapshotList, Response.Trimmed, Response.DecisionList, Response.Explanation {
+  Done DONE = new Done();
+
+  @WireTag(101)
+  record Done() implements Response {}
+
+  /** The cluster, and the node that answered. */
+  @WireTag(102)
+  record ClusterDescription(String clusterId, int nodeId, List<NodeInfo> nodes) implements Response {}
+
+  /**
+   * Where a log is. An id is never reused, even if the name is.
+   *
+   * @param leaderId a hint, or 0
+   */
+  @WireTag(103)
+  record LogLocation(long logId, String name, List<NodeInfo> replicas, int leaderId) implements Response {}
+
+  @WireTag(104)
+  record LogList(List<LogLocation> logs) implements Response {}
+
+  /** The offset of the batch's first record. */
+  @WireTag(105)
+  record Appended(long baseOffset) implements Response {}
+
+  /** {@code lastNumber} is the highest number committed under the name, or {@link LogRequest#NO_NUMBER}. */
+  @WireTag(106)
+  record SessionOpened(long sessionId, long lastNumber, int maxRecordBytes) implements Response {}
+
+  /** {@code endOffset} is the replica's visible offset, after the barrier unless the subscription is local. */
+  @WireTag(107)
+  record Subscribed(long startOffset, long endOffset) implements Response {}
+
+  /**
+   * The payload is one or more whole record batches that continue the subscription. The first batch of a subscription
+   * may begin before its start offset.
+   */
+  @WireTag(108)
+  record Records(long visibleOffset) implements Response {}
+
+  @WireTag(109)
+  record ReplicaReport(ReplicaStatus status) implements Response {}
+
+  @WireTag(110)
+  record Offsets(long floorOffset, long endOffset) implements Response {}
+
+  @WireTag(111)
+  record OffsetFound(long offset) implements Response {}
+
+  @WireTag(112)
+  record Settings(LogSettings settings, long budgetBytes) implements Response {}
+
+  @WireTag(113)
+  record ConsumerResult(ConsumerInfo consumer) implements Response {}
+
+  @WireTag(114)
+  record ConsumerList(List<ConsumerInfo> consumers) implements Response {}
+
+  /**
+   * The effect of evicting a consumer.
+   *
+   * @param decisionId 0 in a preview
+   * @param safeLimitOffset how far the log can be cut without the consumer
+   * @param releasedBytes the estimated bytes that only this consumer held
+   * @param snapshot what the consumer would restore from
+   */
+  @WireTag(115)
+  record Eviction(ConsumerInfo consumer, long decisionId, long safeLimitOffset, long releasedBytes,
+      Optional<SnapshotInfo> snapshot) implements Response {}
+
+  @WireTag(116)
+  record UploadOpened(long snapshotId) implements Response {}
+
+  @WireTag(117)
+  record SnapshotPublished(SnapshotInfo snapshot) implements Response {}
+
+  /** The retained snapshots in the order of their offsets. */
+  @WireTag(118)
+  record SnapshotList(List<SnapshotInfo> snapshots) implements Response {}
+
+  /** {@code limitedBy} describes what kept the floor below the requested offset, or is empty. */
+  @WireTag(119)
+  record Trimmed(long floorOffset, long previousFloorOffset, String limitedBy) implements Response {}
+
+  @WireTag(120)
+  record DecisionList(List<Decision> decisions) implements Response {}
+
+  @WireTag(121)
+  record Explanation(RetentionExplanation explanation) implements Response {}
+}

@@ -1,0 +1,117 @@
+package io.tidemark.protocol.model;
+
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Units;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+
+/**
+ * The settings of a log. A size of 0 is derived from the log's budget.
+ *
+ * @param maxBytes the fixed budget, or 0 to share the nodes' remaining space
+ * @param retainBytes the size above which the log is cut
+ * @param snapshotKinds kinds of which a snapshot must cover the floor, in addition to those of the consumers
+ * @param snapshotsPerKind the number of newest snapshots of each kind that are kept
+ */
+public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, int maxRecordBytes,
+    SnapshotPolicy snapshotPolicy, List<String> snapshotKinds, int snapshotsPerKind) {
+  public static final LogSettings DEFAULTS = new LogSettings(0, 0, 0, 1 << 20, SnapshotPolicy.REQUIRED, List.of(), 3);
+
+  private static final long MIN_LOG_BYTES = 1 << 20;
+  private static final long MIN_SEGMENT_BYTES = 4 << 10;
+  private static final long MAX_SEGMENT_BYTES = 1 << 30;
+  private static final int MAX_SNAPSHOTS_PER_KIND = 100;
+  private static final int MAX_SNAPSHOT_KINDS = 64;
+  private static final String AUTO = "auto";
+
+  /** What allows a log to be cut. */
+  public enum SnapshotPolicy {
+    /** Only a snapshot that a client published. */
+    REQUIRED,
+    /** The readers have no state, so the leader publishes snapshots without content. */
+    POSITION
+  }
+
+  /**
+   * Returns these settings with {@code changes} applied. Letter case and surrounding spaces of keys do not matter.
+   *
+   * @throws IllegalArgumentException if a key is unknown or a value is invalid
+   */
+  public LogSettings withChanges(Map<String, String> changes) {
+    Map<String, String> values = toMap();
+    changes.forEach((key, value) -> {
+      if (values.replace(key.strip().toLowerCase(Locale.ROOT), value.strip()) == null) {
+        throw new IllegalArgumentException(
+            "unknown log setting " + Names.quote(key) + "; the settings are " + String.join(", ", values.keySet()));
+      }
+    });
+    LogSettings result = new LogSettings(
+        parse(values, "max-bytes", text -> parseAutoSize(text, MIN_LOG_BYTES, Long.MAX_VALUE / 128)),
+        parse(values, "retain-bytes", text -> parseAutoSize(text, 1, Long.MAX_VALUE / 128)),
+        parse(values, "segment-bytes", text -> parseAutoSize(text, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)),
+        parse(values, "max-record-bytes", text -> (int) checkRange(Units.parseSize(text), 1, Limits.MAX_RECORD_BYTES)),
+        parse(values, "snapshot-policy", LogSettings::parseSnapshotPolicy),
+        parse(values, "snapshot-kinds", LogSettings::parseSnapshotKinds),
+        parse(values, "snapshots-per-kind", text -> (int) checkRange(Long.parseLong(text), 1, MAX_SNAPSHOTS_PER_KIND)));
+    if (result.maxBytes > 0 && result.retainBytes > result.maxBytes) {
+      throw new IllegalArgumentException(
+          "retain-bytes=" + result.retainBytes + " must not exceed max-bytes=" + result.maxBytes);
+    }
+    return result;
+  }
+
+  /** Returns every setting in the form that {@link #withChanges} accepts. */
+  public Map<String, String> toMap() {
+    Map<String, String> values = new LinkedHashMap<>();
+    values.put("max-bytes", formatAutoSize(maxBytes));
+    values.put("retain-bytes", formatAutoSize(retainBytes));
+    values.put("segment-bytes", formatAutoSize(segmentBytes));
+    values.put("max-record-bytes", Integer.toString(maxRecordBytes));
+    values.put("snapshot-policy", snapshotPolicy.name().toLowerCase(Locale.ROOT));
+    values.put("snapshot-kinds", String.join(",", snapshotKinds));
+    values.put("snapshots-per-kind", Integer.toString(snapshotsPerKind));
+    return values;
+  }
+
+  private static <T> T parse(Map<String, String> values, String key, Function<String, T> parser) {
+    String text = Objects.requireNonNull(values.get(key));
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("invalid " + key + "=" + Names.quote(text) + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static long parseAutoSize(String text, long minimum, long maximum) {
+    return text.equalsIgnoreCase(AUTO) ? 0 : checkRange(Units.parseSize(text), minimum, maximum);
+  }
+
+  private static String formatAutoSize(long bytes) {
+    return bytes == 0 ? AUTO : Long.toString(bytes);
+  }
+
+  private static SnapshotPolicy parseSnapshotPolicy(String text) {
+    return Arrays.stream(SnapshotPolicy.values()).filter(policy -> policy.name().equalsIgnoreCase(text)).findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("expected 'required' or 'position'"));
+  }
+
+  private static List<String> parseSnapshotKinds(String text) {
+    List<String> kinds = Arrays.stream(text.split(",")).map(String::strip).filter(kind -> !kind.isEmpty())
+        .map(kind -> Names.requireValidName("snapshot kind", kind)).distinct().sorted().toList();
+    checkRange(kinds.size(), 0, MAX_SNAPSHOT_KINDS);
+    return kinds;
+  }
+
+  private static long checkRange(long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(value + " is outside [" + minimum + ", " + maximum + "]");
+    }
+    return value;
+  }
+}

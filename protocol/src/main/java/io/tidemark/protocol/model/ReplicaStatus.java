@@ -1,0 +1,25 @@
+package io.tidemark.protocol.model;
+
+/**
+ * One replica's own view of its log. It has passed no barrier, so it may be out of date. Offsets are exclusive.
+ *
+ * @param nonce identifies this run of the replica
+ * @param leaderId the leader that the replica is in contact with, or 0
+ * @param usedBytes the size of the entries that the replica stores
+ * @param waitingFor what keeps the replica from serving, and what to do about it; empty if nothing does
+ */
+public record ReplicaStatus(int nodeId, long nonce, State state, long term, int leaderId, long durableOffset,
+    long commitOffset, long visibleOffset, long floorOffset, long firstStoredOffset, long usedBytes,
+    String waitingFor) {
+  /** Whether a replica counts toward quorums. */
+  public enum State {
+    /** Votes, counts toward commit and serves reads. */
+    ACTIVE,
+    /** Has restarted and not yet proved that its disk is current. */
+    RECOVERING,
+    /** Is recovering after a start with an empty or unreadable disk. */
+    LOST,
+    /** Is stopped after a storage error, and retries. */
+    FAILED
+  }
+}

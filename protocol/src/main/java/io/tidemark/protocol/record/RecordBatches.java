@@ -1,0 +1,97 @@
+package io.tidemark.protocol.record;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.Checksums;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.MalformedDataException;
+
+/**
+ * The header of a record batch. Each method takes the index at which the batch starts. The producer's checksum covers
+ * neither the base offset nor the length, so a leader assigns offsets without recomputing it.
+ */
+public final class RecordBatches {
+  public static final int HEADER_BYTES = 61;
+
+  static final int LENGTH_INDEX = 8;
+  static final int LENGTH_END_INDEX = 12;
+  static final int MAGIC_INDEX = 16;
+  static final int CRC_INDEX = 17;
+  static final int ATTRIBUTES_INDEX = 21;
+  static final int LAST_OFFSET_DELTA_INDEX = 23;
+  static final int BASE_TIMESTAMP_INDEX = 27;
+  static final int MAX_TIMESTAMP_INDEX = 35;
+  static final int RECORD_COUNT_INDEX = 57;
+  static final byte MAGIC = 2;
+
+  private RecordBatches() {}
+
+  public static long getBaseOffset(ByteBuf buffer, int index) {
+    return buffer.getLong(index);
+  }
+
+  public static void setBaseOffset(ByteBuf buffer, int index, long baseOffset) {
+    buffer.setLong(index, baseOffset);
+  }
+
+  /** Returns the size of the batch, header included. */
+  public static int getSize(ByteBuf buffer, int index) {
+    return buffer.getInt(index + LENGTH_INDEX) + LENGTH_END_INDEX;
+  }
+
+  public static int getRecordCount(ByteBuf buffer, int index) {
+    return buffer.getInt(index + RECORD_COUNT_INDEX);
+  }
+
+  /** Returns the offset that follows the batch's last record. */
+  public static long getEndOffset(ByteBuf buffer, int index) {
+    return getBaseOffset(buffer, index) + getRecordCount(buffer, index);
+  }
+
+  /**
+   * Checks that a whole batch with a matching checksum starts at {@code index}, and returns its size.
+   *
+   * @throws MalformedDataException otherwise
+   */
+  public static int verifyChecksum(ByteBuf buffer, int index) {
+    int availableBytes = buffer.writerIndex() - index;
+    int size = availableBytes < HEADER_BYTES ? 0 : getSize(buffer, index);
+    if (size < HEADER_BYTES || size > availableBytes) {
+      throw new MalformedDataException("record batch size " + size + " is invalid for " + availableBytes + " bytes");
+    }
+    if (buffer.getByte(index + MAGIC_INDEX) != MAGIC) {
+      throw new MalformedDataException("record batch magic is " + buffer.getByte(index + MAGIC_INDEX) + ", expected 2");
+    }
+    int crc = Checksums.computeCrc(buffer, index + ATTRIBUTES_INDEX, size - ATTRIBUTES_INDEX);
+    if (crc != buffer.getInt(index + CRC_INDEX)) {
+      throw new MalformedDataException("the checksum of a record batch of " + size + " bytes does not match");
+    }
+    return size;
+  }
+
+  /**
+   * Checks that the readable bytes are exactly one batch that every reader can decode.
+   *
+   * @return the largest {@link RecordCursor#getContentBytes()} of its records
+   * @throws MalformedDataException otherwise
+   */
+  public static int validateBatch(ByteBuf buffer) {
+    int index = buffer.readerIndex();
+    int size = verifyChecksum(buffer, index);
+    if (size != buffer.readableBytes() || size > Limits.MAX_BATCH_BYTES) {
+      throw new MalformedDataException("expected one record batch of at most " + Limits.MAX_BATCH_BYTES
+          + " bytes, found a batch of " + size + " in " + buffer.readableBytes() + " bytes");
+    }
+    int recordCount = getRecordCount(buffer, index);
+    int lastOffsetDelta = buffer.getInt(index + LAST_OFFSET_DELTA_INDEX);
+    short attributes = buffer.getShort(index + ATTRIBUTES_INDEX);
+    if (recordCount < 1 || lastOffsetDelta != recordCount - 1 || attributes != 0) {
+      throw new MalformedDataException("record batch has recordCount=" + recordCount + ", lastOffsetDelta="
+          + lastOffsetDelta + " and attributes=" + attributes + "; expected n >= 1, n - 1 and 0");
+    }
+    int largestContentBytes = 0;
+    for (RecordCursor cursor = new RecordCursor(buffer.nioBuffer()); cursor.advance();) {
+      largestContentBytes = Math.max(largestContentBytes, cursor.getContentBytes());
+    }
+    return largestContentBytes;
+  }
+}

@@ -1,0 +1,200 @@
+package io.tidemark.protocol.record;
+
+import io.tidemark.protocol.MalformedDataException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Steps through the records of consecutive batches without copying or allocating. It checks the structure of every
+ * record, but not the checksums. Not thread-safe.
+ */
+public final class RecordCursor {
+  private static final int MAX_VARINT_BYTES = 10;
+
+  private final ByteBuffer buffer;
+  private int position;
+  private int batchEnd;
+  private int recordEnd;
+  private int recordCount;
+  private int nextRecordIndex;
+  private long baseOffset;
+  private long baseTimestamp;
+
+  private long timestamp;
+  private int keyIndex;
+  private int keyLength;
+  private int valueIndex;
+  private int valueLength;
+  private int headersIndex;
+  private int headerCount;
+
+  /** Creates a cursor before the first record between the position and the limit of {@code batches}. */
+  public RecordCursor(ByteBuffer batches) {
+    buffer = batches;
+    batchEnd = batches.position();
+    recordEnd = batchEnd;
+  }
+
+  /**
+   * Moves to the next record, and returns whether there is one.
+   *
+   * @throws MalformedDataException if the record is invalid
+   */
+  public boolean advance() {
+    position = recordEnd;
+    if (nextRecordIndex == recordCount) {
+      checkFormat(position == batchEnd, "bytes follow the last record");
+      if (position == buffer.limit()) {
+        return false;
+      }
+      readBatchHeader();
+    }
+    readRecord();
+    return true;
+  }
+
+  public long getOffset() {
+    return baseOffset + nextRecordIndex - 1;
+  }
+
+  /** Returns the producer's timestamp in milliseconds since the epoch. */
+  public long getTimestamp() {
+    return timestamp;
+  }
+
+  /** Returns the buffer to which the key and value indexes refer. */
+  public ByteBuffer getBuffer() {
+    return buffer;
+  }
+
+  public int getKeyIndex() {
+    return keyIndex;
+  }
+
+  /** Returns the length of the key, or -1 if there is none. */
+  public int getKeyLength() {
+    return keyLength;
+  }
+
+  public int getValueIndex() {
+    return valueIndex;
+  }
+
+  /** Returns the length of the value, or -1 if there is none. */
+  public int getValueLength() {
+    return valueLength;
+  }
+
+  /** Returns the size that the setting {@code max-record-bytes} limits: key, value and encoded headers. */
+  public int getContentBytes() {
+    return Math.max(keyLength, 0) + Math.max(valueLength, 0) + recordEnd - headersIndex;
+  }
+
+  public byte @Nullable [] copyKey() {
+    return copyField(keyIndex, keyLength);
+  }
+
+  public byte @Nullable [] copyValue() {
+    return copyField(valueIndex, valueLength);
+  }
+
+  public List<Header> copyHeaders() {
+    if (headerCount == 0) {
+      return List.of();
+    }
+    List<Header> headers = new ArrayList<>(headerCount);
+    position = headersIndex;
+    while (headers.size() < headerCount) {
+      String name = new String(Objects.requireNonNull(readField()), StandardCharsets.UTF_8);
+      headers.add(new Header(name, readField()));
+    }
+    return Collections.unmodifiableList(headers);
+  }
+
+  private void readBatchHeader() {
+    checkFormat(buffer.limit() - position >= RecordBatches.HEADER_BYTES, "the batch header is truncated");
+    long size = (long) buffer.getInt(position + RecordBatches.LENGTH_INDEX) + RecordBatches.LENGTH_END_INDEX;
+    checkFormat(size >= RecordBatches.HEADER_BYTES && size <= buffer.limit() - position, "the batch is truncated");
+    baseOffset = buffer.getLong(position);
+    baseTimestamp = buffer.getLong(position + RecordBatches.BASE_TIMESTAMP_INDEX);
+    recordCount = buffer.getInt(position + RecordBatches.RECORD_COUNT_INDEX);
+    checkFormat(recordCount > 0, "the batch is empty");
+    nextRecordIndex = 0;
+    batchEnd = position + (int) size;
+    position += RecordBatches.HEADER_BYTES;
+  }
+
+  private void readRecord() {
+    recordEnd = batchEnd;
+    int length = readLength(1);
+    recordEnd = position + length;
+    position++; // The record attributes are unused.
+    timestamp = baseTimestamp + readVarint();
+    checkFormat(readVarint() == nextRecordIndex, "its offset delta differs from its index");
+    keyLength = skipField(-1);
+    keyIndex = position - Math.max(keyLength, 0);
+    valueLength = skipField(-1);
+    valueIndex = position - Math.max(valueLength, 0);
+    headerCount = readLength(0);
+    headersIndex = position;
+    for (int index = 0; index < headerCount; index++) {
+      skipField(0);
+      skipField(-1);
+    }
+    checkFormat(position == recordEnd, "bytes follow its last header");
+    nextRecordIndex++;
+  }
+
+  private byte @Nullable [] readField() {
+    int length = skipField(-1);
+    return copyField(position - length, length);
+  }
+
+  private byte @Nullable [] copyField(int index, int length) {
+    if (length < 0) {
+      return null;
+    }
+    byte[] bytes = new byte[length];
+    buffer.get(index, bytes);
+    return bytes;
+  }
+
+  private int skipField(int minimumLength) {
+    int length = readLength(minimumLength);
+    position += Math.max(length, 0);
+    return length;
+  }
+
+  private int readLength(int minimum) {
+    long length = readVarint();
+    checkFormat(length >= minimum && length <= recordEnd - position, "a length is out of range");
+    return (int) length;
+  }
+
+  private long readVarint() {
+    long encoded = 0;
+    for (int index = 0; index < MAX_VARINT_BYTES && position < recordEnd; index++) {
+      byte next = buffer.get(position++);
+      encoded |= (next & 0x7FL) << (7 * index);
+      if (next >= 0) {
+        return Varints.decodeZigzag(encoded);
+      }
+    }
+    throw createException("an integer is truncated or too long");
+  }
+
+  private void checkFormat(boolean condition, String problem) {
+    if (!condition) {
+      throw createException(problem);
+    }
+  }
+
+  private MalformedDataException createException(String problem) {
+    return new MalformedDataException("record " + nextRecordIndex + " of a batch is malformed: " + problem);
+  }
+}

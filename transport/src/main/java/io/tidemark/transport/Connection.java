@@ -1,0 +1,32 @@
+package io.tidemark.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.message.Message;
+import java.util.List;
+
+/** An ordered stream of frames in each direction. All methods may be called from any thread and never block. */
+public interface Connection {
+  /** Returns the loop on which the connection's listener is called. */
+  EventLoop getEventLoop();
+
+  /**
+   * Sends a frame whose payload is the readable bytes of {@code payload}, and takes over one reference to each buffer.
+   * Frames are queued until the connection is established, and dropped once it is closed. The listener is never called
+   * from within this method.
+   */
+  void send(long requestId, Message message, List<ByteBuf> payload);
+
+  /** Sends a frame without payload. */
+  default void send(long requestId, Message message) {
+    send(requestId, message, List.of());
+  }
+
+  /** Returns the bytes passed to {@link #send} that the operating system has not yet accepted. */
+  long getQueuedBytes();
+
+  /** Stops or resumes reading from the socket. Frames that were already read are still delivered. */
+  void setReading(boolean reading);
+
+  /** Tries once to write the queued frames, then closes. The listener's {@code onClosed} follows in a later task. */
+  void close();
+}

@@ -1,0 +1,16 @@
+package io.tidemark.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.message.Message;
+
+/** Receives the events of a connection, on that connection's event loop. */
+public interface ConnectionListener {
+  /** Handles a frame. {@code payload} is valid only during the call, unless the listener retains it. */
+  void onMessage(Connection connection, long requestId, Message message, ByteBuf payload);
+
+  /** Called once, before any message, when an outgoing connection is established. */
+  default void onConnected(Connection connection) {}
+
+  /** Called exactly once, last, when the connection has closed or could not be established. */
+  void onClosed(Connection connection, String reason);
+}

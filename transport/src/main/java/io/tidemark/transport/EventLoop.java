@@ -1,0 +1,43 @@
+package io.tidemark.transport;
+
+import java.util.concurrent.Executor;
+
+/**
+ * A thread that runs tasks in the order of submission, with its clocks. Code that gets time, threads and sockets only
+ * from here and from {@link Network} runs unchanged in the simulator.
+ */
+public interface EventLoop extends Executor {
+  /** A scheduled task. */
+  interface Timer {
+    /** Prevents the task from running. Call it on the task's event loop. */
+    void cancel();
+  }
+
+  /**
+   * Queues a task, from any thread. A task queued from the loop itself runs after the input that is being processed,
+   * which is how callers batch work. Tasks queued after shutdown are dropped.
+   */
+  @Override
+  void execute(Runnable task);
+
+  /** Runs a task after a delay. May be called from any thread. */
+  Timer schedule(long delayNanos, Runnable task);
+
+  /** Returns whether the caller runs on this loop. */
+  boolean inEventLoop();
+
+  /** Returns the monotonic clock. */
+  long getNanoTime();
+
+  /** Returns the wall clock, which may jump. */
+  long getTimeMillis();
+
+  /** Runs a task now if the caller is on this loop, and queues it otherwise. */
+  default void dispatch(Runnable task) {
+    if (inEventLoop()) {
+      task.run();
+    } else {
+      execute(task);
+    }
+  }
+}

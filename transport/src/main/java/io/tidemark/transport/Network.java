@@ -1,0 +1,34 @@
+package io.tidemark.transport;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.protocol.model.Address;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+
+/** The event loops and sockets of one process. */
+public interface Network extends AutoCloseable {
+  /** Returns the event loops; there is at least one. */
+  List<EventLoop> getEventLoops();
+
+  /** Returns the allocator for payloads. */
+  ByteBufAllocator getAllocator();
+
+  /**
+   * Starts to connect, without blocking {@code eventLoop}, also for name resolution. The listener is never called from
+   * within this method.
+   */
+  Connection connect(Address address, EventLoop eventLoop, ConnectionListener listener);
+
+  /**
+   * Accepts connections until the network is closed, and spreads them over the event loops.
+   *
+   * @param acceptor called on the event loop of each new connection
+   * @throws IOException if the address cannot be bound; the message names it
+   */
+  void listen(Address address, Function<Connection, ConnectionListener> acceptor) throws IOException;
+
+  /** Closes all connections and stops the event loops. */
+  @Override
+  void close();
+}
