@@ -1,0 +1,98 @@
+package io.tidemark.core.log;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.Checksums;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.model.LogPosition;
+import java.util.List;
+
+/**
+ * The fixed-size start of an entry's frame. Frames are identical on every replica and on the wire.
+ *
+ * <pre>
+ *  0  int32  CRC-32C of bytes 4 to 67      16  int64  index          48  int64  byte position
+ *  4  int32  CRC-32C of the payload        24  int64  term           56  int64  time in milliseconds
+ *  8  int32  payload length                32  int64  previous term  64  int32  record count
+ * 12  int8 version, int8 type, int16 flags 40  int64  first offset   68  payload
+ * </pre>
+ *
+ * @param startsSegment whether every replica starts a segment file, and takes a state checkpoint, before this entry
+ * @param firstOffset the offset of the entry's first record; for an entry without records, of the next record
+ * @param bytePosition the total size of all earlier frames of the log
+ * @param timeMillis the leader's wall clock, never below that of the previous entry
+ */
+public record EntryHeader(EntryType type, boolean startsSegment, long index, long term, long previousTerm,
+    long firstOffset, int recordCount, long bytePosition, long timeMillis, int payloadBytes) {
+  public static final int BYTES = 68;
+
+  static final int PAYLOAD_CRC_INDEX = 4;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int STARTS_SEGMENT_FLAG = 1;
+  private static final List<EntryType> TYPES = List.of(EntryType.values());
+
+  /**
+   * Decodes the header at {@code start}, without moving the buffer's indexes.
+   *
+   * @throws MalformedDataException if it is truncated or damaged
+   */
+  public static EntryHeader read(ByteBuf buffer, int start) {
+    if (buffer.writerIndex() - start < BYTES || buffer.getInt(start) != computeCrc(buffer, start)) {
+      throw new MalformedDataException("an entry header is truncated or its checksum does not match");
+    }
+    int payloadBytes = buffer.getInt(start + 8);
+    int version = buffer.getUnsignedByte(start + 12);
+    int type = buffer.getUnsignedByte(start + 13);
+    if (version != FORMAT_VERSION || type >= TYPES.size() || payloadBytes < 0
+        || payloadBytes > Limits.MAX_FRAME_BYTES) {
+      throw new MalformedDataException(
+          "unsupported entry header: version=" + version + ", type=" + type + ", payloadBytes=" + payloadBytes);
+    }
+    return new EntryHeader(TYPES.get(type), (buffer.getShort(start + 14) & STARTS_SEGMENT_FLAG) != 0,
+        buffer.getLong(start + 16), buffer.getLong(start + 24), buffer.getLong(start + 32), buffer.getLong(start + 40),
+        buffer.getInt(start + 64), buffer.getLong(start + 48), buffer.getLong(start + 56), payloadBytes);
+  }
+
+  public int getFrameBytes() {
+    return BYTES + payloadBytes;
+  }
+
+  /** Returns the end of the log before this entry. */
+  public LogTail getTailBefore() {
+    return new LogTail(new LogPosition(index - 1, previousTerm, firstOffset), bytePosition, timeMillis);
+  }
+
+  /** Returns the end of the log after this entry. */
+  public LogTail getTailAfter() {
+    return new LogTail(getPosition(), bytePosition + getFrameBytes(), timeMillis);
+  }
+
+  public LogPosition getPosition() {
+    return new LogPosition(index, term, getEndOffset());
+  }
+
+  public long getEndOffset() {
+    return firstOffset + recordCount;
+  }
+
+  /** Returns whether this entry directly follows {@code tail}. */
+  public boolean follows(LogTail tail) {
+    LogPosition previous = tail.position();
+    return index == previous.index() + 1 && previousTerm == previous.term() && term >= previousTerm
+        && firstOffset == previous.endOffset() && bytePosition == tail.bytePosition();
+  }
+
+  /** Fills in the first {@link #BYTES} of a frame whose payload is already written. */
+  void write(ByteBuf frame) {
+    frame.setInt(PAYLOAD_CRC_INDEX, Checksums.computeCrc(frame, BYTES, payloadBytes)).setInt(8, payloadBytes);
+    frame.setByte(12, FORMAT_VERSION).setByte(13, type.ordinal()).setShort(14, startsSegment ? STARTS_SEGMENT_FLAG : 0);
+    frame.setLong(16, index).setLong(24, term).setLong(32, previousTerm).setLong(40, firstOffset);
+    frame.setLong(48, bytePosition).setLong(56, timeMillis).setInt(64, recordCount);
+    frame.setInt(0, computeCrc(frame, 0));
+  }
+
+  private static int computeCrc(ByteBuf buffer, int start) {
+    return Checksums.computeCrc(buffer, start + Integer.BYTES, BYTES - Integer.BYTES);
+  }
+}

@@ -1,0 +1,17 @@
+package io.tidemark.core.log;
+
+import io.tidemark.protocol.message.LogRequest;
+
+/** What an entry's payload holds. Encoded by ordinal: add new types at the end. */
+public enum EntryType {
+  /** Record batches, followed by their session table. Only this type takes offsets. */
+  DATA,
+  /** A leader's first entry, with the nonces of the voters if it won unanimously. */
+  TERM_START,
+  /** The nonce of a recovering replica. */
+  REJOIN,
+  /** A client's {@link LogRequest.Control}. */
+  CLIENT_COMMAND,
+  /** A retention command that the leader issued itself. */
+  LEADER_COMMAND
+}

@@ -1,0 +1,22 @@
+package io.tidemark.core.log;
+
+import io.tidemark.protocol.model.LogPosition;
+
+/**
+ * The end of a prefix of a log, with all that is needed to append to it.
+ *
+ * @param bytePosition the total size of the prefix's frames
+ * @param timeMillis a time that is not before that of the prefix's last entry
+ */
+public record LogTail(LogPosition position, long bytePosition, long timeMillis) {
+  /** The end of the empty log. */
+  public static final LogTail START = new LogTail(LogPosition.START, 0, 0);
+
+  public long getIndex() {
+    return position.index();
+  }
+
+  public long getEndOffset() {
+    return position.endOffset();
+  }
+}

@@ -1,0 +1,15 @@
+package io.tidemark.core.log;
+
+import java.util.List;
+import java.util.NavigableMap;
+
+/**
+ * What a replica found on its disk at startup. All of it is durable.
+ *
+ * @param segmentStarts the log before the first entry of each stored segment, ascending, up to and including
+ *        {@code checkpoint.tail()}; never empty
+ * @param checkpoint the newest intact state checkpoint; every entry after it has been verified
+ * @param termStarts the term of the first entry after the checkpoint and of each later entry with a new term, by index
+ */
+public record RecoveredLog(HardState hardState, List<LogTail> segmentStarts, StateCheckpoint checkpoint,
+    NavigableMap<Long, Long> termStarts, LogTail tail) {}

@@ -1,0 +1,13 @@
+package io.tidemark.core.log;
+
+import java.util.Optional;
+
+/** Keeps one replica's {@link Witness} in memory that outlives the process. No method blocks. */
+public interface WitnessStore {
+  /** Returns the last witness that was completely written during this boot of the host. */
+  Optional<Witness> readWitness();
+
+  void writeWitness(Witness witness);
+
+  void clearWitness();
+}
