@@ -1,0 +1,102 @@
+package io.tidemark.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.protocol.codec.FrameCodec;
+import io.tidemark.protocol.codec.FrameCodec.Frame;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits the bytes of a socket into frames. A frame that lies within one read buffer is not copied. Any other frame is
+ * assembled in a buffer of its own, into which the socket reads directly while much of the frame is missing. Confined
+ * to one event loop.
+ */
+final class FrameDecoder {
+  /** The most that a header alone can allocate. The buffer of a longer frame grows as its bytes arrive. */
+  static final int MAX_INITIAL_FRAME_BUFFER_BYTES = 2 << 20;
+
+  private static final int GROWTH_FACTOR = 4;
+
+  /** A direct read ends with the frame. Below this size, its extra system call costs more than a copy. */
+  private static final int MIN_DIRECT_READ_BYTES = 64 << 10;
+
+  private final ByteBufAllocator allocator;
+  private final Consumer<Frame> frameConsumer;
+
+  /** The received part of an incomplete frame. Its capacity never exceeds the frame's length. */
+  private @Nullable ByteBuf partialFrame;
+
+  FrameDecoder(ByteBufAllocator allocator, Consumer<Frame> frameConsumer) {
+    this.allocator = allocator;
+    this.frameConsumer = frameConsumer;
+  }
+
+  /** Returns a new reference to the buffer that the next socket read should append to, or null for any buffer. */
+  @Nullable
+  ByteBuf retainReadBuffer() {
+    return partialFrame != null && partialFrame.writableBytes() >= MIN_DIRECT_READ_BYTES ? partialFrame.retain() : null;
+  }
+
+  /**
+   * Delivers every frame that {@code input} completes, and releases {@code input}.
+   *
+   * @throws io.tidemark.protocol.MalformedDataException if a frame is invalid; the decoder is then unusable
+   */
+  void decodeInput(ByteBuf input) {
+    try {
+      if (input == partialFrame) {
+        advancePartialFrame(input);
+        return;
+      }
+      while (input.isReadable()) {
+        if (partialFrame == null) {
+          decodeFrameStart(input);
+        } else {
+          partialFrame.writeBytes(input, Math.min(input.readableBytes(), partialFrame.writableBytes()));
+          advancePartialFrame(partialFrame);
+        }
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  void releasePartialFrame() {
+    if (partialFrame != null) {
+      partialFrame.release();
+      partialFrame = null;
+    }
+  }
+
+  private void decodeFrameStart(ByteBuf input) {
+    int index = input.readerIndex();
+    int requiredBytes = input.readableBytes() < FrameCodec.HEADER_BYTES
+        ? FrameCodec.HEADER_BYTES
+        : FrameCodec.readFrameLength(input, index);
+    if (requiredBytes <= input.readableBytes()) {
+      input.skipBytes(requiredBytes);
+      frameConsumer.accept(FrameCodec.readFrame(input, index));
+    } else {
+      partialFrame = allocator.directBuffer(Math.min(requiredBytes, MAX_INITIAL_FRAME_BUFFER_BYTES));
+    }
+  }
+
+  /** Once {@code buffer} is full, delivers its frame or makes room for more of it. */
+  private void advancePartialFrame(ByteBuf buffer) {
+    if (buffer.isWritable()) {
+      return;
+    }
+    int frameLength = FrameCodec.readFrameLength(buffer, 0);
+    if (buffer.capacity() < frameLength) {
+      int grownCapacity = Math.max(MAX_INITIAL_FRAME_BUFFER_BYTES, buffer.capacity() * GROWTH_FACTOR);
+      buffer.capacity(Math.min(frameLength, grownCapacity));
+      return;
+    }
+    try {
+      frameConsumer.accept(FrameCodec.readFrame(buffer, 0));
+    } finally {
+      releasePartialFrame();
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package io.tidemark.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannelConfig;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.codec.FrameCodec.Frame;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.transport.Connection;
+import io.tidemark.transport.ConnectionListener;
+import io.tidemark.transport.EventLoop;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A TCP connection. Apart from the methods of {@link Connection}, it is confined to its event loop. */
+final class NettyConnection implements Connection {
+  static final String NETWORK_CLOSED_REASON = "the network was closed";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
+
+  /** {@link #getQueuedBytes} decreases in steps of about this size, since each step allocates a promise. */
+  private static final int WRITE_PROGRESS_BYTES = 64 << 10;
+
+  private final NettyEventLoop eventLoop;
+  private final ByteBufAllocator allocator;
+  private final String peerName;
+  private final OutboundQueue outboundQueue;
+  private final FrameDecoder decoder;
+  private final Runnable flushTask = this::flushFrames;
+  /** The first reason for closing. Once it is set, no frame is delivered. */
+  private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
+  private volatile boolean reading = true;
+
+  private @Nullable ConnectionListener listener;
+  private @Nullable Channel channel;
+  private boolean flushScheduled;
+  private boolean closed;
+
+  NettyConnection(NettyEventLoop eventLoop, ByteBufAllocator allocator, String peerName) {
+    this.eventLoop = eventLoop;
+    this.allocator = allocator;
+    this.peerName = peerName;
+    outboundQueue = new OutboundQueue(allocator);
+    decoder = new FrameDecoder(allocator, this::deliverFrame);
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  @Override
+  public void send(long requestId, Message message, List<ByteBuf> payload) {
+    boolean isFirstFrame = outboundQueue.addFrame(requestId, message, payload);
+    if (eventLoop.inEventLoop()) {
+      scheduleFlush();
+    } else if (isFirstFrame) {
+      eventLoop.execute(this::scheduleFlush);
+    }
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return outboundQueue.getQueuedBytes();
+  }
+
+  @Override
+  public void setReading(boolean reading) {
+    this.reading = reading;
+    eventLoop.dispatch(() -> {
+      if (channel != null) {
+        channel.config().setAutoRead(this.reading);
+      }
+    });
+  }
+
+  @Override
+  public void close() {
+    closeLater("closed locally");
+  }
+
+  @Override
+  public String toString() {
+    return "connection with " + peerName;
+  }
+
+  /** Creates the listener, and returns false if the connection had to be closed. */
+  boolean open(Function<Connection, ConnectionListener> listenerFactory) {
+    try {
+      listener = listenerFactory.apply(this);
+    } catch (RuntimeException e) {
+      handleException(e);
+    }
+    if (listener == null || !eventLoop.addConnection(this)) {
+      closeNow(NETWORK_CLOSED_REASON);
+    }
+    return !closed;
+  }
+
+  /** Takes ownership of an unregistered channel, and runs {@code onRegistered} once the loop serves it. */
+  void attachChannel(Channel newChannel, Runnable onRegistered) {
+    SocketChannelConfig config = (SocketChannelConfig) newChannel.config();
+    newChannel.pipeline().addLast(new ChannelEventHandler());
+    config.setAllocator(allocator).setRecvByteBufAllocator(new ReadBufferAllocator(decoder)).setAutoRead(reading);
+    eventLoop.registerChannel(newChannel).addListener(registration -> {
+      if (!registration.isSuccess()) {
+        closeNow("cannot register the socket: " + registration.cause());
+        return;
+      }
+      channel = newChannel;
+      try {
+        config.setTcpNoDelay(true).setKeepAlive(true);
+        onRegistered.run();
+      } catch (RuntimeException e) {
+        closeNow("cannot configure the socket: " + e);
+      }
+    });
+  }
+
+  void handleConnected() {
+    scheduleFlush();
+    try {
+      if (!isClosing()) {
+        Objects.requireNonNull(listener).onConnected(this);
+      }
+    } catch (RuntimeException e) {
+      handleException(e);
+    }
+  }
+
+  boolean isClosing() {
+    return closeReason.get() != null;
+  }
+
+  /** Closes the connection in a later task. May be called from any thread. */
+  void closeLater(String reason) {
+    if (closeReason.compareAndSet(null, reason)) {
+      outboundQueue.close();
+      eventLoop.execute(() -> closeNow(reason));
+    }
+  }
+
+  /** Releases the queued frames of a connection whose event loop stopped before it could be opened. */
+  void abandon() {
+    outboundQueue.discardFrames();
+  }
+
+  /** Closes the connection and notifies the listener. Never call it from within a method of the listener. */
+  void closeNow(String reason) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    closeReason.compareAndSet(null, reason);
+    eventLoop.removeConnection(this);
+    if (channel != null) {
+      flushFrames();
+      channel.close();
+    }
+    outboundQueue.discardFrames();
+    decoder.releasePartialFrame();
+    try {
+      if (listener != null) {
+        listener.onClosed(this, Objects.requireNonNull(closeReason.get()));
+      }
+    } catch (RuntimeException e) {
+      LOGGER.error("The listener of the {} failed in onClosed", this, e);
+    }
+  }
+
+  void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      eventLoop.addFlushTask(flushTask);
+    }
+  }
+
+  private void flushFrames() {
+    flushScheduled = false;
+    if (channel == null || !channel.isActive()) {
+      return;
+    }
+    List<ByteBuf> buffers = outboundQueue.drainBuffers();
+    long untrackedBytes = 0;
+    for (int index = 0; index < buffers.size(); index++) {
+      ByteBuf buffer = buffers.get(index);
+      untrackedBytes += buffer.readableBytes();
+      if (untrackedBytes < WRITE_PROGRESS_BYTES && index < buffers.size() - 1) {
+        channel.write(buffer, channel.voidPromise());
+      } else {
+        writeWithProgress(channel, buffer, untrackedBytes);
+        untrackedBytes = 0;
+      }
+    }
+    channel.flush();
+  }
+
+  private void writeWithProgress(Channel target, ByteBuf buffer, long completedBytes) {
+    target.write(buffer).addListener(result -> {
+      outboundQueue.subtractQueuedBytes(completedBytes);
+      if (!result.isSuccess()) {
+        handleException(result.cause());
+      }
+    });
+  }
+
+  private void deliverFrame(Frame frame) {
+    if (!isClosing()) {
+      Objects.requireNonNull(listener).onMessage(this, frame.requestId(), frame.message(), frame.payload());
+    }
+  }
+
+  private void handleException(Throwable cause) {
+    String description = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    if (cause instanceof MalformedDataException) {
+      LOGGER.warn("Closing the {} after a malformed frame: {}", this, description);
+      send(0, Failure.of(ErrorCode.MALFORMED_REQUEST, description));
+    } else if (!(cause instanceof IOException)) {
+      LOGGER.error("Closing the {} after an unexpected exception", this, cause);
+    }
+    closeLater(description);
+  }
+
+  private final class ChannelEventHandler extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object input) {
+      if (isClosing()) {
+        ((ByteBuf) input).release();
+      } else {
+        decoder.decodeInput((ByteBuf) input);
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      closeNow("closed by the peer");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      handleException(cause);
+    }
+  }
+}

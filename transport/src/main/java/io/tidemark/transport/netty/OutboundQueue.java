@@ -1,0 +1,119 @@
+package io.tidemark.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.codec.FrameCodec;
+import io.tidemark.protocol.message.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encoded frames of a connection that await its next flush. Every sender uses this one queue, the connection's own
+ * event loop included, so frames leave in the order of the calls. Thread-safe.
+ */
+final class OutboundQueue {
+  private static final int INITIAL_HEADER_BUFFER_BYTES = 256;
+  private static final int MAX_SHARED_HEADER_BUFFER_BYTES = 8 << 10;
+
+  private final ByteBufAllocator allocator;
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private List<ByteBuf> buffers = new ArrayList<>();
+  /** The last of the buffers if it may take another frame. Frames without payload share one buffer. */
+  private @Nullable ByteBuf headerBuffer;
+  private boolean closed;
+
+  OutboundQueue(ByteBufAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  /**
+   * Appends a frame unless the queue is closed. Takes over one reference to each payload buffer, also on failure.
+   *
+   * @return whether the frame is the first since the last {@link #drainBuffers}
+   * @throws IllegalArgumentException if the frame would exceed {@link Limits#MAX_FRAME_BYTES}
+   */
+  synchronized boolean addFrame(long requestId, Message message, List<ByteBuf> payload) {
+    if (closed) {
+      payload.forEach(ByteBuf::release);
+      return false;
+    }
+    boolean wasEmpty = buffers.isEmpty();
+    addFrameStart(requestId, message, payload);
+    for (ByteBuf buffer : payload) {
+      if (buffer.isReadable()) {
+        // A partial write moves the reader index, and the caller may send the same buffer on other connections.
+        buffers.add(buffer.slice());
+        headerBuffer = null;
+      } else {
+        buffer.release();
+      }
+    }
+    return wasEmpty;
+  }
+
+  /** Removes all buffers. Their bytes count as queued until they are passed to {@link #subtractQueuedBytes}. */
+  synchronized List<ByteBuf> drainBuffers() {
+    List<ByteBuf> drainedBuffers = buffers;
+    buffers = new ArrayList<>();
+    headerBuffer = null;
+    return drainedBuffers;
+  }
+
+  /** Drops all later frames. */
+  synchronized void close() {
+    closed = true;
+  }
+
+  /** Drops the queued frames and all later ones. */
+  void discardFrames() {
+    close();
+    for (ByteBuf buffer : drainBuffers()) {
+      subtractQueuedBytes(buffer.readableBytes());
+      buffer.release();
+    }
+  }
+
+  long getQueuedBytes() {
+    return queuedBytes.get();
+  }
+
+  void subtractQueuedBytes(long byteCount) {
+    queuedBytes.addAndGet(-byteCount);
+  }
+
+  private void addFrameStart(long requestId, Message message, List<ByteBuf> payload) {
+    long payloadBytes = 0;
+    for (ByteBuf buffer : payload) {
+      payloadBytes += buffer.readableBytes();
+    }
+    ByteBuf output = headerBuffer;
+    int startIndex = output == null ? 0 : output.writerIndex();
+    try {
+      if (output == null) {
+        output = allocator.directBuffer(INITIAL_HEADER_BUFFER_BYTES);
+      }
+      FrameCodec.writeFrameStart(output, requestId, message, (int) payloadBytes);
+      long frameBytes = output.writerIndex() - startIndex + payloadBytes;
+      if (frameBytes > Limits.MAX_FRAME_BYTES) {
+        throw new IllegalArgumentException("a " + message.getClass().getSimpleName() + " frame of " + frameBytes
+            + " bytes exceeds the limit of " + Limits.MAX_FRAME_BYTES + "; send the data in several frames");
+      }
+      queuedBytes.addAndGet(frameBytes);
+    } catch (RuntimeException | Error e) {
+      payload.forEach(ByteBuf::release);
+      if (headerBuffer != null) {
+        headerBuffer.writerIndex(startIndex);
+      } else if (output != null) {
+        output.release();
+      }
+      throw e;
+    }
+    if (headerBuffer == null) {
+      buffers.add(output);
+    }
+    headerBuffer = output.writerIndex() < MAX_SHARED_HEADER_BUFFER_BYTES ? output : null;
+  }
+}
