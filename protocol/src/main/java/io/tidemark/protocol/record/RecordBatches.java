@@ -89,8 +89,15 @@ public final class RecordBatches {
           + lastOffsetDelta + " and attributes=" + attributes + "; expected n >= 1, n - 1 and 0");
     }
     int largestContentBytes = 0;
+    long largestTimestamp = Long.MIN_VALUE;
     for (RecordCursor cursor = new RecordCursor(buffer.nioBuffer()); cursor.advance();) {
       largestContentBytes = Math.max(largestContentBytes, cursor.getContentBytes());
+      largestTimestamp = Math.max(largestTimestamp, cursor.getTimestamp());
+    }
+    long maxTimestamp = buffer.getLong(index + MAX_TIMESTAMP_INDEX);
+    if (maxTimestamp != largestTimestamp) {
+      throw new MalformedDataException(
+          "record batch has maxTimestamp=" + maxTimestamp + ", but its largest timestamp is " + largestTimestamp);
     }
     return largestContentBytes;
   }

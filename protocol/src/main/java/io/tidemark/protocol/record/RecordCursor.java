@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * record, but not the checksums. Not thread-safe.
  */
 public final class RecordCursor {
-  private static final int MAX_VARINT_BYTES = 10;
+  private static final int MAX_VARINT_BYTES = 5;
+  private static final int MAX_VARLONG_BYTES = 10;
 
   private final ByteBuffer buffer;
   private int position;
@@ -134,8 +135,8 @@ public final class RecordCursor {
     int length = readLength(1);
     recordEnd = position + length;
     position++; // The record attributes are unused.
-    timestamp = baseTimestamp + readVarint();
-    checkFormat(readVarint() == nextRecordIndex, "its offset delta differs from its index");
+    timestamp = baseTimestamp + readVarint(MAX_VARLONG_BYTES);
+    checkFormat(readVarint(MAX_VARINT_BYTES) == nextRecordIndex, "its offset delta differs from its index");
     keyLength = skipField(-1);
     keyIndex = position - Math.max(keyLength, 0);
     valueLength = skipField(-1);
@@ -171,14 +172,14 @@ public final class RecordCursor {
   }
 
   private int readLength(int minimum) {
-    long length = readVarint();
+    long length = readVarint(MAX_VARINT_BYTES);
     checkFormat(length >= minimum && length <= recordEnd - position, "a length is out of range");
     return (int) length;
   }
 
-  private long readVarint() {
+  private long readVarint(int maxBytes) {
     long encoded = 0;
-    for (int index = 0; index < MAX_VARINT_BYTES && position < recordEnd; index++) {
+    for (int index = 0; index < maxBytes && position < recordEnd; index++) {
       byte next = buffer.get(position++);
       encoded |= (next & 0x7FL) << (7 * index);
       if (next >= 0) {
