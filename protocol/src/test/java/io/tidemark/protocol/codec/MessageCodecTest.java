@@ -1,0 +1,65 @@
+package io.tidemark.protocol.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.message.Message;
+import java.util.Arrays;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Positive;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class MessageCodecTest {
+  private static final Codec<Message> CODEC = Codec.of(Message.class);
+
+  static List<Class<?>> findMessageTypes() {
+    return MessageGenerator.findVariants(Message.class);
+  }
+
+  @ParameterizedTest
+  @MethodSource("findMessageTypes")
+  void decodesEveryMessageToTheEncodedValue(Class<?> messageType) {
+    MessageGenerator generator = new MessageGenerator(1);
+    for (int round = 0; round < 50; round++) {
+      Message message = (Message) generator.generateValue(messageType);
+
+      Message decoded = CODEC.decode(CODEC.encode(message));
+
+      // Records compare array components by identity.
+      if (!decoded.equals(message)) {
+        assertThat(decoded).hasSameClassAs(message).usingRecursiveComparison().isEqualTo(message);
+      }
+      assertThat(CODEC.encode(decoded)).isEqualTo(CODEC.encode(message));
+    }
+  }
+
+  @Property
+  void rejectsEveryTruncatedMessage(@ForAll long seed, @ForAll @Positive int length) {
+    byte[] encoding = generateEncoding(seed);
+
+    assertThatThrownBy(() -> CODEC.decode(Arrays.copyOf(encoding, length % encoding.length)))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
+  @Property(tries = 10_000)
+  void throwsOnlyMalformedDataExceptionForAlteredBytes(@ForAll long seed, @ForAll @Positive int index,
+      @ForAll byte value) {
+    byte[] encoding = generateEncoding(seed);
+    encoding[index % encoding.length] = value;
+
+    Throwable failure = catchThrowable(() -> CODEC.decode(encoding));
+
+    if (failure != null) {
+      assertThat(failure).isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  private static byte[] generateEncoding(long seed) {
+    return CODEC.encode((Message) new MessageGenerator(seed).generateValue(Message.class));
+  }
+}
