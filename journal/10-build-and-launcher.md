@@ -1,0 +1,49 @@
+# Build and launcher
+
+## Problem
+
+Static analysis must run in `mvn verify`, but `bin/tidemark` builds a checkout on first use and should not wait for it.
+Every command also pays for a JVM start. All figures are single runs on a shared 32-core machine.
+
+## One output directory for quick and full builds
+
+`-Dquick` skips the formatter check, Checkstyle and Error Prone. Error Prone runs inside javac, and Maven skips javac
+when the classes are up to date, so a full build after a quick one would check nothing.
+
+| Option | Verdict |
+| --- | --- |
+| Recompile in every full build | Not tried: each build of one module would analyze all its dependencies again |
+| A separate output directory for quick builds | Not tried: the launcher and the fault tests would need to choose between two jars |
+| A quick build leaves `target/unchecked`, and a full build that finds it deletes the classes | Chosen. A null dereference passed a quick build and failed the full build that followed |
+
+## JVM options
+
+The test program started one epoll event loop, allocated one pooled buffer and loaded picocli.
+
+| Change | Before | After |
+| --- | --- | --- |
+| `-Xms128m` with ZGC, `server` (1 GiB maximum heap) | 3.0 s | 1.1 s |
+| The same, `bench` (4 GiB) | 6.6 s | 1.1 s |
+
+The first guess was that ZGC starts as fast as any collector. It commits the initial heap before `main`, the default
+initial heap is 1/64 of the machine's memory, and this machine is slow to touch fresh pages.
+
+Short commands use the serial collector, C1 and a class data archive. The run that writes the archive took 1.5 s, and
+later runs 0.75 s. Four concurrent first runs, a truncated archive and a read-only directory all ran without a message.
+
+Netty 4.2 on Java 25 allocates direct memory in one of three ways. The test allocated 64 pool chunks of 4 MiB:
+
+| Options | Mechanism | Time |
+| --- | --- | --- |
+| `--sun-misc-unsafe-memory-access=allow` | `ByteBuffer.allocateDirect`, which zeroes the chunk | 194 ms |
+| The same with `--add-opens=java.base/java.nio=ALL-UNNAMED` and `io.netty.tryReflectionSetAccessible` | `Unsafe.allocateMemory` | 16 ms |
+| Neither | `malloc` through the foreign function API | 16 ms |
+
+Allowing Unsafe alone, the obvious way to silence the warning, is the worst: each new chunk blocks an event loop for
+3 ms. The second row is chosen. Its page faults still happen, but one at a time on first use. The third row was
+not distinguishable from the others in one throughput run, so it is the way forward when Unsafe is removed.
+
+## Rebuilding under running nodes
+
+Maven replaces the jars in `cli/target/lib` with new files, but overwrites `tidemark-cli.jar` in place (same inode),
+and a JVM reads classes from that file lazily. The launcher therefore deletes the jar before it builds.
