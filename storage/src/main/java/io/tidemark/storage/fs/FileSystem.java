@@ -1,0 +1,56 @@
+package io.tidemark.storage.fs;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The blocking file operations that storage uses. Implementations may be called from several threads.
+ *
+ * <p>
+ * A power loss keeps a file's content and size only up to its last {@link FileHandle#flush}, and a directory's entries
+ * only up to its last {@link #flushDirectory}. Any subset of later changes may survive; a write is atomic per
+ * 512-byte sector. A missing path causes {@link NoSuchFileException}, and lack of space {@link DiskFullException}.
+ */
+public interface FileSystem {
+  /** The unit of position and length for the I/O of a handle that bypasses the page cache. */
+  int BLOCK_BYTES = 4096;
+
+  /** How a file is opened. */
+  enum OpenOption {
+    /** Permits changes through the handle. */
+    WRITE,
+    /** Creates the file if it is missing, and keeps its content otherwise. Implies {@link #WRITE}. */
+    CREATE,
+    /** Bypasses the page cache where possible. Positions and lengths must be multiples of {@link #BLOCK_BYTES}. */
+    DIRECT
+  }
+
+  FileHandle openFile(Path file, OpenOption... options) throws IOException;
+
+  /** Creates one directory, whose parent exists. Does nothing if the directory exists. */
+  void createDirectory(Path directory) throws IOException;
+
+  boolean exists(Path path) throws IOException;
+
+  /** Returns the names of the directory's entries in ascending order. */
+  List<String> listDirectory(Path directory) throws IOException;
+
+  /** Atomically moves a file or directory, replacing a file at {@code target}. Open handles stay valid. */
+  void rename(Path source, Path target) throws IOException;
+
+  /** Removes a file or an empty directory. Does nothing if it is missing. Open handles stay valid. */
+  void delete(Path path) throws IOException;
+
+  /** Makes the creations, renames and deletions of the directory's entries durable. */
+  void flushDirectory(Path directory) throws IOException;
+
+  /** Creates the file if necessary and locks it until the result is closed or the process ends; empty if locked. */
+  Optional<Closeable> tryLock(Path file) throws IOException;
+
+  /** Returns the total size of the file system that holds {@code directory}. */
+  long getCapacityBytes(Path directory) throws IOException;
+}
