@@ -1,0 +1,69 @@
+package io.tidemark.server.config;
+
+import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.NodeInfo;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The settings of one node. {@link #parse} and {@link #load} validate them.
+ *
+ * @param nodes every member of the cluster, this node included
+ * @param peerAddresses by node id, the addresses that this node dials instead of those in {@code nodes}
+ * @param witnessDirectory where the witness files are; if absent, in the host's default directory
+ * @param diskCapacityBytes the space that the node's logs may use, or 0 to take it from the file system
+ * @param leaderStallTimeout how long a leader's disk may stall before it transfers leadership
+ * @param tailCacheBytes memory for recent entries, which tail readers and followers share
+ * @param maxUnflushedBytes memory for entries that wait for the disk
+ * @param trustDisksAfter how long a log without a quorum waits before it trusts unproven disks; if absent, forever
+ * @param insecure whether the node may listen on a non-loopback address without TLS
+ */
+public record NodeConfig(String clusterId, int nodeId, List<NodeInfo> nodes, Address listenAddress,
+    Map<Integer, Address> peerAddresses, Path dataDirectory, Optional<Path> witnessDirectory, long diskCapacityBytes,
+    int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
+    long tailCacheBytes, long maxUnflushedBytes, long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
+    Optional<Duration> trustDisksAfter, boolean insecure) {
+  /**
+   * Parses settings. Letter case of keys and surrounding spaces do not matter, and relative paths resolve against the
+   * working directory.
+   *
+   * @throws IllegalArgumentException if a key is unknown, repeated or missing, or a value is invalid
+   */
+  public static NodeConfig parse(Map<String, String> settings) {
+    return NodeConfigParser.parse(settings, Path.of(""));
+  }
+
+  /**
+   * Reads a properties file in UTF-8. Relative paths resolve against the directory of the file.
+   *
+   * @throws IllegalArgumentException as {@link #parse} does, with the path of the file in the message
+   */
+  public static NodeConfig load(Path file) throws IOException {
+    return load(file, Map.of());
+  }
+
+  /** Reads a properties file, and replaces some of its values with {@code overrides}. */
+  public static NodeConfig load(Path file, Map<String, String> overrides) throws IOException {
+    try {
+      Map<String, String> settings = ConfigFile.readSettings(file);
+      overrides.forEach((key, value) -> settings.put(NodeSetting.findByKey(key).getKey(), value));
+      return NodeConfigParser.parse(settings, file.toAbsolutePath().resolveSibling(""));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns this node's entry in {@link #nodes}. */
+  public NodeInfo getOwnNode() {
+    return nodes.stream().filter(node -> node.nodeId() == nodeId).findFirst().orElseThrow();
+  }
+
+  /** Returns the address at which this node reaches {@code peer}. */
+  public Address getDialAddress(NodeInfo peer) {
+    return peerAddresses.getOrDefault(peer.nodeId(), peer.address());
+  }
+}

@@ -1,0 +1,89 @@
+package io.tidemark.server.config;
+
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.model.LogSettings;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of a node's configuration, with their defaults. */
+public enum NodeSetting {
+  CLUSTER_ID(null),
+  NODE_ID(null),
+  NODES(null),
+  LISTEN_ADDRESS(""),
+  PEER_ADDRESSES(""),
+  DATA_DIRECTORY(null),
+  WITNESS_DIRECTORY(""),
+  DISK_CAPACITY("0"),
+  EVENT_LOOPS(Integer.toString(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8))),
+  HEARTBEAT_INTERVAL("50ms"),
+  ELECTION_TIMEOUT("300ms"),
+  LEADER_STALL_TIMEOUT("2s"),
+  TAIL_CACHE_BYTES("128MiB"),
+  MAX_UNFLUSHED_BYTES("128MiB"),
+  SCRUB_BYTES_PER_SECOND("8MiB"),
+  DIRECT_IO("true"),
+  REUSE_SEGMENTS("true"),
+
+  /**
+   * Lets a log resume without an operator when three hosts reboot together while another stays away. It is off because
+   * the remaining nodes cannot tell that case from a disk restored from an old copy, where trusting the disk loses
+   * acknowledged records. Turn it on only if disks are never rolled back. See journal/03-restart-rules.md.
+   */
+  TRUST_DISKS_AFTER("off"),
+
+  /**
+   * Lets a node serve other hosts. It is off because connections are neither encrypted nor authenticated, so anyone who
+   * reaches the port can read and delete logs. Turn it on only in a trusted network. See journal/19-command-line.md.
+   */
+  INSECURE("false");
+
+  private final @Nullable String defaultValue;
+
+  NodeSetting(@Nullable String defaultValue) {
+    this.defaultValue = defaultValue;
+  }
+
+  /**
+   * Returns the setting with this key, in any letter case and with any surrounding spaces.
+   *
+   * @throws IllegalArgumentException if there is none; the message suggests the most similar key
+   */
+  public static NodeSetting findByKey(String key) {
+    String normalizedKey = key.strip().toLowerCase(Locale.ROOT);
+    for (NodeSetting setting : values()) {
+      if (setting.getKey().equals(normalizedKey)) {
+        return setting;
+      }
+    }
+    if (LogSettings.DEFAULTS.toMap().containsKey(normalizedKey)) {
+      throw new IllegalArgumentException(Names.quote(key) + " is a log setting, not a node setting; pass it to "
+          + "'tidemark log create LOG --set " + normalizedKey + "=VALUE' or to 'tidemark log update'");
+    }
+    String nearestKey = Arrays.stream(values()).map(NodeSetting::getKey)
+        .max(Comparator.comparingDouble(candidate -> computeSimilarity(candidate, normalizedKey))).orElseThrow();
+    throw new IllegalArgumentException(
+        "unknown node setting " + Names.quote(key) + "; the most similar setting is '" + nearestKey + "'");
+  }
+
+  /** Returns the key as it is written in a configuration file. */
+  public String getKey() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  /** Returns the value of an omitted key, or null if the key is required. */
+  @Nullable
+  String getDefaultValue() {
+    return defaultValue;
+  }
+
+  /** Returns the number of the candidate's character pairs that occur in {@code key}, relative to both lengths. */
+  private static double computeSimilarity(String candidate, String key) {
+    long sharedPairCount = IntStream.range(1, candidate.length())
+        .filter(index -> key.contains(candidate.substring(index - 1, index + 1))).count();
+    return (double) sharedPairCount / (candidate.length() + key.length());
+  }
+}
