@@ -1,0 +1,180 @@
+package io.tidemark.bench.cluster;
+
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.NodeSetting;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A directory with one subdirectory per node. All state is in files, so that any process can open the cluster, and the
+ * nodes outlive the process that started them. The system property {@code tidemark.home} locates the launcher.
+ */
+public final class LocalCluster {
+  /** Written last during creation: a directory that has it is never formatted again. */
+  private static final String CLUSTER_FILE = "cluster.properties";
+  private static final String NODE_COUNT_KEY = "node-count";
+
+  private final Path directory;
+  private final List<LocalNode> nodes;
+
+  private LocalCluster(Path directory, int nodeCount) throws IOException {
+    this.directory = directory.toRealPath();
+    this.nodes = IntStream.rangeClosed(1, nodeCount)
+        .mapToObj(nodeId -> new LocalNode(nodeId, getNodeDirectory(this.directory, nodeId))).toList();
+  }
+
+  /** Returns whether {@code directory} holds a cluster. */
+  public static boolean exists(Path directory) {
+    return Files.isRegularFile(directory.resolve(CLUSTER_FILE));
+  }
+
+  /** Writes the configuration of a new cluster and formats its nodes, without starting them. */
+  public static LocalCluster create(Path directory, ClusterOptions options) throws IOException {
+    List<Map<String, String>> settingsByNode = generateSettings(options);
+    for (NodeInfo node : options.listNodes()) {
+      Path nodeDirectory = getNodeDirectory(directory, node.nodeId());
+      if (Files.exists(nodeDirectory.resolve(LocalNode.CONFIG_FILE))) {
+        throw new IOException("cannot create a cluster in " + directory + ": " + nodeDirectory + " belongs to an "
+            + "earlier cluster; delete it if its data is not needed, or choose another directory");
+      }
+      // Invalid settings and occupied ports must leave nothing behind, so that the corrected command succeeds.
+      NodeConfig.parse(settingsByNode.get(node.nodeId() - 1));
+      NodeProbe.requireFreePort(node.nodeId(), node.address());
+    }
+    var cluster = new LocalCluster(Files.createDirectories(directory), options.nodeCount());
+    List<LaunchedCommand> formatCommands = new ArrayList<>();
+    for (LocalNode node : cluster.nodes) {
+      formatCommands.add(node.launchFormat(settingsByNode.get(node.getNodeId() - 1)));
+    }
+    for (LaunchedCommand command : formatCommands) {
+      command.awaitSuccess();
+    }
+    Files.writeString(directory.resolve(CLUSTER_FILE), NODE_COUNT_KEY + "=" + options.nodeCount() + "\n");
+    return cluster;
+  }
+
+  /** Opens a cluster that {@link #create} made, whether or not its nodes run. */
+  public static LocalCluster open(Path directory) throws IOException {
+    if (!exists(directory)) {
+      throw new IOException(directory + " holds no local cluster (" + CLUSTER_FILE + " is missing); create one with "
+          + "'tidemark cluster start --directory " + directory + "'");
+    }
+    var properties = new Properties();
+    properties.load(new StringReader(Files.readString(directory.resolve(CLUSTER_FILE))));
+    String nodeCount = properties.getProperty(NODE_COUNT_KEY, "").strip();
+    if (!nodeCount.matches("[1-9]\\d{0,3}")) {
+      throw new IOException(
+          directory.resolve(CLUSTER_FILE) + " has an invalid " + NODE_COUNT_KEY + "=" + Names.quote(nodeCount));
+    }
+    return new LocalCluster(directory, Integer.parseInt(nodeCount));
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  /** Returns the nodes in the order of their ids, which start at 1. */
+  public List<LocalNode> getNodes() {
+    return nodes;
+  }
+
+  /** Returns a node, or throws {@link IllegalArgumentException}. */
+  public LocalNode getNode(int nodeId) {
+    if (nodeId < 1 || nodeId > nodes.size()) {
+      throw new IllegalArgumentException(
+          "node " + nodeId + " does not exist: the cluster in " + directory + " has nodes 1 to " + nodes.size());
+    }
+    return nodes.get(nodeId - 1);
+  }
+
+  /** Returns the nodes' addresses as {@code HOST:PORT,...}. */
+  public String getBootstrap() throws IOException {
+    return getNode(1).loadConfig().nodes().stream().map(node -> node.address().toString())
+        .collect(Collectors.joining(","));
+  }
+
+  /** Returns the status of each node. */
+  public List<NodeStatus> getStatus() throws IOException {
+    List<NodeStatus> statuses = new ArrayList<>();
+    for (LocalNode node : nodes) {
+      statuses.add(node.getStatus());
+    }
+    return statuses;
+  }
+
+  /**
+   * Starts the nodes that do not run, and returns once every node can list the logs. On failure, stops the nodes that
+   * this call started.
+   */
+  public void start(Duration timeout) throws IOException {
+    NodeStartup.startNodes(nodes, new NodeRequest.ListLogs(), timeout);
+  }
+
+  /** Stops all nodes, and returns once they have exited. */
+  public void stop() throws IOException {
+    NodeShutdown.stopNodes(nodes);
+  }
+
+  /** Kills all nodes and deletes their files, witnesses included. Other files in the directory remain. */
+  public void destroy() throws IOException {
+    for (LocalNode node : nodes) {
+      node.kill();
+    }
+    for (LocalNode node : nodes) {
+      deleteRecursively(getNodeDirectory(directory, node.getNodeId()));
+    }
+    Files.delete(directory.resolve(CLUSTER_FILE));
+    try (Stream<Path> remainingFiles = Files.list(directory)) {
+      if (remainingFiles.findAny().isEmpty()) {
+        Files.delete(directory);
+      }
+    }
+  }
+
+  private static List<Map<String, String>> generateSettings(ClusterOptions options) {
+    String clusterId = "local-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    List<NodeInfo> members = options.listNodes();
+    String memberList = members.stream().map(node -> node.nodeId() + "@" + node.rack() + "@" + node.address())
+        .collect(Collectors.joining(","));
+    return members.stream().map(node -> {
+      Map<String, String> settings = new HashMap<>(options.settings());
+      settings.put(NodeSetting.CLUSTER_ID.getKey(), clusterId);
+      settings.put(NodeSetting.NODE_ID.getKey(), Integer.toString(node.nodeId()));
+      settings.put(NodeSetting.NODES.getKey(), memberList);
+      settings.put(NodeSetting.DATA_DIRECTORY.getKey(), "data");
+      return settings;
+    }).toList();
+  }
+
+  private static Path getNodeDirectory(Path directory, int nodeId) {
+    return directory.resolve("node-" + nodeId);
+  }
+
+  private static void deleteRecursively(Path root) throws IOException {
+    if (Files.exists(root, LinkOption.NOFOLLOW_LINKS)) {
+      try (Stream<Path> paths = Files.walk(root)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+}

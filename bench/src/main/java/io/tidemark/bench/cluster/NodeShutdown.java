@@ -1,0 +1,63 @@
+package io.tidemark.bench.cluster;
+
+import io.tidemark.protocol.Units;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+
+/** Sends signals to nodes and waits for them to exit. */
+final class NodeShutdown {
+  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
+  private NodeShutdown() {}
+
+  /** Sends SIGTERM to all nodes at once, and SIGKILL to those that have not exited in time. */
+  static void stopNodes(List<LocalNode> nodes) throws IOException {
+    for (LocalNode node : nodes) {
+      Optional<ProcessHandle> process = node.findProcess();
+      if (process.isPresent()) {
+        // A paused process would not handle SIGTERM.
+        sendSignal(process.get(), "CONT");
+        process.get().destroy();
+      }
+    }
+    long deadlineNanos = System.nanoTime() + TERMINATION_TIMEOUT.toNanos();
+    for (LocalNode node : nodes) {
+      if (!waitForExit(node, deadlineNanos)) {
+        killNode(node);
+      }
+    }
+  }
+
+  static void killNode(LocalNode node) throws IOException {
+    node.findProcess().ifPresent(ProcessHandle::destroyForcibly);
+    if (!waitForExit(node, System.nanoTime() + KILL_TIMEOUT.toNanos())) {
+      throw new IOException("node " + node.getNodeId() + " still runs " + Units.formatDuration(KILL_TIMEOUT)
+          + " after SIGKILL; it may be blocked on a stalled disk");
+    }
+  }
+
+  /** Sends a signal for which the JDK has no method. */
+  static void sendSignal(ProcessHandle process, String signal) throws IOException {
+    Process shell = new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + process.pid()).start();
+    if (shell.onExit().join().exitValue() != 0 && process.isAlive()) {
+      throw new IOException("cannot send SIG" + signal + " to process " + process.pid() + ": "
+          + new String(shell.getErrorStream().readAllBytes(), StandardCharsets.UTF_8).strip());
+    }
+  }
+
+  private static boolean waitForExit(LocalNode node, long deadlineNanos) throws IOException {
+    while (node.findProcess().isPresent()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+    return true;
+  }
+}
