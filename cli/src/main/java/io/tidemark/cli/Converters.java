@@ -1,0 +1,94 @@
+package io.tidemark.cli;
+
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Units;
+import io.tidemark.protocol.message.LogRequest;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.Locale;
+import java.util.function.Function;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Converts arguments, so that an invalid one is a usage error before any request is sent. */
+public final class Converters {
+  private Converters() {}
+
+  /** A positive duration with a unit. */
+  public static final class TimeoutConverter implements ITypeConverter<Duration> {
+    private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
+
+    @Override
+    public Duration convert(String text) {
+      Duration timeout = parseArgument(text, Units::parseDuration);
+      if (timeout.isZero() || timeout.compareTo(MAX_TIMEOUT) > 0) {
+        throw new TypeConversionException(Names.quote(text) + " is outside [1ms, " + MAX_TIMEOUT.toDays() + "d]");
+      }
+      return timeout;
+    }
+  }
+
+  /** A size in bytes, with an optional unit. */
+  public static final class SizeConverter implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      return parseArgument(text, Units::parseSize);
+    }
+  }
+
+  /** The name of a log, session, consumer or snapshot kind. */
+  public static final class NameConverter implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) {
+      return parseArgument(text, name -> Names.requireValidName("name", name));
+    }
+  }
+
+  /** An offset, id or count. Negative numbers have special meanings in the protocol and must not get there. */
+  public static final class NonNegativeConverter implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      if (!text.strip().matches("\\d{1,18}")) {
+        throw new TypeConversionException(Names.quote(text) + " is not a non-negative integer of at most 18 digits");
+      }
+      return Long.valueOf(text.strip());
+    }
+  }
+
+  /** An offset, {@code floor} or {@code end}. */
+  public static final class StartOffsetConverter implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      return switch (text.toLowerCase(Locale.ROOT)) {
+        case "floor" -> LogRequest.FROM_FLOOR;
+        case "end" -> LogRequest.FROM_END;
+        default -> new NonNegativeConverter().convert(text);
+      };
+    }
+  }
+
+  /** An ISO 8601 time with a zone offset, or a duration that is counted back from now. */
+  public static final class TimeConverter implements ITypeConverter<Instant> {
+    @Override
+    public Instant convert(String text) {
+      try {
+        return text.contains(":")
+            ? OffsetDateTime.parse(text.strip().replace(' ', 'T')).toInstant()
+            : Instant.now().minus(Units.parseDuration(text));
+      } catch (DateTimeParseException | IllegalArgumentException _) {
+        throw new TypeConversionException(Names.quote(text) + " is neither a time with a zone, such as "
+            + "2030-01-31T08:00:00Z, nor a duration before now, such as 2h");
+      }
+    }
+  }
+
+  private static <T> T parseArgument(String text, Function<String, T> parser) {
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
+  }
+}

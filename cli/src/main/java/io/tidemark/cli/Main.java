@@ -1,0 +1,54 @@
+package io.tidemark.cli;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.util.Arrays;
+import java.util.Set;
+import picocli.CommandLine;
+
+/** The entry point of {@code bin/tidemark}. */
+public final class Main {
+  private static final Set<String> LOGGING_SUBCOMMANDS = Set.of("server", "bench", "demo");
+  private static final Set<String> OPTIONS_WITH_VALUES = Set.of("--timeout", "--cluster", "--bootstrap");
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    if (!LOGGING_SUBCOMMANDS.contains(findSubcommandName(arguments)) && System.getenv("TIDEMARK_LOG_LEVEL") == null) {
+      // Initializing Logback takes longer than most commands do.
+      System.setProperty("slf4j.provider", "org.slf4j.helpers.NOP_FallbackServiceProvider");
+      System.setProperty("slf4j.internal.verbosity", "WARN");
+    }
+    // Unlike System.out, this stream reports a failed write.
+    var output = new Output(new FileOutputStream(FileDescriptor.out), System.err, hasJsonOption(arguments));
+    System.exit(executeCommand(output, arguments));
+  }
+
+  /** Runs one command line and returns its exit status. */
+  static int executeCommand(Output output, String... arguments) {
+    var commandLine = new CommandLine(new RootCommand(output));
+    RootCommand.addSubcommands(commandLine, findSubcommandName(arguments));
+    var reporter = new FailureReporter(output);
+    return commandLine
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setUsageHelpLongOptionsMaxWidth(28)
+        .setParameterExceptionHandler((failure, _) -> reporter.reportUsageError(failure))
+        .setExecutionExceptionHandler((failure, _, _) -> reporter.reportFailure(failure))
+        .execute(arguments);
+  }
+
+  /** Inspects the raw arguments, because a usage error can end parsing before it reaches the option. */
+  static boolean hasJsonOption(String... arguments) {
+    return Arrays.stream(arguments).takeWhile(argument -> !argument.equals("--"))
+        .anyMatch(argument -> argument.equals("--json") || argument.equalsIgnoreCase("--json=true"));
+  }
+
+  private static String findSubcommandName(String[] arguments) {
+    int index = 0;
+    while (index < arguments.length && arguments[index].startsWith("-")) {
+      index += OPTIONS_WITH_VALUES.contains(arguments[index]) ? 2 : 1;
+    }
+    return index < arguments.length ? arguments[index] : "";
+  }
+}

@@ -1,0 +1,120 @@
+package io.tidemark.cli.cluster;
+
+import io.tidemark.bench.cluster.LocalCluster;
+import io.tidemark.bench.cluster.LocalNode;
+import io.tidemark.bench.cluster.NodeStatus;
+import io.tidemark.cli.BaseCommand;
+import io.tidemark.cli.JsonObject;
+import io.tidemark.cli.Table;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code tidemark cluster}. */
+@Command(name = "cluster", description = "Run a cluster on this machine, one process per node.",
+    subcommands = {ClusterStartCommand.class, ClusterCommands.Status.class, ClusterCommands.StartNode.class,
+        ClusterCommands.StopNode.class, ClusterCommands.Stop.class, ClusterCommands.Destroy.class})
+public final class ClusterCommands {
+  private ClusterCommands() {}
+
+  /** A command on the cluster in {@code --directory}. */
+  abstract static class DirectoryCommand extends BaseCommand {
+    static final Duration DEFAULT_START_TIMEOUT = Duration.ofSeconds(60);
+
+    @Option(names = "--directory", paramLabel = "DIRECTORY",
+        description = "The cluster's directory. Default: that of --cluster.")
+    private @Nullable Path directory;
+
+    final Path getDirectory() {
+      return Optional.ofNullable(directory).or(this::findClusterDirectory)
+          .orElseThrow(() -> createUsageError("Missing required option: '--directory=DIRECTORY'"));
+    }
+
+    final LocalCluster openCluster() throws IOException {
+      return LocalCluster.open(getDirectory());
+    }
+
+    final void printStatus(List<NodeStatus> nodes) {
+      getOutput().printList(nodes,
+          node -> JsonObject.fromRecord(node).put("running", node.isRunning()).put("kafka_address", null)
+              .put("http_address", null),
+          new Table("NODE", "RACK", "STATE", "PID", "ADDRESS", "DATA DIRECTORY"),
+          (table, node) -> table.addRow(node.nodeId(), node.rack(), node.isRunning() ? "running" : "stopped",
+              node.isRunning() ? node.pid().getAsLong() : null, node.address(), node.dataDirectory()));
+    }
+  }
+
+  @Command(name = "status", description = "Show each node's process, address and data directory.")
+  static final class Status extends DirectoryCommand {
+    @Override
+    protected void run() throws IOException {
+      printStatus(openCluster().getStatus());
+    }
+  }
+
+  @Command(name = "start-node", description = "Start one node, and return once it listens, with or without a majority. "
+      + "If its data directory was deleted, it starts empty and recovers from its peers.")
+  static final class StartNode extends DirectoryCommand {
+    @Option(names = "--node", required = true, paramLabel = "N", description = "The node's id.")
+    private int nodeId;
+
+    @Override
+    protected void run() throws IOException {
+      LocalNode node = openCluster().getNode(nodeId);
+      node.start(getTimeout(DEFAULT_START_TIMEOUT));
+      printStatus(List.of(node.getStatus()));
+    }
+  }
+
+  @Command(name = "stop-node", description = "Stop one node, and return once its process has exited.")
+  static final class StopNode extends DirectoryCommand {
+    @Option(names = "--node", required = true, paramLabel = "N", description = "The node's id.")
+    private int nodeId;
+
+    @Option(names = "--kill", description = "Send SIGKILL instead of SIGTERM.")
+    private boolean kill;
+
+    @Override
+    protected void run() throws IOException {
+      LocalNode node = openCluster().getNode(nodeId);
+      if (kill) {
+        node.kill();
+      } else {
+        node.stop();
+      }
+      printStatus(List.of(node.getStatus()));
+    }
+  }
+
+  @Command(name = "stop", description = "Stop all nodes and keep their data.")
+  static final class Stop extends DirectoryCommand {
+    @Override
+    protected void run() throws IOException {
+      LocalCluster cluster = openCluster();
+      cluster.stop();
+      printStatus(cluster.getStatus());
+    }
+  }
+
+  @Command(name = "destroy", description = "Stop all nodes and delete their data, configuration and witness files.")
+  static final class Destroy extends DirectoryCommand {
+    @Option(names = "--yes", description = "Confirm that every log of the cluster is deleted.")
+    private boolean confirmed;
+
+    @Override
+    protected void run() throws IOException {
+      LocalCluster cluster = openCluster();
+      if (!confirmed) {
+        throw createUsageError("this deletes every log in " + cluster.getDirectory() + "; pass --yes to confirm");
+      }
+      cluster.destroy();
+      getOutput().printResult(new JsonObject().put("directory", cluster.getDirectory()).put("destroyed", true),
+          "Destroyed the cluster in " + cluster.getDirectory() + ".");
+    }
+  }
+}

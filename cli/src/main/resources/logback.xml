@@ -1,0 +1,13 @@
+<configuration>
+  <appender name="standard-error" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <!-- One line per event: line breaks in a message or a stack trace become separators. -->
+      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %logger{0}: %replace(%replace(%msg%n%ex){'\s+$', ''}){'\p{Cc}+', ' | '}%nopex%n</pattern>
+    </encoder>
+  </appender>
+  <logger name="io.netty" level="WARN"/>
+  <root level="${TIDEMARK_LOG_LEVEL:-INFO}">
+    <appender-ref ref="standard-error"/>
+  </root>
+</configuration>
