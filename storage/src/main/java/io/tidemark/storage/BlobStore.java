@@ -24,7 +24,7 @@ public interface BlobStore {
   /** Streams one blob to disk. Several writers may have the same name. Ends with one commit or abort. */
   interface Writer {
     /**
-     * Queues the readable bytes of {@code chunk}, which the writer retains as long as it needs. The caller bounds memory
+     * Queues the readable bytes of {@code chunk}, which the writer retains as long as needed. The caller bounds memory
      * by waiting for {@code onWritten}; these callbacks run in order.
      */
     void appendChunk(ByteBuf chunk, Runnable onWritten);
