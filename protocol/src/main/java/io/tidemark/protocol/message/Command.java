@@ -97,7 +97,17 @@ public sealed interface Command {
   @WireTag(33)
   record RecordTrustedDisk(int nodeId, String reason) implements RetentionCommand {}
 
-  /** Sets the log's byte budget, as the controller divided it. Answered with {@link Response.Settings}. */
+  /**
+   * Sets the log's byte budget, as the controller divided it. Answered with {@link Response.Settings}.
+   *
+   * @param controllerTerm the metadata log's term; a log refuses a term below one that it has seen
+   * @param canGrow whether the shared space has room, so that the log waits for more before it evicts or refuses
+   */
   @WireTag(34)
-  record SetBudget(long budgetBytes) implements RetentionCommand {}
+  record SetBudget(long budgetBytes, long controllerTerm, boolean canGrow) implements RetentionCommand {
+    /** Creates the command of a sender that has no term. */
+    public SetBudget(long budgetBytes) {
+      this(budgetBytes, 0, false);
+    }
+  }
 }

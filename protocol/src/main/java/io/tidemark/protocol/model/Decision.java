@@ -13,13 +13,14 @@ import java.util.Map;
  * @param snapshots the snapshots that justified the floor
  * @param replicasLeftBehind the nodes that had not stored the entries below the new floor
  * @param previousHash the {@code hash} of the previous decision, or empty for the first
- * @param hash lowercase hexadecimal SHA-256 of all other components
+ * @param hash lowercase hexadecimal SHA-256 of all other components, as {@link DecisionChain} defines it
  */
 public record Decision(long decisionId, Type type, long timeMillis, String actor, String subject, String reason,
     long previousFloorOffset, long floorOffset, long freedBytes, Map<String, Long> checkpoints,
     List<SnapshotInfo> snapshots, List<Integer> replicasLeftBehind, String previousHash, String hash) {
   /** What was decided. */
   public enum Type {
-    FLOOR_ADVANCE, EVICTION, UNREGISTRATION, POLICY_CHANGE, LOG_DELETION, REFUSAL_START, REFUSAL_END, DISK_TRUSTED
+    FLOOR_ADVANCE, EVICTION, UNREGISTRATION, POLICY_CHANGE, LOG_DELETION, REFUSAL_START, REFUSAL_END, DISK_TRUSTED,
+    DECISION_EXPIRY
   }
 }

@@ -1,0 +1,80 @@
+package io.tidemark.core.retention;
+
+import io.tidemark.core.log.SegmentTable;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Units;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import java.util.Optional;
+
+/** The leader's checks of the byte budget before it adds an entry to the log. */
+record Admission(RetentionData data, SegmentTable segments, long endBytePosition) {
+  /** Of the reserve of 5%, the part that any control entry may use. */
+  private static final int CONTROL_RESERVE_PERCENT = 2;
+  private static final long MIN_CONTROL_RESERVE_BYTES = 256 << 10;
+  private static final int UPLOAD_LIMIT_PERCENT = 99;
+
+  /**
+   * Returns why an append that exceeds the refusal threshold is not accepted. It is refused for good only under a
+   * committed decision and while no cut is possible; until then the client retries.
+   */
+  Failure createAppendFailure() {
+    if (data.refusal.isEmpty() || isCutPossible()) {
+      return Failure.of(ErrorCode.OVERLOADED,
+          "log '" + data.getLogName() + "' has used its budget and is freeing space; retry the append");
+    }
+    return createDiskFull("refuses appends (decision " + data.refusal.get().decisionId() + ")");
+  }
+
+  Optional<Failure> checkCommand(Command command) {
+    long pinnedBytes = data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition);
+    if (command instanceof Command.BeginSnapshot begin) {
+      SnapshotCatalog snapshots = data.snapshots;
+      long spareBytes = snapshots.getReservedBytes() - snapshots.getStoredBytes() - snapshots.getUploadBytes();
+      long availableBytes = data.budget.getPercentage(UPLOAD_LIMIT_PERCENT) - pinnedBytes + spareBytes;
+      return begin.sizeBytes() > Math.max(0, availableBytes)
+          ? Optional.of(SnapshotCommands.createUploadTooLarge(data, begin.sizeBytes(), availableBytes))
+          : Optional.empty();
+    }
+    if (command instanceof Command.SetBudget change && change.budgetBytes() < data.budget.totalBytes()
+        && pinnedBytes >= new Budget(change.budgetBytes(), data.budget.settings()).getEvictionBytes()) {
+      return Optional.of(createDiskFull("cannot shrink to " + Units.formatSize(change.budgetBytes())));
+    }
+    long reserveBytes = Math.max(MIN_CONTROL_RESERVE_BYTES, data.budget.getPercentage(CONTROL_RESERVE_PERCENT));
+    boolean isReserveUsed = pinnedBytes > data.budget.getRefusalBytes()
+        && data.refusal.filter(refusal -> endBytePosition - refusal.bytePosition() > reserveBytes).isPresent();
+    return isReserveUsed && !canReleaseSpace(command)
+        ? Optional.of(createDiskFull("accepts only commands that can free space"))
+        : Optional.empty();
+  }
+
+  private boolean canReleaseSpace(Command command) {
+    return switch (command) {
+      case Command.Checkpoint checkpoint -> findHolder(checkpoint.name())
+          .filter(holder -> checkpoint.offset() > holder.getCheckpointOffset()).isPresent();
+      case Command.OpenConsumer open -> findHolder(open.name()).isPresent();
+      case Command.SessionCommand _,Command.RegisterConsumer _,Command.RewindConsumer _ -> false;
+      default -> true;
+    };
+  }
+
+  /** Returns the consumer if it is registered and needs the log's first segment. */
+  private Optional<ConsumerRecord> findHolder(String name) {
+    return Optional.ofNullable(data.consumers.get(name)).filter(consumer -> consumer.isRegistered()
+        && segments.findSegment(consumer.getCheckpointOffset()) == segments.findSegment(data.floorOffset));
+  }
+
+  private boolean isCutPossible() {
+    return segments.findSegment(data.getSafeLimit()) > segments.findSegment(data.floorOffset);
+  }
+
+  private Failure createDiskFull(String consequence) {
+    String logName = data.getLogName();
+    String release = data.listLimits().stream().findFirst()
+        .map(limit -> "release it with '" + limit.listReleaseCommands(logName).getFirst() + "', or ").orElse("");
+    return Failure.of(ErrorCode.DISK_FULL, "log '" + logName + "' " + consequence + ": it needs "
+        + Units.formatSize(data.getUsedBytes(segments, data.floorOffset, endBytePosition)) + " of its budget of "
+        + Units.formatSize(data.budget.totalBytes()) + ", and its floor is held by " + data.describeHolder() + "; "
+        + release + "raise max-bytes");
+  }
+}

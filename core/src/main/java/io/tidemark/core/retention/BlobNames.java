@@ -1,0 +1,35 @@
+package io.tidemark.core.retention;
+
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+
+/** The names under which a replica stores the bytes of snapshots and decision archives. */
+public final class BlobNames {
+  private static final String SNAPSHOT_PREFIX = "snapshot-";
+  private static final String ARCHIVE_PREFIX = "decisions-";
+  private static final Pattern NUMBER = Pattern.compile("\\d{1,18}");
+
+  private BlobNames() {}
+
+  public static String formatSnapshotName(long snapshotId) {
+    return SNAPSHOT_PREFIX + snapshotId;
+  }
+
+  public static String formatArchiveName(long archiveIndex) {
+    return ARCHIVE_PREFIX + archiveIndex;
+  }
+
+  public static OptionalLong parseSnapshotId(String name) {
+    return parseNumber(name, SNAPSHOT_PREFIX);
+  }
+
+  public static OptionalLong parseArchiveIndex(String name) {
+    return parseNumber(name, ARCHIVE_PREFIX);
+  }
+
+  private static OptionalLong parseNumber(String name, String prefix) {
+    return name.startsWith(prefix) && NUMBER.matcher(name.substring(prefix.length())).matches()
+        ? OptionalLong.of(Long.parseLong(name.substring(prefix.length())))
+        : OptionalLong.empty();
+  }
+}

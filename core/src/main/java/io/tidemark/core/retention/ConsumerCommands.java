@@ -1,0 +1,160 @@
+package io.tidemark.core.retention;
+
+import static io.tidemark.core.retention.RefusedException.validateName;
+import static io.tidemark.core.retention.RefusedException.validateText;
+
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Decision;
+
+/** Applies the commands that change consumers. Each method validates before its first change. */
+record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
+  /** Evicted consumers count too, because they stay listed. */
+  static final int MAX_CONSUMER_COUNT = 4096;
+
+  Response registerConsumer(Command.RegisterConsumer command) {
+    String name = validateName("consumer name", command.name());
+    validateText("owner", command.owner());
+    if (!command.snapshotKind().isEmpty()) {
+      SnapshotCommands.validateKind(command.snapshotKind());
+    }
+    ConsumerRecord existing = data.consumers.get(name);
+    if (existing != null && existing.isRegistered()) {
+      throw new RefusedException(ErrorCode.CONSUMER_EXISTS, describeConsumer(data, name) + " is already registered at "
+          + "checkpoint " + existing.getCheckpointOffset() + "; open, rewind or unregister it");
+    }
+    if (existing == null && data.consumers.size() >= MAX_CONSUMER_COUNT) {
+      throw new RefusedException(ErrorCode.LIMIT_EXCEEDED, "log '" + data.getLogName() + "' has the maximum of "
+          + MAX_CONSUMER_COUNT + " consumers, evicted ones included; unregister one to register '" + name + "'");
+    }
+    ConsumerRecord.Progress start = resolveStart(command.fromOffset(), command.snapshotKind());
+    return storeConsumer(new ConsumerRecord(name, entry.index(), command.evictable(), command.snapshotKind(),
+        command.owner(), 0, start, start, start));
+  }
+
+  Response openConsumer(Command.OpenConsumer command) {
+    return storeConsumer(requireRegistered(data, command.name()).withEpoch(entry.index()));
+  }
+
+  Response moveCheckpoint(Command.Checkpoint command) {
+    ConsumerRecord consumer = requireRegistered(data, command.name());
+    if (command.epoch() != Command.Checkpoint.ANY_EPOCH && command.epoch() != consumer.epoch()) {
+      throw new RefusedException(ErrorCode.CONSUMER_FENCED, describeConsumer(data, consumer.name()) + " has epoch "
+          + consumer.epoch() + ", not " + command.epoch() + ": it was opened elsewhere or rewound; stop this instance");
+    }
+    long previousOffset = consumer.getCheckpointOffset();
+    if (command.offset() < previousOffset) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "offset " + command.offset() + " is below the checkpoint "
+          + previousOffset + " of " + describeConsumer(data, consumer.name()) + "; only a rewind moves it back");
+    }
+    requireReadable(data, entry, command.offset(), consumer.snapshotKind());
+    if (command.offset() > previousOffset) {
+      data.putConsumer(consumer.withProgress(ConsumerRecord.Progress.createAt(entry, command.offset())));
+      if (data.snapshots.hasSnapshotAt(previousOffset)) {
+        data.removeObsoleteSnapshots();
+      }
+    }
+    return Response.DONE;
+  }
+
+  Response rewindConsumer(Command.RewindConsumer command) {
+    ConsumerRecord consumer = requireRegistered(data, command.name());
+    ConsumerRecord.Progress start = resolveStart(command.offset(), consumer.snapshotKind());
+    if (start.offset() > consumer.getCheckpointOffset()) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "offset " + start.offset() + " is above the checkpoint "
+          + consumer.getCheckpointOffset() + " of " + describeConsumer(data, consumer.name())
+          + "; commit a checkpoint to move it forward");
+    }
+    return storeConsumer(consumer.withRewind(start, entry.index()));
+  }
+
+  Response evictConsumer(Command.EvictConsumer command) {
+    ConsumerRecord consumer = requireRegistered(data, command.name());
+    if (validateText("reason", command.reason()).isBlank()) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "reason is blank; an eviction's record needs one");
+    }
+    LogExtent extent = LogExtent.approximateAt(entry);
+    Response.Eviction preview = previewEviction(data, consumer, extent);
+    ConsumerRecord evicted = recordEviction(consumer, command.reason());
+    data.removeObsoleteSnapshots();
+    return new Response.Eviction(evicted.toInfo(extent, data.originTimeMillis), evicted.evictionDecisionId(),
+        preview.safeLimitOffset(), preview.releasedBytes(), preview.snapshot());
+  }
+
+  ConsumerRecord recordEviction(ConsumerRecord consumer, String reason) {
+    ConsumerRecord evicted = consumer.withEviction(
+        new DecisionWriter(data, entry, actor).addDecision(Decision.Type.EVICTION, consumer.name(), reason));
+    data.putConsumer(evicted);
+    return evicted;
+  }
+
+  Response unregisterConsumer(Command.UnregisterConsumer command) {
+    ConsumerRecord consumer = requireKnown(data, command.name());
+    new DecisionWriter(data, entry, actor).addDecision(Decision.Type.UNREGISTRATION, consumer.name(),
+        "unregistered at checkpoint " + consumer.getCheckpointOffset());
+    data.consumers.remove(consumer.name());
+    data.removeObsoleteSnapshots();
+    return Response.DONE;
+  }
+
+  static Response.Eviction previewEviction(RetentionData data, ConsumerRecord consumer, LogExtent extent) {
+    long limit = Math.min(extent.getEndOffset(), data.computeSafeLimit(other -> other.name().equals(consumer.name())));
+    return new Response.Eviction(consumer.toInfo(extent, data.originTimeMillis), 0, limit,
+        extent.estimateBytesFrom(data.getSafeLimit()) - extent.estimateBytesFrom(limit),
+        data.snapshots.findRestorable(consumer.snapshotKind()));
+  }
+
+  static ConsumerRecord requireRegistered(RetentionData data, String name) {
+    ConsumerRecord consumer = requireKnown(data, name);
+    if (!consumer.isRegistered()) {
+      throw new RefusedException(ReadFailures.createEvicted(data, consumer));
+    }
+    return consumer;
+  }
+
+  /** Refuses an offset outside the range from the floor to the visible offset, both included. */
+  static void requireReadable(RetentionData data, EntryHeader entry, long offset, String snapshotKind) {
+    if (offset < 0) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "offset " + offset + " is negative");
+    }
+    if (offset < data.floorOffset) {
+      throw new RefusedException(ReadFailures.createBelowFloor(data, offset, snapshotKind));
+    }
+    if (offset > entry.firstOffset()) {
+      throw new RefusedException(ErrorCode.OFFSET_OUT_OF_RANGE, "offset " + offset + " is beyond the end of log '"
+          + data.getLogName() + "'; use an offset in [" + data.floorOffset + ", " + entry.firstOffset() + "]");
+    }
+  }
+
+  private static ConsumerRecord requireKnown(RetentionData data, String name) {
+    ConsumerRecord consumer = data.consumers.get(validateName("consumer name", name));
+    if (consumer == null) {
+      throw new RefusedException(ErrorCode.UNKNOWN_CONSUMER,
+          describeConsumer(data, name) + " does not exist; register it with 'tidemark consumer register'");
+    }
+    return consumer;
+  }
+
+  private static String describeConsumer(RetentionData data, String name) {
+    return "consumer '" + name + "' of log '" + data.getLogName() + "'";
+  }
+
+  private ConsumerRecord.Progress resolveStart(long requestedOffset, String snapshotKind) {
+    long offset = requestedOffset;
+    if (offset == LogRequest.FROM_FLOOR) {
+      offset = data.floorOffset;
+    } else if (offset == LogRequest.FROM_END) {
+      offset = entry.firstOffset();
+    }
+    requireReadable(data, entry, offset, snapshotKind);
+    return ConsumerRecord.Progress.createAt(entry, offset);
+  }
+
+  private Response storeConsumer(ConsumerRecord consumer) {
+    data.putConsumer(consumer);
+    return new Response.ConsumerResult(consumer.toInfo(LogExtent.approximateAt(entry), data.originTimeMillis));
+  }
+}

@@ -1,0 +1,64 @@
+package io.tidemark.core.retention;
+
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.protocol.model.ConsumerInfo;
+
+/**
+ * The replicated state of one consumer.
+ *
+ * @param epoch the index of the entry that last fenced the consumer, so that no epoch repeats, even under a reused name
+ * @param evictionDecisionId the decision that evicted the consumer, or 0 while it is registered
+ * @param current the checkpoint, and when it last moved
+ * @param recent an earlier value of {@code current}, replaced every {@link #SAMPLE_INTERVAL_MILLIS}
+ * @param baseline the previous value of {@code recent}; the trend of the lag is measured from it
+ */
+record ConsumerRecord(String name, long epoch, boolean evictable, String snapshotKind, String owner,
+    long evictionDecisionId, Progress current, Progress recent, Progress baseline) {
+  private static final long SAMPLE_INTERVAL_MILLIS = 5_000;
+
+  /** A checkpoint, with the end of the log and the time at which it was committed. */
+  record Progress(long offset, long endOffset, long timeMillis) {
+    static Progress createAt(EntryHeader entry, long offset) {
+      return new Progress(offset, entry.firstOffset(), entry.timeMillis());
+    }
+  }
+
+  long getCheckpointOffset() {
+    return current.offset();
+  }
+
+  boolean isRegistered() {
+    return evictionDecisionId == 0;
+  }
+
+  /** Returns whether a cut to {@code targetOffset} evicts this consumer. */
+  boolean isEvictableBelow(long targetOffset) {
+    return isRegistered() && evictable && getCheckpointOffset() < targetOffset;
+  }
+
+  ConsumerRecord withEpoch(long newEpoch) {
+    return new ConsumerRecord(name, newEpoch, evictable, snapshotKind, owner, evictionDecisionId, current, recent,
+        baseline);
+  }
+
+  ConsumerRecord withEviction(long decisionId) {
+    return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, decisionId, current, recent, baseline);
+  }
+
+  ConsumerRecord withProgress(Progress next) {
+    boolean isSampleDue = next.timeMillis() - recent.timeMillis() >= SAMPLE_INTERVAL_MILLIS;
+    return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, evictionDecisionId, next,
+        isSampleDue ? next : recent, isSampleDue ? recent : baseline);
+  }
+
+  ConsumerRecord withRewind(Progress start, long newEpoch) {
+    return new ConsumerRecord(name, newEpoch, evictable, snapshotKind, owner, evictionDecisionId, start, start, start);
+  }
+
+  ConsumerInfo toInfo(LogExtent extent, long originTimeMillis) {
+    long offset = getCheckpointOffset();
+    return new ConsumerInfo(name, isRegistered() ? ConsumerInfo.State.REGISTERED : ConsumerInfo.State.EVICTED, offset,
+        epoch, evictable, snapshotKind, owner, extent.getEndOffset() - offset, extent.estimateBytesFrom(offset),
+        extent.estimateAgeMillis(offset, originTimeMillis), evictionDecisionId);
+  }
+}

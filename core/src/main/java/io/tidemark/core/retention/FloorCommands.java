@@ -1,0 +1,70 @@
+package io.tidemark.core.retention;
+
+import static io.tidemark.core.Invariants.checkInvariant;
+
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Applies the commands that move the floor. No other code changes it. */
+record FloorCommands(RetentionData data, EntryHeader entry) {
+  /** Applies a trim that no leader added its facts to. */
+  Response trimLog(String actor, long toOffset) {
+    LogExtent extent = LogExtent.approximateAt(entry);
+    return advanceFloor(new LeaderCommand.AdvanceFloor(toOffset, actor, RetentionPlanner.TRIM_REASON,
+        new LeaderCommand.CutFacts(0, entry.firstOffset(), extent.estimateBytesFrom(0), Map.of())));
+  }
+
+  Response advanceFloor(LeaderCommand.AdvanceFloor command) {
+    if (command.toOffset() < 0) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "offset " + command.toOffset() + " is negative");
+    }
+    long previousOffset = data.floorOffset;
+    long reachableOffset = Math.min(command.toOffset(), entry.firstOffset());
+    long newOffset = Math.min(reachableOffset, data.getSafeLimit());
+    String limitedBy = newOffset < reachableOffset ? data.describeHolder() : "";
+    if (newOffset > previousOffset) {
+      moveFloor(newOffset, command.actor(), command.reason(), command.facts());
+    }
+    return new Response.Trimmed(data.floorOffset, previousOffset, limitedBy);
+  }
+
+  Response evictForSpace(LeaderCommand.EvictForSpace command) {
+    long targetOffset = command.facts().toOffset();
+    Predicate<ConsumerRecord> isVictim = consumer -> consumer.isEvictableBelow(targetOffset);
+    boolean isPlanCurrent = data.floorOffset == command.facts().fromOffset()
+        && data.budget.totalBytes() == command.budgetBytes() && targetOffset <= entry.firstOffset();
+    if (isPlanCurrent && data.getSafeLimit() < targetOffset && data.computeSafeLimit(isVictim) >= targetOffset) {
+      ConsumerCommands consumers = new ConsumerCommands(data, entry, DecisionWriter.SYSTEM_ACTOR);
+      for (ConsumerRecord victim : data.consumers.values().stream().filter(isVictim).toList()) {
+        consumers.recordEviction(victim, command.reason());
+      }
+      moveFloor(targetOffset, DecisionWriter.SYSTEM_ACTOR, command.reason(), command.facts());
+    }
+    return Response.DONE;
+  }
+
+  private void moveFloor(long newOffset, String actor, String reason, LeaderCommand.CutFacts facts) {
+    long previousOffset = data.floorOffset;
+    long safeLimit = Math.min(entry.firstOffset(), data.computeSafeLimit(_ -> false));
+    checkInvariant(newOffset > previousOffset && newOffset <= safeLimit,
+        "floor %s must rise and stay at or below the safe limit %s", newOffset, safeLimit);
+    data.floorOffset = newOffset;
+    if (data.hasPositionPolicy()) {
+      data.snapshots.addSnapshot(new SnapshotInfo(entry.index(), SnapshotInfo.Form.POSITION,
+          SnapshotCatalog.POSITION_KIND, newOffset, 0, "", "", entry.timeMillis(), DecisionWriter.SYSTEM_ACTOR));
+    }
+    data.removeObsoleteSnapshots();
+    // An entry between the plan and this one may have changed the range, so the planned size is scaled to it.
+    double fraction = (double) (newOffset - previousOffset) / Math.max(1, facts.toOffset() - facts.fromOffset());
+    List<Integer> replicasLeftBehind = facts.durableOffsets().entrySet().stream()
+        .filter(replica -> replica.getValue() < newOffset).map(Map.Entry::getKey).sorted().toList();
+    new DecisionWriter(data, entry, actor).addDecision(Decision.Type.FLOOR_ADVANCE, data.getLogName(), reason,
+        previousOffset, Math.round(facts.freedBytes() * fraction), replicasLeftBehind);
+  }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.core.retention;
+
+import io.tidemark.protocol.model.RetentionExplanation;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * An offset that the floor may not pass.
+ *
+ * @param name the consumer's name or the snapshot kind; empty for the snapshot of any kind that every cut needs
+ * @param exists false for a snapshot that has not been published, whose {@code offset} is then the floor
+ */
+record FloorLimit(RetentionExplanation.Type type, String name, long offset, boolean exists) {
+  /** Among equal offsets, a limit that needs an operator comes before one that the log removes by itself. */
+  static final Comparator<FloorLimit> ORDER = Comparator.comparingLong(FloorLimit::offset)
+      .thenComparing(limit -> limit.type == RetentionExplanation.Type.EVICTABLE_CONSUMER)
+      .thenComparing(FloorLimit::type).thenComparing(FloorLimit::name);
+
+  boolean isSnapshot() {
+    return type == RetentionExplanation.Type.SNAPSHOT;
+  }
+
+  String formatDescription() {
+    String snapshot = name.isEmpty() ? "snapshot" : "snapshot of kind '" + name + "'";
+    return switch (type) {
+      case PROTECTED_CONSUMER -> "protected consumer '" + name + "' at checkpoint " + offset;
+      case EVICTABLE_CONSUMER -> "evictable consumer '" + name + "' at checkpoint " + offset;
+      case SNAPSHOT -> exists ? "the newest " + snapshot + " at offset " + offset : "the absence of a " + snapshot;
+    };
+  }
+
+  /** Returns command lines, each of which releases this limit. */
+  List<String> listReleaseCommands(String logName) {
+    if (!isSnapshot()) {
+      return List.of("tidemark consumer evict " + logName + " " + name + " --reason TEXT",
+          "tidemark consumer checkpoint " + logName + " " + name + " OFFSET");
+    }
+    String publish = "tidemark snapshot publish " + logName + " --offset OFFSET --file FILE";
+    return name.isEmpty()
+        ? List.of(publish, "tidemark log update " + logName + " --set snapshot-policy=position")
+        : List.of(publish + " --kind " + name);
+  }
+}

@@ -1,0 +1,49 @@
+package io.tidemark.core.retention;
+
+import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.message.Response;
+import java.util.Map;
+
+/**
+ * A retention command that a leader proposes from its local facts. It is stored in the log, so its encoding is a disk
+ * format. Applying one checks it again against the replicated state, because other entries may precede it.
+ */
+public sealed interface LeaderCommand {
+  /**
+   * What the leader knew when it planned a cut; it goes into the decision record and decides nothing.
+   *
+   * @param freedBytes the size of the segments that moving the floor from {@code fromOffset} to {@code toOffset} frees
+   * @param durableOffsets the durable offset of each voter that is known to be below {@code toOffset}, by node id
+   */
+  record CutFacts(long fromOffset, long toOffset, long freedBytes, Map<Integer, Long> durableOffsets) {}
+
+  /** Cuts to the lower of {@code toOffset} and the safe limit. Answered with {@link Response.Trimmed}. */
+  @WireTag(1)
+  record AdvanceFloor(long toOffset, String actor, String reason, CutFacts facts) implements LeaderCommand {}
+
+  /**
+   * Evicts every evictable consumer below {@code facts.toOffset()} and cuts to there. Does nothing unless the floor and
+   * the budget are as planned, the cut is impossible without the evictions, and it is possible with them.
+   */
+  @WireTag(2)
+  record EvictForSpace(long budgetBytes, String reason, CutFacts facts) implements LeaderCommand {}
+
+  /** Publishes an upload that a majority has flushed. Answered with {@link Response.SnapshotPublished}. */
+  @WireTag(3)
+  record CommitSnapshot(long snapshotId, String sha256) implements LeaderCommand {}
+
+  /** Releases an upload whose client or leader is gone. */
+  @WireTag(4)
+  record AbortUpload(long snapshotId) implements LeaderCommand {}
+
+  /** {@code headroomBytes} is the refusal threshold minus the use of the budget; it may be negative. */
+  @WireTag(5)
+  record StartRefusal(long headroomBytes, String reason) implements LeaderCommand {}
+
+  @WireTag(6)
+  record EndRefusal(String reason) implements LeaderCommand {}
+
+  /** Removes from the state the decisions of an archive that a majority has flushed. */
+  @WireTag(7)
+  record SealArchive(long archiveIndex) implements LeaderCommand {}
+}

@@ -1,0 +1,68 @@
+package io.tidemark.core.retention;
+
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.SegmentTable;
+import io.tidemark.protocol.model.LogPosition;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** Converts offsets to sizes and ages, from a replica's segment starts and its visible point {@code end}. */
+public record LogExtent(SegmentTable segments, LogTail end) {
+  /** Returns the extent that applying {@code entry} may use: it knows only the average record size. */
+  static LogExtent approximateAt(EntryHeader entry) {
+    return new LogExtent(new SegmentTable(List.of(LogTail.START)), entry.getTailBefore());
+  }
+
+  public long getEndOffset() {
+    return end.getEndOffset();
+  }
+
+  /** Returns the first segment that a floor at {@code offset} keeps. */
+  public LogTail findSegmentStart(long offset) {
+    return segments.getStarts().get(segments.findSegment(offset));
+  }
+
+  /** Returns the size of the segments that a floor at {@code offset} keeps. */
+  public long getStoredBytesFrom(long offset) {
+    return end.bytePosition() - findSegmentStart(offset).bytePosition();
+  }
+
+  /** Returns the offset of the first segment that starts at or after {@code bytePosition}, or of the last segment. */
+  long findSegmentOffsetFrom(long bytePosition) {
+    List<LogTail> starts = segments.getStarts();
+    int index = Collections.binarySearch(starts, new LogTail(LogPosition.START, bytePosition, 0),
+        Comparator.comparingLong(LogTail::bytePosition));
+    return starts.get(Math.min(index >= 0 ? index : -index - 1, starts.size() - 1)).getEndOffset();
+  }
+
+  /** Returns the approximate size of the log from {@code offset} to the end. */
+  public long estimateBytesFrom(long offset) {
+    return end.bytePosition() - interpolate(offset, LogTail::bytePosition);
+  }
+
+  /**
+   * Returns the approximate time from the append of {@code offset} to the last entry.
+   *
+   * @param originTimeMillis stands in for the start of the log, which has no time
+   */
+  long estimateAgeMillis(long offset, long originTimeMillis) {
+    return Math.max(0,
+        end.timeMillis() - interpolate(offset, tail -> tail.getIndex() == 0 ? originTimeMillis : tail.timeMillis()));
+  }
+
+  private long interpolate(long offset, ToLongFunction<LogTail> property) {
+    if (offset >= getEndOffset()) {
+      return property.applyAsLong(end);
+    }
+    int index = segments.findSegment(offset);
+    LogTail lower = segments.getStarts().get(index);
+    LogTail upper = index + 1 < segments.getStarts().size() ? segments.getStarts().get(index + 1) : end;
+    double fraction = (double) Math.max(0, offset - lower.getEndOffset())
+        / Math.max(1, upper.getEndOffset() - lower.getEndOffset());
+    return property.applyAsLong(lower)
+        + (long) (fraction * (property.applyAsLong(upper) - property.applyAsLong(lower)));
+  }
+}

@@ -1,0 +1,117 @@
+package io.tidemark.core.retention;
+
+import static io.tidemark.core.retention.RefusedException.validateInput;
+import static io.tidemark.core.retention.RefusedException.validateText;
+
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.LogSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Applies the commands that concern a log as a whole: settings, budget, refusal, archives and deletion. */
+record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
+  private static final int MAX_LISTED_CONSUMERS = 5;
+
+  /** Lowering {@code max-bytes} takes effect at once; raising it does when the controller has made room. */
+  Response updateSettings(Command.UpdateSettings command) {
+    LogSettings previous = data.budget.settings();
+    LogSettings settings = validateInput(() -> previous.withChanges(command.changes()));
+    settings.snapshotKinds().stream().filter(kind -> !previous.snapshotKinds().contains(kind))
+        .forEach(SnapshotCommands::validateKind);
+    if (!settings.equals(previous)) {
+      Map<String, String> previousValues = previous.toMap();
+      String changes = settings.toMap().entrySet().stream()
+          .filter(setting -> !setting.getValue().equals(previousValues.get(setting.getKey())))
+          .map(setting -> setting.getKey() + " changed from '" + previousValues.get(setting.getKey()) + "' to '"
+              + setting.getValue() + "'")
+          .collect(Collectors.joining("; "));
+      changeBudget(data.budget.totalBytes(), settings);
+      addDecision(Decision.Type.POLICY_CHANGE, data.getLogName(), changes);
+    }
+    return new Response.Settings(settings, data.budget.totalBytes());
+  }
+
+  Response setBudget(Command.SetBudget command) {
+    if (command.budgetBytes() < Budget.MIN_BYTES || command.budgetBytes() > Budget.MAX_BYTES) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "budgetBytes=" + command.budgetBytes() + " is outside ["
+          + Budget.MIN_BYTES + ", " + Budget.MAX_BYTES + "]");
+    }
+    if (command.controllerTerm() < data.controllerTerm) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "controllerTerm=" + command.controllerTerm()
+          + " is below the term " + data.controllerTerm + " of the controller that last set the budget");
+    }
+    data.controllerTerm = command.controllerTerm();
+    data.canGrow = command.canGrow();
+    changeBudget(command.budgetBytes(), data.budget.settings());
+    return new Response.Settings(data.budget.settings(), data.budget.totalBytes());
+  }
+
+  Response markDeleted() {
+    List<String> names = data.consumers.values().stream().filter(ConsumerRecord::isRegistered)
+        .map(ConsumerRecord::name).toList();
+    if (!names.isEmpty()) {
+      throw new RefusedException(ErrorCode.LOG_IN_USE, "log '" + data.getLogName() + "' has " + names.size()
+          + " registered consumer(s), including "
+          + String.join(", ", names.subList(0, Math.min(names.size(), MAX_LISTED_CONSUMERS)))
+          + "; unregister or evict them first");
+    }
+    if (!data.deleted) {
+      data.deleted = true;
+      addDecision(Decision.Type.LOG_DELETION, data.getLogName(), "deleted at end offset " + entry.firstOffset());
+    }
+    return Response.DONE;
+  }
+
+  Response recordTrustedDisk(Command.RecordTrustedDisk command) {
+    addDecision(Decision.Type.DISK_TRUSTED, "node " + command.nodeId(), validateText("reason", command.reason()));
+    return Response.DONE;
+  }
+
+  Response startRefusal(LeaderCommand.StartRefusal command) {
+    if (data.refusal.isEmpty()) {
+      String subject = data.listLimits().stream().findFirst().filter(limit -> !limit.isSnapshot())
+          .map(FloorLimit::name).orElse(data.getLogName());
+      long decisionId = addDecision(Decision.Type.REFUSAL_START, subject,
+          command.reason() + "; the floor is held by " + data.describeHolder());
+      data.refusal = Optional.of(
+          new RetentionData.Refusal(decisionId, command.headroomBytes(), entry.bytePosition(), entry.firstOffset()));
+    }
+    return Response.DONE;
+  }
+
+  Response endRefusal(LeaderCommand.EndRefusal command) {
+    if (data.refusal.isPresent()) {
+      data.refusal = Optional.empty();
+      addDecision(Decision.Type.REFUSAL_END, data.getLogName(), command.reason());
+    }
+    return Response.DONE;
+  }
+
+  Response sealArchive(LeaderCommand.SealArchive command) {
+    DecisionLog decisions = data.decisions;
+    if (decisions.isArchiveDue() && command.archiveIndex() == decisions.getNextArchiveIndex()) {
+      decisions.sealNextArchive();
+      if (decisions.expireArchives(data.budget)) {
+        addDecision(Decision.Type.DECISION_EXPIRY, data.getLogName(), "the archives reached their limit; decisions up "
+            + "to " + decisions.getFirstArchiveIndex() * DecisionLog.DECISIONS_PER_ARCHIVE + " are removed");
+      }
+    }
+    return Response.DONE;
+  }
+
+  private void changeBudget(long budgetBytes, LogSettings settings) {
+    data.budget = new Budget(settings.maxBytes() > 0 ? Math.min(budgetBytes, settings.maxBytes()) : budgetBytes,
+        settings);
+    data.removeObsoleteSnapshots();
+  }
+
+  private long addDecision(Decision.Type type, String subject, String reason) {
+    return new DecisionWriter(data, entry, actor).addDecision(type, subject, reason);
+  }
+}

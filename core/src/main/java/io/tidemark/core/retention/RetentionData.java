@@ -1,0 +1,167 @@
+package io.tidemark.core.retention;
+
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.SegmentTable;
+import io.tidemark.protocol.codec.Codec;
+import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.RetentionExplanation;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The fields of a {@link RetentionState}, and the values derived from them. The command classes change them. */
+final class RetentionData {
+  private static final Codec<Image> CODEC = Codec.of(Image.class);
+
+  /** A refusal of appends that is in force, with the facts at its start. */
+  record Refusal(long decisionId, long headroomBytes, long bytePosition, long endOffset) {}
+
+  private record Image(long floorOffset, LogSettings settings, long budgetBytes, long controllerTerm, boolean canGrow,
+      boolean deleted, long originTimeMillis, Optional<Refusal> refusal, List<ConsumerRecord> consumers,
+      SnapshotCatalog.Image snapshots, DecisionLog.Image decisions) {}
+
+  final LogDescriptor descriptor;
+  final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
+  final SnapshotCatalog snapshots;
+  final DecisionLog decisions;
+  long floorOffset;
+  Budget budget;
+  long controllerTerm;
+  boolean canGrow;
+  boolean deleted;
+  /** The time of the first retention entry, or 0. */
+  long originTimeMillis;
+  Optional<Refusal> refusal;
+
+  // Caches for the append path; negative until computed.
+  private long cachedSafeLimit = -1;
+  private long cachedBlobBytes = -1;
+
+  private RetentionData(LogDescriptor descriptor, Image image) {
+    this.descriptor = descriptor;
+    image.consumers().forEach(this::putConsumer);
+    snapshots = new SnapshotCatalog(image.snapshots());
+    decisions = new DecisionLog(image.decisions());
+    floorOffset = image.floorOffset();
+    budget = new Budget(image.budgetBytes(), image.settings());
+    controllerTerm = image.controllerTerm();
+    canGrow = image.canGrow();
+    deleted = image.deleted();
+    originTimeMillis = image.originTimeMillis();
+    refusal = image.refusal();
+  }
+
+  static RetentionData create(LogDescriptor descriptor) {
+    return new RetentionData(descriptor,
+        new Image(0, descriptor.initialSettings(), descriptor.initialBudgetBytes(), 0, false, false, 0,
+            Optional.empty(), List.of(), new SnapshotCatalog.Image(List.of(), List.of()), DecisionLog.Image.EMPTY));
+  }
+
+  static RetentionData decode(LogDescriptor descriptor, byte[] bytes) {
+    return new RetentionData(descriptor, CODEC.decode(bytes));
+  }
+
+  byte[] encode() {
+    return CODEC.encode(new Image(floorOffset, budget.settings(), budget.totalBytes(), controllerTerm, canGrow, deleted,
+        originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage()));
+  }
+
+  void invalidateCaches() {
+    cachedSafeLimit = -1;
+    cachedBlobBytes = -1;
+  }
+
+  void putConsumer(ConsumerRecord consumer) {
+    consumers.put(consumer.name(), consumer);
+  }
+
+  void removeObsoleteSnapshots() {
+    snapshots.removeObsolete(floorOffset, budget, consumers.values());
+  }
+
+  String getLogName() {
+    return descriptor.name();
+  }
+
+  boolean isMetadataLog() {
+    return descriptor.logId() == LogDescriptor.METADATA_LOG_ID;
+  }
+
+  boolean hasPositionPolicy() {
+    return budget.settings().snapshotPolicy() == LogSettings.SnapshotPolicy.POSITION;
+  }
+
+  /** Returns the part of the budget that snapshots, uploads and decision archives take. */
+  long getBlobBytes() {
+    if (cachedBlobBytes < 0) {
+      cachedBlobBytes = snapshots.getReservedBytes() + Math.min(decisions.getArchiveBytes(), budget.getArchiveBytes());
+    }
+    return cachedBlobBytes;
+  }
+
+  /** Returns the use of the budget by a log that ends at {@code endBytePosition} and is cut at {@code offset}. */
+  long getUsedBytes(SegmentTable segments, long offset, long endBytePosition) {
+    return endBytePosition - segments.getStarts().get(segments.findSegment(offset)).bytePosition() + getBlobBytes();
+  }
+
+  /** Returns the lowest limit on the floor, or {@link Long#MAX_VALUE}. The caller bounds it by the visible offset. */
+  long getSafeLimit() {
+    if (cachedSafeLimit < 0) {
+      cachedSafeLimit = computeSafeLimit(_ -> false);
+    }
+    return cachedSafeLimit;
+  }
+
+  /** Returns the safe limit that evicting the consumers that {@code isExcluded} selects would give. */
+  long computeSafeLimit(Predicate<ConsumerRecord> isExcluded) {
+    return streamLimits(isExcluded).mapToLong(FloorLimit::offset).min().orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns all limits on the floor, lowest first. None is below the floor. */
+  List<FloorLimit> listLimits() {
+    return streamLimits(_ -> false).sorted(FloorLimit.ORDER).toList();
+  }
+
+  /** Describes the lowest limit on the floor, with its owner if it has one. */
+  String describeHolder() {
+    return listLimits().stream().findFirst().map(limit -> {
+      String owner = findOwner(limit);
+      return limit.formatDescription() + (owner.isEmpty() ? "" : " (owner: " + owner + ")");
+    }).orElse("the end of the log");
+  }
+
+  String findOwner(FloorLimit limit) {
+    ConsumerRecord consumer = limit.isSnapshot() ? null : consumers.get(limit.name());
+    return consumer == null ? "" : consumer.owner();
+  }
+
+  private Stream<FloorLimit> streamLimits(Predicate<ConsumerRecord> isExcluded) {
+    Stream.Builder<FloorLimit> limits = Stream.builder();
+    Set<String> kinds = new TreeSet<>(budget.settings().snapshotKinds());
+    if (!hasPositionPolicy()) {
+      kinds.add("");
+    }
+    for (ConsumerRecord consumer : consumers.values()) {
+      if (consumer.isRegistered() && !isExcluded.test(consumer)) {
+        limits.add(new FloorLimit(consumer.evictable()
+            ? RetentionExplanation.Type.EVICTABLE_CONSUMER
+            : RetentionExplanation.Type.PROTECTED_CONSUMER, consumer.name(), consumer.getCheckpointOffset(), true));
+        if (!consumer.snapshotKind().isEmpty()) {
+          kinds.add(consumer.snapshotKind());
+        }
+      }
+    }
+    for (String kind : kinds) {
+      Optional<SnapshotInfo> newest = snapshots.findNewest(kind);
+      limits.add(new FloorLimit(RetentionExplanation.Type.SNAPSHOT, kind,
+          newest.map(SnapshotInfo::offset).orElse(floorOffset), newest.isPresent()));
+    }
+    return limits.build();
+  }
+}

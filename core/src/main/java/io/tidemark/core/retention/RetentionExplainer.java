@@ -1,0 +1,150 @@
+package io.tidemark.core.retention;
+
+import io.tidemark.protocol.Units;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.RetentionExplanation;
+import io.tidemark.protocol.model.RetentionExplanation.Holder;
+import io.tidemark.protocol.model.RetentionExplanation.Trend;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Answers the questions of operators from the replicated state and a replica's view of the log. */
+public final class RetentionExplainer {
+  private static final long CURRENT_LAG_MILLIS = 2_000;
+  private static final long STALLED_AFTER_MILLIS = 15_000;
+
+  private final RetentionData data;
+  private final LogExtent extent;
+  private final long nowMillis;
+  private final long appendBytesPerSecond;
+
+  public RetentionExplainer(RetentionState state, LogExtent extent, long nowMillis, long appendBytesPerSecond) {
+    this.data = state.getData();
+    this.extent = extent;
+    this.nowMillis = nowMillis;
+    this.appendBytesPerSecond = appendBytesPerSecond;
+  }
+
+  public List<ConsumerInfo> listConsumers() {
+    return data.consumers.values().stream().map(consumer -> consumer.toInfo(extent, data.originTimeMillis)).toList();
+  }
+
+  /** Returns the {@link Response.Eviction} that evicting a consumer would give, or the {@link Failure}. */
+  public Response previewEviction(String name) {
+    try {
+      return ConsumerCommands.previewEviction(data, ConsumerCommands.requireRegistered(data, name), extent);
+    } catch (RefusedException e) {
+      return e.getFailure();
+    }
+  }
+
+  /** Returns the use of the budget that would remain after a cut to the safe limit. */
+  public long getPinnedBytes() {
+    return getUsedBytes(data.getSafeLimit());
+  }
+
+  public RetentionExplanation explainRetention() {
+    Budget budget = data.budget;
+    List<FloorLimit> limits = data.listLimits();
+    long retainBytes = budget.getRetainBytes(data.getBlobBytes());
+    long limitAfterEvictions = data.computeSafeLimit(ConsumerRecord::evictable);
+    Optional<Long> millisUntilCut = estimateMillis(retainBytes - extent.getStoredBytesFrom(data.floorOffset), 1);
+    Optional<Long> millisUntilEviction = estimateMillisUntil(budget.getEvictionBytes(), limits.stream()
+        .filter(limit -> isEvictable(limit) && limit.offset() < limitAfterEvictions));
+    Optional<Long> millisUntilRefusal = data.refusal.map(_ -> 0L).or(
+        () -> estimateMillisUntil(budget.getRefusalBytes(), limits.stream().filter(limit -> !isEvictable(limit))));
+    return new RetentionExplanation(budget.totalBytes(), getUsedBytes(data.floorOffset), retainBytes,
+        budget.getEvictionBytes(), budget.getRefusalBytes(), data.floorOffset,
+        Math.min(data.getSafeLimit(), extent.getEndOffset()), extent.getEndOffset(), appendBytesPerSecond,
+        data.refusal.isPresent(), millisUntilCut, millisUntilEviction, millisUntilRefusal,
+        limits.stream().map(this::describeHolder).toList(),
+        describeNextAction(limits, retainBytes, limitAfterEvictions));
+  }
+
+  private Holder describeHolder(FloorLimit limit) {
+    return new Holder(limit.type(), limit.name(), data.findOwner(limit), limit.offset(),
+        extent.estimateBytesFrom(limit.offset()), extent.estimateAgeMillis(limit.offset(), data.originTimeMillis),
+        findConsumer(limit).map(this::classifyTrend).orElse(Trend.UNKNOWN),
+        limit.listReleaseCommands(data.getLogName()));
+  }
+
+  private Trend classifyTrend(ConsumerRecord consumer) {
+    ConsumerRecord.Progress current = consumer.current();
+    if (current.offset() >= extent.getEndOffset()) {
+      return Trend.CURRENT;
+    }
+    if (nowMillis - current.timeMillis() >= STALLED_AFTER_MILLIS) {
+      return Trend.STALLED;
+    }
+    if (current.equals(consumer.baseline())) {
+      return Trend.UNKNOWN;
+    }
+    if (extent.estimateAgeMillis(current.offset(), data.originTimeMillis) < CURRENT_LAG_MILLIS
+        && extent.estimateBytesFrom(current.offset()) < data.budget.getPercentage(5)) {
+      return Trend.CURRENT;
+    }
+    return computeGrowthFraction(consumer) > 0 ? Trend.FALLING_BEHIND : Trend.CATCHING_UP;
+  }
+
+  /** Returns the part of the recent appends that the consumer has not kept up with; negative if its lag shrinks. */
+  private double computeGrowthFraction(ConsumerRecord consumer) {
+    long appendedCount = extent.getEndOffset() - consumer.baseline().endOffset();
+    long consumedCount = consumer.getCheckpointOffset() - consumer.baseline().offset();
+    return (double) (appendedCount - consumedCount) / Math.max(1, appendedCount);
+  }
+
+  /** Returns when the first of {@code limits} pins {@code thresholdBytes}, if each keeps its present pace. */
+  private Optional<Long> estimateMillisUntil(long thresholdBytes, Stream<FloorLimit> limits) {
+    return limits.flatMap(limit -> {
+      double growthFraction = findConsumer(limit).map(consumer -> switch (classifyTrend(consumer)) {
+        case CURRENT, CATCHING_UP -> 0.0;
+        case FALLING_BEHIND -> computeGrowthFraction(consumer);
+        case STALLED, UNKNOWN -> 1.0;
+      }).orElse(1.0);
+      return estimateMillis(thresholdBytes - getUsedBytes(limit.offset()), growthFraction).stream();
+    }).min(Comparator.naturalOrder());
+  }
+
+  private Optional<Long> estimateMillis(long remainingBytes, double growthFraction) {
+    if (remainingBytes <= 0) {
+      return Optional.of(0L);
+    }
+    double bytesPerSecond = appendBytesPerSecond * growthFraction;
+    return bytesPerSecond >= 1 ? Optional.of((long) (1000.0 * remainingBytes / bytesPerSecond)) : Optional.empty();
+  }
+
+  private String describeNextAction(List<FloorLimit> limits, long retainBytes, long limitAfterEvictions) {
+    if (data.refusal.isPresent()) {
+      return "Appends are refused until the floor is released by " + data.describeHolder() + ".";
+    }
+    Optional<FloorLimit> missingSnapshot = limits.stream().filter(limit -> !limit.exists()).findFirst();
+    if (missingSnapshot.isPresent() && limitAfterEvictions <= data.floorOffset) {
+      return "The log cannot be cut because of " + missingSnapshot.get().formatDescription()
+          + "; appends are refused at " + Units.formatSize(data.budget.getRefusalBytes()) + ".";
+    }
+    if (extent.getStoredBytesFrom(data.getSafeLimit()) <= retainBytes || limits.isEmpty()) {
+      return "The log is cut to " + Units.formatSize(retainBytes) + " whenever it exceeds that size.";
+    }
+    boolean evictionFreesSpace = extent.getStoredBytesFrom(limitAfterEvictions) < extent
+        .getStoredBytesFrom(data.getSafeLimit());
+    return "The cut waits for " + data.describeHolder() + "; " + (evictionFreesSpace
+        ? "evictable consumers are evicted at " + Units.formatSize(data.budget.getEvictionBytes())
+        : "appends are refused at " + Units.formatSize(data.budget.getRefusalBytes())) + ".";
+  }
+
+  private Optional<ConsumerRecord> findConsumer(FloorLimit limit) {
+    return limit.isSnapshot() ? Optional.empty() : Optional.ofNullable(data.consumers.get(limit.name()));
+  }
+
+  private long getUsedBytes(long floorOffset) {
+    return data.getUsedBytes(extent.segments(), floorOffset, extent.end().bytePosition());
+  }
+
+  private static boolean isEvictable(FloorLimit limit) {
+    return limit.type() == RetentionExplanation.Type.EVICTABLE_CONSUMER;
+  }
+}

@@ -1,0 +1,167 @@
+package io.tidemark.core.retention;
+
+import io.tidemark.protocol.Units;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/** Chooses the leader's next retention command. It is a pure function of the state and the leader's facts. */
+public final class RetentionPlanner {
+  static final String TRIM_REASON = "trim requested";
+
+  /** A routine cut frees at least this fraction of retain-bytes, which bounds the rate of decision records. */
+  private static final int MIN_CUT_DIVISOR = 32;
+
+  /**
+   * What the leader knows beyond the replicated state.
+   *
+   * @param tailBytePosition the end of the leader's log, uncommitted entries included
+   * @param blockedBytePosition the end that a rejected append would have reached, or 0
+   * @param durableOffsets the durable offset that each voter last reported, by node id
+   * @param mayAwaitBudget false once the log has waited long enough for the controller to raise a shared budget
+   */
+  public record LeaderFacts(LogExtent extent, long tailBytePosition, long blockedBytePosition,
+      Map<Integer, Long> durableOffsets, boolean mayAwaitBudget) {}
+
+  private final RetentionData data;
+  private final LeaderFacts facts;
+  private final LogExtent extent;
+  /** The end of the log with the waiting append, unless that is so large that no cut should make room for it. */
+  private final long demandBytePosition;
+  private final long demandBytes;
+
+  public RetentionPlanner(RetentionState state, LeaderFacts facts) {
+    this.data = state.getData();
+    this.facts = facts;
+    extent = facts.extent();
+    long blockedBytes = facts.blockedBytePosition() - facts.tailBytePosition();
+    demandBytePosition = facts.tailBytePosition()
+        + (blockedBytes > 0 && blockedBytes <= data.budget.getPercentage(75) ? blockedBytes : 0);
+    demandBytes = getUsedBytes(demandBytePosition);
+  }
+
+  /** Returns the next command; the leader plans again when it is applied. */
+  public Optional<LeaderCommand> planNextCommand() {
+    if (data.deleted || data.isMetadataLog()) {
+      return Optional.empty();
+    }
+    boolean isAwaitingBudget = data.canGrow && data.budget.settings().maxBytes() == 0 && facts.mayAwaitBudget();
+    return planCut().or(this::planRefusalEnd)
+        .or(() -> isAwaitingBudget ? Optional.empty() : planEviction().or(this::planRefusalStart));
+  }
+
+  /** Returns an operator's trim with the leader's facts for its decision record. */
+  public LeaderCommand planTrim(String actor, long toOffset) {
+    long expectedOffset = Math.clamp(toOffset, data.floorOffset, getSafeOffset());
+    return new LeaderCommand.AdvanceFloor(toOffset, actor, TRIM_REASON, describeCut(expectedOffset));
+  }
+
+  /** Returns whether the log has reached the eviction threshold. */
+  public boolean isUnderPressure() {
+    return demandBytes >= data.budget.getEvictionBytes();
+  }
+
+  private Optional<LeaderCommand> planCut() {
+    long retainBytes = data.budget.getRetainBytes(data.getBlobBytes());
+    long targetOffset = extent.findSegmentOffsetFrom(demandBytePosition - retainBytes);
+    if (targetOffset <= data.floorOffset) {
+      return Optional.empty();
+    }
+    targetOffset = Math.min(targetOffset, getSafeOffset());
+    long minPreferredOffset = isUnderPressure() ? findReliefOffset() : data.floorOffset;
+    targetOffset = Math.min(targetOffset,
+        streamPreferredLimits().filter(offset -> offset >= minPreferredOffset).min().orElse(Long.MAX_VALUE));
+    LeaderCommand.CutFacts cut = describeCut(extent.findSegmentStart(targetOffset).getEndOffset());
+    if (cut.freedBytes() <= 0 || cut.freedBytes() < retainBytes / MIN_CUT_DIVISOR && !isUnderPressure()) {
+      return Optional.empty();
+    }
+    return Optional.of(new LeaderCommand.AdvanceFloor(cut.toOffset(), DecisionWriter.SYSTEM_ACTOR,
+        describeUse() + ", above retain-bytes of " + Units.formatSize(retainBytes), cut));
+  }
+
+  /**
+   * Returns offsets that a cut passes only if the log would otherwise stay at the eviction threshold: the snapshots
+   * that evicted consumers can restore from, and those that are being uploaded.
+   */
+  private LongStream streamPreferredLimits() {
+    LongStream restorable = data.consumers.values().stream()
+        .filter(consumer -> !consumer.isRegistered() && !consumer.snapshotKind().isEmpty())
+        .flatMap(consumer -> data.snapshots.findNewest(consumer.snapshotKind()).stream())
+        .mapToLong(SnapshotInfo::offset);
+    return LongStream.concat(restorable,
+        data.snapshots.listUploads().stream().mapToLong(SnapshotCatalog.Upload::offset));
+  }
+
+  /** Targets the lowest floor that relieves the log, so that it evicts no consumer that could have stayed. */
+  private Optional<LeaderCommand> planEviction() {
+    if (!isUnderPressure()) {
+      return Optional.empty();
+    }
+    long targetOffset = findReliefOffset();
+    // A lower target evicts fewer consumers, and the snapshot kinds of those that stay may lower it again.
+    for (long limit = computeLimitAfterEviction(targetOffset); limit < targetOffset;) {
+      targetOffset = extent.findSegmentStart(limit).getEndOffset();
+      limit = computeLimitAfterEviction(targetOffset);
+    }
+    LeaderCommand.CutFacts cut = describeCut(targetOffset);
+    if (cut.freedBytes() <= 0 || data.getSafeLimit() >= targetOffset) {
+      return Optional.empty();
+    }
+    return Optional.of(new LeaderCommand.EvictForSpace(data.budget.totalBytes(),
+        describeUse() + ", at or above the eviction threshold of 90%; evictable consumers below offset " + targetOffset
+            + " are evicted",
+        cut));
+  }
+
+  private Optional<LeaderCommand> planRefusalStart() {
+    long neededBytes = getUsedBytes(Math.max(facts.tailBytePosition(), facts.blockedBytePosition()));
+    return data.refusal.isEmpty() && neededBytes > data.budget.getRefusalBytes()
+        ? Optional.of(new LeaderCommand.StartRefusal(getHeadroomBytes(),
+            describeUse() + ", and the next append exceeds the refusal threshold of 95%"))
+        : Optional.empty();
+  }
+
+  /** A refusal ends when space was freed, or when smaller appends show that only an oversized one caused it. */
+  private Optional<LeaderCommand> planRefusalEnd() {
+    return data.refusal
+        .filter(refusal -> demandBytes <= data.budget.getRefusalBytes()
+            && (getHeadroomBytes() > refusal.headroomBytes()
+                || !isUnderPressure() && extent.getEndOffset() > refusal.endOffset()))
+        .map(_ -> new LeaderCommand.EndRefusal(describeUse() + ", below the refusal threshold of 95%"));
+  }
+
+  /** Returns the lowest segment start at which a floor brings the log below the eviction threshold. */
+  private long findReliefOffset() {
+    return extent.findSegmentOffsetFrom(demandBytePosition + data.getBlobBytes() - data.budget.getEvictionBytes() + 1);
+  }
+
+  private long computeLimitAfterEviction(long targetOffset) {
+    return data.computeSafeLimit(consumer -> consumer.isEvictableBelow(targetOffset));
+  }
+
+  private long getSafeOffset() {
+    return Math.min(data.getSafeLimit(), extent.getEndOffset());
+  }
+
+  private long getUsedBytes(long endBytePosition) {
+    return data.getUsedBytes(extent.segments(), data.floorOffset, endBytePosition);
+  }
+
+  private long getHeadroomBytes() {
+    return data.budget.getRefusalBytes() - getUsedBytes(facts.tailBytePosition());
+  }
+
+  private LeaderCommand.CutFacts describeCut(long toOffset) {
+    Map<Integer, Long> behind = new TreeMap<>(facts.durableOffsets());
+    behind.values().removeIf(durableOffset -> durableOffset >= toOffset);
+    return new LeaderCommand.CutFacts(data.floorOffset, toOffset,
+        extent.getStoredBytesFrom(data.floorOffset) - extent.getStoredBytesFrom(toOffset), behind);
+  }
+
+  private String describeUse() {
+    return "the log needs " + Units.formatSize(demandBytes) + " of its budget of "
+        + Units.formatSize(data.budget.totalBytes());
+  }
+}

@@ -1,0 +1,227 @@
+package io.tidemark.core.retention;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.SegmentTable;
+import io.tidemark.core.watermark.Floor;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.codec.Codec;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * The replicated retention state of one log: floor, consumers, snapshots, settings, budget and decisions. Applying an
+ * entry depends on this state and the entry alone, so every replica reaches the same state.
+ *
+ * <p>
+ * Invariants: the floor never falls; it is at or below the checkpoint of every registered consumer; and a floor above 0
+ * has a snapshot at or above it.
+ */
+public final class RetentionState {
+  private static final Codec<LeaderCommand> LEADER_COMMAND_CODEC = Codec.of(LeaderCommand.class);
+
+  private final RetentionData data;
+  /** Local to the leader and not replicated: tells the planner how much room the waiting appends need. */
+  private long blockedBytePosition;
+
+  private RetentionState(RetentionData data) {
+    this.data = data;
+  }
+
+  /** Returns the state of an empty log. */
+  public static RetentionState create(LogDescriptor descriptor) {
+    return new RetentionState(RetentionData.create(descriptor));
+  }
+
+  /** Decodes the result of {@link #encode}, or throws {@link MalformedDataException}. */
+  public static RetentionState decode(LogDescriptor descriptor, byte[] bytes) {
+    return new RetentionState(RetentionData.decode(descriptor, bytes));
+  }
+
+  public static byte[] encodeLeaderCommand(LeaderCommand command) {
+    return LEADER_COMMAND_CODEC.encode(command);
+  }
+
+  public byte[] encode() {
+    return data.encode();
+  }
+
+  /** Applies a client's committed command. A {@link Failure} means that nothing changed. */
+  public Response applyCommand(EntryHeader entry, String actor, Command.RetentionCommand command) {
+    if (data.deleted && !(command instanceof Command.MarkDeleted)) {
+      return createDeletedFailure();
+    }
+    if (data.isMetadataLog() && !(command instanceof Command.RecordTrustedDisk)) {
+      return Failure.of(ErrorCode.INVALID_ARGUMENT, "the metadata log is never cut and takes no retention commands");
+    }
+    ConsumerCommands consumers = new ConsumerCommands(data, entry, actor);
+    SnapshotCommands snapshots = new SnapshotCommands(data, entry, actor);
+    PolicyCommands policy = new PolicyCommands(data, entry, actor);
+    return applyChange(entry, () -> switch (command) {
+      case Command.RegisterConsumer register -> consumers.registerConsumer(register);
+      case Command.OpenConsumer open -> consumers.openConsumer(open);
+      case Command.Checkpoint checkpoint -> consumers.moveCheckpoint(checkpoint);
+      case Command.RewindConsumer rewind -> consumers.rewindConsumer(rewind);
+      case Command.EvictConsumer evict -> consumers.evictConsumer(evict);
+      case Command.UnregisterConsumer unregister -> consumers.unregisterConsumer(unregister);
+      case Command.BeginSnapshot begin -> snapshots.beginSnapshot(begin);
+      case Command.AbortSnapshot abort -> snapshots.abortUpload(abort.snapshotId());
+      case Command.PublishExternalSnapshot publish -> snapshots.publishExternal(publish);
+      case Command.Trim trim -> new FloorCommands(data, entry).trimLog(actor, trim.toOffset());
+      case Command.UpdateSettings update -> policy.updateSettings(update);
+      case Command.MarkDeleted _ -> policy.markDeleted();
+      case Command.RecordTrustedDisk trust -> policy.recordTrustedDisk(trust);
+      case Command.SetBudget budget -> policy.setBudget(budget);
+    });
+  }
+
+  /** Applies a committed {@link LeaderCommand}, without moving the indexes of {@code payload}. */
+  public Response applyLeaderCommand(EntryHeader entry, ByteBuf payload) {
+    LeaderCommand command = LEADER_COMMAND_CODEC.decode(payload.duplicate());
+    if (data.deleted) {
+      return createDeletedFailure();
+    }
+    SnapshotCommands snapshots = new SnapshotCommands(data, entry, DecisionWriter.SYSTEM_ACTOR);
+    PolicyCommands policy = new PolicyCommands(data, entry, DecisionWriter.SYSTEM_ACTOR);
+    return applyChange(entry, () -> switch (command) {
+      case LeaderCommand.AdvanceFloor advance -> new FloorCommands(data, entry).advanceFloor(advance);
+      case LeaderCommand.EvictForSpace evict -> new FloorCommands(data, entry).evictForSpace(evict);
+      case LeaderCommand.CommitSnapshot commit -> snapshots.commitSnapshot(commit);
+      case LeaderCommand.AbortUpload abort -> snapshots.abortUpload(abort.snapshotId());
+      case LeaderCommand.StartRefusal start -> policy.startRefusal(start);
+      case LeaderCommand.EndRefusal end -> policy.endRefusal(end);
+      case LeaderCommand.SealArchive seal -> policy.sealArchive(seal);
+    });
+  }
+
+  public Floor getFloor() {
+    return new Floor(data.floorOffset);
+  }
+
+  public LogSettings getSettings() {
+    return data.budget.settings();
+  }
+
+  public long getBudgetBytes() {
+    return data.budget.totalBytes();
+  }
+
+  public long getSegmentBytes() {
+    return data.budget.getSegmentBytes();
+  }
+
+  public boolean isDeleted() {
+    return data.deleted;
+  }
+
+  public SnapshotCatalog getSnapshots() {
+    return data.snapshots;
+  }
+
+  public DecisionLog getDecisions() {
+    return data.decisions;
+  }
+
+  /** Returns the stored snapshots, newest first, and the decision archives that every voter must hold. */
+  public Set<String> getRequiredBlobNames() {
+    Set<String> names = new LinkedHashSet<>();
+    data.snapshots.listSnapshots().reversed().stream().filter(snapshot -> snapshot.form() == SnapshotInfo.Form.STORED)
+        .forEach(snapshot -> names.add(BlobNames.formatSnapshotName(snapshot.snapshotId())));
+    for (long index = data.decisions.getFirstArchiveIndex(); index < data.decisions.getNextArchiveIndex(); index++) {
+      names.add(BlobNames.formatArchiveName(index));
+    }
+    return names;
+  }
+
+  /**
+   * Returns whether neither this state nor any later one needs a blob. A replica can hold a blob before it has applied
+   * the entry that introduces it, so a blob that is merely not required must stay.
+   *
+   * @param appliedIndex the index of the last entry that this state reflects
+   */
+  public boolean isBlobObsolete(String name, long appliedIndex) {
+    return BlobNames.parseArchiveIndex(name).stream().anyMatch(index -> index < data.decisions.getFirstArchiveIndex())
+        || BlobNames.parseSnapshotId(name).stream().anyMatch(id -> id <= appliedIndex
+            && data.snapshots.findSnapshot(id).isEmpty() && data.snapshots.findUpload(id).isEmpty());
+  }
+
+  /**
+   * Returns why a reader may not read at {@code offset}, if it may not.
+   *
+   * @param offset a record offset; {@link LogRequest#FROM_FLOOR} and {@link LogRequest#FROM_END} are always readable
+   * @param consumerName the consumer on whose behalf it reads, or empty
+   */
+  public Optional<Failure> checkRead(long offset, String consumerName) {
+    if (data.deleted) {
+      return Optional.of(createDeletedFailure());
+    }
+    ConsumerRecord consumer = consumerName.isEmpty() ? null : data.consumers.get(consumerName);
+    if (consumer != null && !consumer.isRegistered()) {
+      return Optional.of(ReadFailures.createEvicted(data, consumer));
+    }
+    return offset >= 0 && offset < data.floorOffset
+        ? Optional.of(ReadFailures.createBelowFloor(data, offset, consumer == null ? "" : consumer.snapshotKind()))
+        : Optional.empty();
+  }
+
+  /**
+   * Returns why the leader may not accept a batch that extends the log to {@code endBytePosition}, if it may not:
+   * {@link ErrorCode#DISK_FULL} once the refusal is a committed decision, and the retriable
+   * {@link ErrorCode#OVERLOADED} while the planner has yet to cut, evict or refuse.
+   */
+  public Optional<Failure> checkAppend(SegmentTable segments, long endBytePosition) {
+    if (data.deleted) {
+      return Optional.of(createDeletedFailure());
+    }
+    if (data.isMetadataLog()
+        || data.getUsedBytes(segments, data.floorOffset, endBytePosition) <= data.budget.getRefusalBytes()) {
+      return Optional.empty();
+    }
+    blockedBytePosition = Math.max(blockedBytePosition, endBytePosition);
+    return Optional.of(new Admission(data, segments, endBytePosition).createAppendFailure());
+  }
+
+  /** Returns why the leader may not add a client's command to a log that ends at {@code endBytePosition}, if so. */
+  public Optional<Failure> checkCommand(SegmentTable segments, long endBytePosition, Command command) {
+    return data.isMetadataLog() ? Optional.empty()
+        : new Admission(data, segments, endBytePosition).checkCommand(command);
+  }
+
+  /** Returns the highest position that {@link #checkAppend} has rejected since the previous call, or 0. */
+  public long takeBlockedBytePosition() {
+    long position = blockedBytePosition;
+    blockedBytePosition = 0;
+    return position;
+  }
+
+  RetentionData getData() {
+    return data;
+  }
+
+  private Response applyChange(EntryHeader entry, Supplier<Response> change) {
+    long previousOriginTimeMillis = data.originTimeMillis;
+    data.originTimeMillis = previousOriginTimeMillis == 0 ? entry.timeMillis() : previousOriginTimeMillis;
+    try {
+      return change.get();
+    } catch (RefusedException e) {
+      data.originTimeMillis = previousOriginTimeMillis;
+      return e.getFailure();
+    } finally {
+      data.invalidateCaches();
+    }
+  }
+
+  private Failure createDeletedFailure() {
+    return Failure.of(ErrorCode.UNKNOWN_LOG, "log '" + data.getLogName() + "' is deleted");
+  }
+}

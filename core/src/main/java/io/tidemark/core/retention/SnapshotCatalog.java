@@ -1,0 +1,137 @@
+package io.tidemark.core.retention;
+
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The retained snapshots and the open uploads of a log. Invariant: no retained snapshot is below the floor. */
+public final class SnapshotCatalog {
+  /** The kind of the snapshots that the log publishes itself under {@code snapshot-policy=position}. */
+  static final String POSITION_KIND = "position";
+
+  private static final Comparator<SnapshotInfo> ORDER = Comparator.comparingLong(SnapshotInfo::offset)
+      .thenComparingLong(SnapshotInfo::snapshotId);
+
+  /** Bytes reserved for a stored snapshot. Only the leader of {@code term} receives its chunks. */
+  public record Upload(long snapshotId, long term, String kind, long offset, long sizeBytes, String actor) {}
+
+  record Image(List<SnapshotInfo> snapshots, List<Upload> uploads) {}
+
+  private final List<SnapshotInfo> snapshots;
+  private final List<Upload> uploads;
+
+  SnapshotCatalog(Image image) {
+    snapshots = new ArrayList<>(image.snapshots());
+    uploads = new ArrayList<>(image.uploads());
+  }
+
+  Image toImage() {
+    return new Image(snapshots, uploads);
+  }
+
+  /** Returns the retained snapshots in the order of their offsets. */
+  public List<SnapshotInfo> listSnapshots() {
+    return List.copyOf(snapshots);
+  }
+
+  public List<Upload> listUploads() {
+    return List.copyOf(uploads);
+  }
+
+  public Optional<SnapshotInfo> findSnapshot(long snapshotId) {
+    return snapshots.stream().filter(snapshot -> snapshot.snapshotId() == snapshotId).findAny();
+  }
+
+  public Optional<Upload> findUpload(long snapshotId) {
+    return uploads.stream().filter(upload -> upload.snapshotId() == snapshotId).findAny();
+  }
+
+  /** Returns the snapshot of {@code kind} with the highest offset; an empty kind matches all. */
+  Optional<SnapshotInfo> findNewest(String kind) {
+    return snapshots.reversed().stream().filter(snapshot -> kind.isEmpty() || snapshot.kind().equals(kind)).findFirst();
+  }
+
+  /** Returns what a reader restores from: its own kind, else what needs no particular kind of reader, else any. */
+  Optional<SnapshotInfo> findRestorable(String kind) {
+    return (kind.isEmpty() ? Optional.<SnapshotInfo>empty() : findNewest(kind)).or(() -> findNewest(POSITION_KIND))
+        .or(() -> findNewest(SnapshotInfo.DEFAULT_KIND)).or(() -> findNewest(""));
+  }
+
+  boolean hasSnapshotAt(long offset) {
+    return snapshots.stream().anyMatch(snapshot -> snapshot.offset() == offset);
+  }
+
+  long getStoredBytes() {
+    return snapshots.stream().mapToLong(SnapshotCatalog::getStoredSize).sum();
+  }
+
+  long getUploadBytes() {
+    return uploads.stream().mapToLong(Upload::sizeBytes).sum();
+  }
+
+  /** Returns the bytes stored, plus room for the open uploads or else for one more of the largest size so far. */
+  long getReservedBytes() {
+    return getStoredBytes()
+        + Math.max(getUploadBytes(), snapshots.stream().mapToLong(SnapshotCatalog::getStoredSize).max().orElse(0));
+  }
+
+  void addSnapshot(SnapshotInfo snapshot) {
+    snapshots.add(snapshot);
+    snapshots.sort(ORDER);
+  }
+
+  void addUpload(Upload upload) {
+    uploads.add(upload);
+  }
+
+  void removeUpload(long snapshotId) {
+    uploads.removeIf(upload -> upload.snapshotId() == snapshotId);
+  }
+
+  /** Returns the snapshots that only the floor removes: the newest of each kind, and those being restored from. */
+  List<SnapshotInfo> listEssential(Collection<ConsumerRecord> consumers) {
+    Set<String> seenKinds = new HashSet<>();
+    List<SnapshotInfo> essential = new ArrayList<>();
+    for (SnapshotInfo snapshot : snapshots.reversed()) {
+      if (seenKinds.add(snapshot.kind()) || consumers.stream().anyMatch(consumer -> isRestoring(consumer, snapshot))) {
+        essential.add(snapshot);
+      }
+    }
+    return essential;
+  }
+
+  /** Removes snapshots below the floor, and then older ones that exceed the count per kind or the byte budget. */
+  void removeObsolete(long floorOffset, Budget budget, Collection<ConsumerRecord> consumers) {
+    snapshots.removeIf(snapshot -> snapshot.offset() < floorOffset);
+    List<SnapshotInfo> essential = listEssential(consumers);
+    Map<String, Integer> countsByKind = new HashMap<>();
+    for (SnapshotInfo snapshot : listSnapshots().reversed()) {
+      if (countsByKind.merge(snapshot.kind(), 1, Integer::sum) > budget.settings().snapshotsPerKind()
+          && !essential.contains(snapshot)) {
+        snapshots.remove(snapshot);
+      }
+    }
+    for (SnapshotInfo snapshot : listSnapshots()) {
+      if (getStoredSize(snapshot) > 0 && !essential.contains(snapshot)
+          && getReservedBytes() > budget.getSnapshotBytes()) {
+        snapshots.remove(snapshot);
+      }
+    }
+  }
+
+  static long getStoredSize(SnapshotInfo snapshot) {
+    return snapshot.form() == SnapshotInfo.Form.STORED ? snapshot.sizeBytes() : 0;
+  }
+
+  private static boolean isRestoring(ConsumerRecord consumer, SnapshotInfo snapshot) {
+    return consumer.isRegistered() && consumer.getCheckpointOffset() == snapshot.offset()
+        && (consumer.snapshotKind().isEmpty() || consumer.snapshotKind().equals(snapshot.kind()));
+  }
+}

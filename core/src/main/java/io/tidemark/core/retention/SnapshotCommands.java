@@ -1,0 +1,114 @@
+package io.tidemark.core.retention;
+
+import static io.tidemark.core.retention.RefusedException.validateName;
+import static io.tidemark.core.retention.RefusedException.validateText;
+
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Units;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Applies the commands that change snapshots. A snapshot's id is the index of the entry that introduced it. */
+record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
+  static final int MAX_UPLOAD_COUNT = 16;
+  static final int MAX_KIND_COUNT = 128;
+
+  private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
+
+  Response beginSnapshot(Command.BeginSnapshot command) {
+    String kind = validateManifest(command.offset(), command.kind(), command.sizeBytes());
+    if (data.snapshots.listUploads().size() >= MAX_UPLOAD_COUNT) {
+      throw new RefusedException(ErrorCode.LIMIT_EXCEEDED, "log '" + data.getLogName() + "' has the maximum of "
+          + MAX_UPLOAD_COUNT + " open snapshot uploads; retry when one has finished");
+    }
+    long maxBytes = data.budget.getSnapshotBytes();
+    long heldBytes = data.snapshots.getUploadBytes() + data.snapshots.listEssential(data.consumers.values()).stream()
+        .mapToLong(SnapshotCatalog::getStoredSize).sum();
+    long availableBytes = Math.clamp(2 * maxBytes - heldBytes, 0, maxBytes);
+    if (command.sizeBytes() > availableBytes) {
+      throw new RefusedException(createUploadTooLarge(data, command.sizeBytes(), availableBytes));
+    }
+    data.snapshots.addUpload(
+        new SnapshotCatalog.Upload(entry.index(), entry.term(), kind, command.offset(), command.sizeBytes(), actor));
+    data.removeObsoleteSnapshots();
+    return new Response.UploadOpened(entry.index());
+  }
+
+  Response abortUpload(long snapshotId) {
+    data.snapshots.removeUpload(snapshotId);
+    return Response.DONE;
+  }
+
+  Response commitSnapshot(LeaderCommand.CommitSnapshot command) {
+    Optional<SnapshotInfo> published = data.snapshots.findSnapshot(command.snapshotId());
+    if (published.isPresent()) {
+      return new Response.SnapshotPublished(published.get());
+    }
+    SnapshotCatalog.Upload upload = data.snapshots.findUpload(command.snapshotId())
+        .orElseThrow(() -> new RefusedException(ErrorCode.UNKNOWN_SNAPSHOT, "the upload of snapshot "
+            + command.snapshotId() + " to log '" + data.getLogName() + "' was aborted; publish the snapshot again"));
+    data.snapshots.removeUpload(upload.snapshotId());
+    if (upload.offset() < data.floorOffset) {
+      return ReadFailures.createBelowFloor(data, upload.offset(), upload.kind());
+    }
+    return publishSnapshot(new SnapshotInfo(upload.snapshotId(), SnapshotInfo.Form.STORED, upload.kind(),
+        upload.offset(), upload.sizeBytes(), command.sha256(), "", entry.timeMillis(), upload.actor()));
+  }
+
+  Response publishExternal(Command.PublishExternalSnapshot command) {
+    String kind = validateManifest(command.offset(), command.kind(), command.sizeBytes());
+    if (validateText("uri", command.uri()).isBlank()) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "uri is blank; give the location of the snapshot");
+    }
+    String sha256 = command.sha256().strip().toLowerCase(Locale.ROOT);
+    if (!sha256.isEmpty() && !SHA_256.matcher(sha256).matches()) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT,
+          "sha256 " + Names.quote(command.sha256()) + " is not 64 hexadecimal digits");
+    }
+    return publishSnapshot(new SnapshotInfo(entry.index(), SnapshotInfo.Form.EXTERNAL, kind, command.offset(),
+        command.sizeBytes(), sha256, command.uri(), entry.timeMillis(), actor));
+  }
+
+  static String validateKind(String kind) {
+    if (validateName("snapshot kind", kind).equals(SnapshotCatalog.POSITION_KIND)) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT,
+          "snapshot kind '" + kind + "' is reserved for snapshot-policy=position; choose another");
+    }
+    return kind;
+  }
+
+  static Failure createUploadTooLarge(RetentionData data, long sizeBytes, long availableBytes) {
+    return Failure.of(ErrorCode.DISK_FULL, "a snapshot of " + Units.formatSize(sizeBytes) + " exceeds the "
+        + Units.formatSize(Math.max(0, availableBytes)) + " that log '" + data.getLogName() + "' has left for one in "
+        + "its budget of " + Units.formatSize(data.budget.totalBytes())
+        + "; raise max-bytes, or store it elsewhere and publish it with --uri");
+  }
+
+  /** Returns the snapshot's kind. */
+  private String validateManifest(long offset, String requestedKind, long sizeBytes) {
+    String kind = requestedKind.isEmpty() ? SnapshotInfo.DEFAULT_KIND : validateKind(requestedKind);
+    if (sizeBytes < 0) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "snapshot size " + sizeBytes + " is negative");
+    }
+    ConsumerCommands.requireReadable(data, entry, offset, "");
+    if (data.snapshots.findNewest(kind).isEmpty()
+        && data.snapshots.listSnapshots().stream().map(SnapshotInfo::kind).distinct().count() >= MAX_KIND_COUNT) {
+      throw new RefusedException(ErrorCode.LIMIT_EXCEEDED, "log '" + data.getLogName() + "' has the maximum of "
+          + MAX_KIND_COUNT + " snapshot kinds; use an existing kind in place of '" + kind + "'");
+    }
+    return kind;
+  }
+
+  private Response publishSnapshot(SnapshotInfo snapshot) {
+    data.snapshots.addSnapshot(snapshot);
+    data.removeObsoleteSnapshots();
+    return new Response.SnapshotPublished(snapshot);
+  }
+}
