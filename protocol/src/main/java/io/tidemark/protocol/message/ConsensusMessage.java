@@ -2,6 +2,7 @@ package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.LogPosition;
+import java.util.Map;
 
 /** The body of a {@link PeerMessage.Consensus}. Messages may be lost, repeated and reordered. */
 public sealed interface ConsensusMessage {
@@ -11,9 +12,13 @@ public sealed interface ConsensusMessage {
   /** Addressed to the leader of the envelope's term. */
   sealed interface ToLeader extends ConsensusMessage {}
 
-  /** Asks whether the receiver would vote in the sender's next term. Changes no state. */
+  /**
+   * Asks whether the receiver would vote in the sender's next term. Changes no state.
+   *
+   * @param transfer whether the leader asked for this election, so that contact with it is no reason to refuse
+   */
   @WireTag(1)
-  record PreVoteRequest(long round, long lastIndex, long lastTerm) implements ConsensusMessage {}
+  record PreVoteRequest(long round, long lastIndex, long lastTerm, boolean transfer) implements ConsensusMessage {}
 
   @WireTag(2)
   record PreVoteReply(long candidateNonce, long round, boolean granted, boolean lost) implements ConsensusMessage {}
@@ -30,9 +35,15 @@ public sealed interface ConsensusMessage {
   @WireTag(5)
   record AppendEntries(LogPosition previous, LogPosition commit) implements FromLeader {}
 
-  /** Carries the commit point. It is answered with {@link Progress} if {@code replyRequired}. */
+  /**
+   * Carries the commit point. It is answered with {@link Progress} if {@code replyRequired}.
+   *
+   * @param nonces the voters' nonces by node id, as far as the leader knows, so that a later campaign can address them
+   */
   @WireTag(6)
-  record Heartbeat(LogPosition commit, long readRound, boolean replyRequired) implements FromLeader {}
+  record Heartbeat(LogPosition commit, long readRound, boolean replyRequired, Map<Integer, Long> nonces)
+      implements
+        FromLeader {}
 
   /** Replaces the follower's log with the encoded state checkpoint. */
   @WireTag(7)

@@ -70,6 +70,14 @@ public sealed interface LogRequest extends Message {
   @WireTag(26)
   record TransferLeadership(long logId, int nodeId) implements LogRequest {}
 
+  /** Reads committed entries for a peer's repair. Answered with {@link Response.Done} and their frames as payload. */
+  @WireTag(50)
+  record FetchEntries(long logId, long fromIndex) implements LogRequest {}
+
+  /** Reads a state checkpoint for a peer's repair. Answered with {@link Response.Done} and its encoding as payload. */
+  @WireTag(51)
+  record FetchCheckpoint(long logId, long index) implements LogRequest {}
+
   /**
    * Sends the payload as the next part of an upload that {@link Command.BeginSnapshot} opened on the same leader.
    * Answered with {@link Response.Done}; a client has at most four chunks unanswered. After any retriable failure or

@@ -22,9 +22,16 @@ public sealed interface Response extends Message permits Failure, Response.Done,
   @WireTag(101)
   record Done() implements Response {}
 
-  /** The cluster, and the node that answered. */
+  /**
+   * The cluster, and the node that answered.
+   *
+   * @param processNonce identifies the node's process; the creation of a log names it to make a founding replica
+   * @param capacityBytes the disk space that the node's logs may use together
+   */
   @WireTag(102)
-  record ClusterDescription(String clusterId, int nodeId, List<NodeInfo> nodes) implements Response {}
+  record ClusterDescription(String clusterId, int nodeId, List<NodeInfo> nodes, long processNonce, long capacityBytes)
+      implements
+        Response {}
 
   /**
    * Where a log is. An id is never reused, even if the name is.

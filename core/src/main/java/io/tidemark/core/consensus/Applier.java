@@ -1,0 +1,105 @@
+package io.tidemark.core.consensus;
+
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.ReadTarget;
+import io.tidemark.core.log.SegmentTable;
+import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.core.watermark.VisiblePoint;
+import io.tidemark.core.watermark.Watermarks;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Applies committed entries, which moves the visible point and the floor, and deletes segments below the floor. */
+final class Applier {
+  private static final int READ_BYTES = 4 << 20;
+
+  private final ConsensusContext context;
+  private final ReplicaLog log;
+  private final Watermarks watermarks;
+  private final StateMachine stateMachine;
+  private final Deque<StateCheckpoint> unsavedCheckpoints = new ArrayDeque<>();
+
+  private boolean reading;
+  /** An entry at or after the one that last moved the floor. */
+  private long floorEntryIndex;
+
+  Applier(ConsensusContext context, StateMachine stateMachine, StateCheckpoint checkpoint) {
+    this.context = context;
+    this.stateMachine = stateMachine;
+    log = context.log();
+    watermarks = log.getWatermarks();
+    restoreCheckpoint(checkpoint);
+  }
+
+  void restoreCheckpoint(StateCheckpoint checkpoint) {
+    unsavedCheckpoints.clear();
+    stateMachine.restoreState(checkpoint.state());
+    watermarks.advanceVisible(new VisiblePoint(checkpoint.tail()));
+    watermarks.advanceFloor(stateMachine.getFloor());
+    floorEntryIndex = checkpoint.tail().getIndex();
+  }
+
+  void applyCommittedEntries() {
+    long committedIndex = log.getCommittedPrefix().index();
+    while (getNextIndex() <= committedIndex && log.isCached(getNextIndex())) {
+      applyEntry(log.getCachedEntry(getNextIndex()));
+    }
+    if (getNextIndex() <= committedIndex && !reading) {
+      reading = true;
+      log.readEntries(new ReadTarget(ReadTarget.Key.INDEX, getNextIndex()), committedIndex, READ_BYTES, entries -> {
+        reading = false;
+        for (Entry entry : entries) {
+          // A checkpoint may have been installed during the read.
+          if (entry.getIndex() == getNextIndex()) {
+            applyEntry(entry);
+            context.host().requestDrain();
+          }
+        }
+      });
+    }
+  }
+
+  /**
+   * Saves state checkpoints and deletes segments. Both wait for this replica's own disk: a restart must find the
+   * entries that the checkpoint precedes, the floor entry that allowed the deletion, and the term that committed them.
+   */
+  void reclaimSegments() {
+    if (!log.isTermDurable()) {
+      return;
+    }
+    long durableIndex = watermarks.getDurable().getIndex();
+    while (!unsavedCheckpoints.isEmpty() && unsavedCheckpoints.getFirst().tail().getIndex() < durableIndex) {
+      log.getStorage().saveCheckpoint(unsavedCheckpoints.removeFirst());
+    }
+    SegmentTable segments = log.getSegments();
+    int lastSavedSegment = segments.getStarts().size() - 1 - unsavedCheckpoints.size();
+    int obsoleteCount = Math.min(segments.findSegment(watermarks.getFloor().offset()), lastSavedSegment);
+    if (obsoleteCount > 0 && durableIndex >= floorEntryIndex) {
+      segments.removeFirst(obsoleteCount);
+      log.getStorage().deleteSegmentsBefore(segments.getFirstStart());
+      context.host().reportEvent(ReplicaEvent.SEGMENTS_DELETED, obsoleteCount + " segments below offset "
+          + segments.getFirstStart().getEndOffset() + ", with the floor at " + watermarks.getFloor().offset());
+    }
+  }
+
+  private long getNextIndex() {
+    return watermarks.getVisible().getIndex() + 1;
+  }
+
+  private void applyEntry(Entry entry) {
+    EntryHeader header = entry.header();
+    if (header.startsSegment() && header.index() - 1 > log.getSegments().getLastStart().getIndex()) {
+      unsavedCheckpoints.add(new StateCheckpoint(header.getTailBefore(), stateMachine.encodeState()));
+      log.getSegments().addStart(header.getTailBefore());
+    }
+    watermarks.advanceVisible(new VisiblePoint(header.getTailAfter()));
+    stateMachine.applyEntry(entry);
+    if (stateMachine.getFloor().offset() != watermarks.getFloor().offset()) {
+      watermarks.advanceFloor(stateMachine.getFloor());
+      floorEntryIndex = header.index();
+    }
+    context.guard().onEntryApplied(entry);
+    context.host().onEntryApplied(entry);
+  }
+}

@@ -1,0 +1,34 @@
+package io.tidemark.core.consensus;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Counts the bytes of entries that were sent and are not yet confirmed. */
+final class ByteWindow {
+  private record Span(long lastIndex, long sizeBytes) {}
+
+  private final Deque<Span> spans = new ArrayDeque<>();
+  private long sizeBytes;
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Forgets the spans that end after {@code index}, which will be sent again. */
+  void truncateAfter(long index) {
+    while (!spans.isEmpty() && spans.getLast().lastIndex() > index) {
+      sizeBytes -= spans.removeLast().sizeBytes();
+    }
+  }
+
+  void addSpan(long lastIndex, long spanBytes) {
+    spans.add(new Span(lastIndex, spanBytes));
+    sizeBytes += spanBytes;
+  }
+
+  void confirmUpTo(long index) {
+    while (!spans.isEmpty() && spans.getFirst().lastIndex() <= index) {
+      sizeBytes -= spans.removeFirst().sizeBytes();
+    }
+  }
+}

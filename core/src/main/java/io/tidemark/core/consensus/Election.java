@@ -1,0 +1,198 @@
+package io.tidemark.core.consensus;
+
+import io.tidemark.core.log.HardState;
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.model.LogPosition;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Campaigns for leadership and answers the campaigns of others.
+ *
+ * <p>
+ * A disk can forget a vote, so three rules keep one term from getting two leaders: a vote is never repeated; a request
+ * is sent once, to a nonce that was known when the campaign began; and a vote names the candidate's nonce.
+ */
+final class Election {
+  private static final int MAX_BACKOFF_SHIFT = 3;
+
+  private enum Phase {
+    IDLE, PRE_VOTE, VOTE
+  }
+
+  private record HeldVote(int candidateId, long candidateNonce) {}
+
+  private final ConsensusContext context;
+  private final ConsensusConfig config;
+  private final ReplicaLog log;
+  private final Map<Integer, Long> replyNanosByVoter = new TreeMap<>();
+
+  private Phase phase = Phase.IDLE;
+  private Ballot ballot;
+  private long round;
+  private boolean transferring;
+  private long deadlineNanos;
+  private int failedCampaignCount;
+  /** The vote of the current term, possibly for this replica, until it is durable. */
+  private @Nullable HeldVote heldVote;
+
+  Election(ConsensusContext context) {
+    this.context = context;
+    config = context.config();
+    log = context.log();
+    ballot = new Ballot(config);
+    scheduleAfterRank(config.voters().get((int) (config.logId() % config.voters().size())) - 1);
+  }
+
+  long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  /** Returns the peers that have not answered a pre-vote recently. */
+  List<Integer> findSilentPeers() {
+    long oldestNanos = context.getNanoTime() - (config.electionTimeoutNanos() << MAX_BACKOFF_SHIFT);
+    return config.getPeers().stream()
+        .filter(peer -> replyNanosByVoter.getOrDefault(peer, oldestNanos) - oldestNanos <= 0).toList();
+  }
+
+  /** Returns the ballot if this replica has won the current term. */
+  Optional<Ballot> findWonBallot() {
+    boolean won = phase == Phase.VOTE && ballot.hasGrant(config.nodeId()) && ballot.isWon();
+    return won ? Optional.of(ballot) : Optional.empty();
+  }
+
+  /** Ends any campaign, because the term has a leader, and restarts the election timeout. */
+  void onLeaderKnown() {
+    phase = Phase.IDLE;
+    failedCampaignCount = 0;
+    restartTimeout();
+  }
+
+  /** Like {@link #onLeaderKnown}, except that a pre-vote that the leader asked for goes on. */
+  void onLeaderMessage() {
+    if (phase != Phase.PRE_VOTE || !transferring) {
+      onLeaderKnown();
+    }
+  }
+
+  void onTermAdvanced() {
+    phase = Phase.IDLE;
+    heldVote = null;
+  }
+
+  /** Campaigns almost at once. Voters take turns, beginning after {@code nodeId}, so that they rarely split a vote. */
+  void scheduleAfterRank(int nodeId) {
+    long rank = config.voters().stream()
+        .filter(voter -> Integer.compareUnsigned(voter - nodeId - 1, config.nodeId() - nodeId - 1) < 0).count();
+    deadlineNanos = context.getNanoTime() + config.heartbeatNanos() * (1 + 8 * rank) / 25;
+  }
+
+  void startPreVote(boolean transfer) {
+    deadlineNanos = context.getNanoTime() + config.heartbeatNanos()
+        + context.host().nextRandom(config.heartbeatNanos());
+    if (log.getFlushAgeNanos() > config.electionTimeoutNanos()) {
+      // A replica that cannot record its own vote would only disturb the others.
+      return;
+    }
+    phase = Phase.PRE_VOTE;
+    transferring = transfer;
+    ballot = new Ballot(config);
+    addOwnGrant();
+    LogPosition last = log.getTail().position();
+    var request = new ConsensusMessage.PreVoteRequest(++round, last.index(), last.term(), transfer);
+    config.getPeers().forEach(peer -> context.outbox().send(peer, request));
+    startCampaignIfViable();
+  }
+
+  void onPreVoteRequest(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.PreVoteRequest request,
+      boolean hasLiveLeader) {
+    boolean granted = (!hasLiveLeader || request.transfer()) && envelope.term() >= log.getTerm()
+        && isAtLeastAsCurrent(request.lastIndex(), request.lastTerm());
+    if (granted && phase != Phase.VOTE && deadlineNanos - context.getNanoTime() < config.heartbeatNanos()) {
+      deadlineNanos = context.getNanoTime() + config.heartbeatNanos()
+          + context.host().nextRandom(config.heartbeatNanos());
+    }
+    context.outbox().send(senderId, new ConsensusMessage.PreVoteReply(envelope.senderNonce(), request.round(), granted,
+        log.getHardState().lost()));
+  }
+
+  void onPreVoteReply(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.PreVoteReply reply) {
+    replyNanosByVoter.put(senderId, context.getNanoTime());
+    if (phase == Phase.PRE_VOTE && reply.candidateNonce() == config.nonce() && reply.round() == round
+        && reply.granted()) {
+      ballot.addGrant(senderId, envelope.senderNonce(), envelope.senderActive(), reply.lost());
+      startCampaignIfViable();
+    }
+  }
+
+  /** Handles a request of the current term. */
+  void onVoteRequest(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.VoteRequest request) {
+    if (request.voterNonce() == config.nonce() && !log.getHardState().voted()
+        && isAtLeastAsCurrent(request.lastIndex(), request.lastTerm())) {
+      phase = Phase.IDLE;
+      castVote(log.getTerm(), new HeldVote(senderId, envelope.senderNonce()));
+    }
+  }
+
+  /** Handles a vote of the current term. */
+  void onVote(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.Vote vote) {
+    if (phase == Phase.VOTE && vote.candidateNonce() == config.nonce()) {
+      ballot.addGrant(senderId, envelope.senderNonce(), envelope.senderActive(), vote.lost());
+    }
+  }
+
+  /** Releases the held vote once the disk has it. */
+  void onFlushCompleted() {
+    HeldVote vote = heldVote;
+    if (vote == null || !log.isTermDurable() || !log.getDurableHardState().voted()) {
+      return;
+    }
+    heldVote = null;
+    if (vote.candidateId() != config.nodeId()) {
+      context.outbox().send(vote.candidateId(),
+          new ConsensusMessage.Vote(vote.candidateNonce(), log.getHardState().lost()));
+    } else if (phase == Phase.VOTE) {
+      addOwnGrant();
+    }
+  }
+
+  private void startCampaignIfViable() {
+    if (!ballot.isWon()) {
+      return;
+    }
+    phase = Phase.VOTE;
+    ballot = new Ballot(config);
+    castVote(log.getTerm() + 1, new HeldVote(config.nodeId(), config.nonce()));
+    context.host().reportEvent(ReplicaEvent.CAMPAIGN_STARTED, "term " + log.getTerm());
+    LogPosition last = log.getTail().position();
+    context.outbox().getLastSeenNonces().forEach(
+        (peer, nonce) -> context.outbox().send(peer,
+            new ConsensusMessage.VoteRequest(nonce, last.index(), last.term())));
+  }
+
+  private void castVote(long term, HeldVote vote) {
+    log.saveHardState(new HardState(term, true, log.getHardState().lost()));
+    heldVote = vote;
+    restartTimeout();
+    failedCampaignCount++;
+  }
+
+  /** The timeout grows while elections fail, so that they succeed on disks and links slower than the timeout. */
+  private void restartTimeout() {
+    long timeoutNanos = config.electionTimeoutNanos() << Math.min(failedCampaignCount / 2, MAX_BACKOFF_SHIFT);
+    deadlineNanos = context.getNanoTime() + timeoutNanos + context.host().nextRandom(timeoutNanos / 2);
+  }
+
+  private void addOwnGrant() {
+    ballot.addGrant(config.nodeId(), config.nonce(), context.guard().isActive(), log.getHardState().lost());
+  }
+
+  private boolean isAtLeastAsCurrent(long lastIndex, long lastTerm) {
+    LogPosition own = log.getTail().position();
+    return lastTerm > own.term() || (lastTerm == own.term() && lastIndex >= own.index());
+  }
+}

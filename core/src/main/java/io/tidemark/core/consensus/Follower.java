@@ -1,0 +1,156 @@
+package io.tidemark.core.consensus;
+
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.core.watermark.CommitPoint;
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.model.LogPosition;
+import java.util.List;
+
+/** Copies the log of one term's leader, and reports how much of it is durable here. */
+final class Follower {
+  /** Received bytes after which the leader's send window is reopened, even while the disk stalls. */
+  private static final int REPORT_INTERVAL_BYTES = 1 << 20;
+
+  private final ConsensusContext context;
+  private final ReplicaLog log;
+  private final Applier applier;
+  private final int leaderId;
+  private final long term;
+
+  /** The prefix of this log that is known to equal the leader's. */
+  private LogPosition matched;
+  private LogPosition reportedDurable = LogPosition.START;
+  private boolean reportedActive;
+  private long unreportedBytes;
+  private boolean reportRequired;
+  private long readRound;
+
+  Follower(ConsensusContext context, Applier applier, int leaderId) {
+    this.context = context;
+    this.applier = applier;
+    this.leaderId = leaderId;
+    log = context.log();
+    term = log.getTerm();
+    matched = log.getCommittedPrefix();
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  int getLeaderId() {
+    return leaderId;
+  }
+
+  void onAppendEntries(ConsensusMessage.AppendEntries message, List<Entry> entries) {
+    if (!log.contains(message.previous())) {
+      rejectAppend(message.previous());
+      return;
+    }
+    LogPosition end = message.previous();
+    boolean appended = false;
+    for (Entry entry : entries) {
+      end = entry.header().getPosition();
+      if (log.contains(end)) {
+        continue;
+      }
+      if (end.index() <= log.getCommittedPrefix().index()) {
+        // Only a replica that has lost its term can hear from a leader older than its own committed entries.
+        return;
+      }
+      if (end.index() <= log.getTail().getIndex()) {
+        truncateAfter(entry.header().getTailBefore());
+      }
+      context.appendEntry(entry);
+      unreportedBytes += entry.getSize();
+      appended = true;
+    }
+    advanceMatched(end);
+    log.advanceCommit(new CommitPoint(message.commit()), matched);
+    if (!appended) {
+      requireReport();
+    }
+  }
+
+  void onHeartbeat(ConsensusMessage.Heartbeat message) {
+    log.advanceCommit(new CommitPoint(message.commit()), matched);
+    readRound = Math.max(readRound, message.readRound());
+    message.nonces().forEach((nodeId, nonce) -> {
+      if (nodeId != context.config().nodeId()) {
+        context.outbox().getLastSeenNonces().put(nodeId, nonce);
+      }
+    });
+    if (message.replyRequired()) {
+      requireReport();
+    }
+  }
+
+  void onInstallCheckpoint(StateCheckpoint checkpoint) {
+    LogPosition base = checkpoint.tail().position();
+    if (base.index() > log.getCommittedPrefix().index() && !log.contains(base)) {
+      if (log.getTail().getIndex() >= base.index()) {
+        // The entry at the base conflicts with a committed one, so it and all later ones were never committed. The
+        // offset is a lower bound, shown only in the status until the checkpoint has replaced this log.
+        long lastIndex = base.index() - 1;
+        context.guard().prepareTruncation(new LogPosition(lastIndex, log.getTerms().getTerm(lastIndex),
+            log.getCommittedPrefix().endOffset()));
+      }
+      log.installCheckpoint(checkpoint);
+      applier.restoreCheckpoint(checkpoint);
+      context.host().reportEvent(ReplicaEvent.CHECKPOINT_INSTALLED, "the replica was behind the floor, and continues at"
+          + " offset " + base.endOffset() + " from the state checkpoint of node " + leaderId);
+    }
+    if (log.contains(base)) {
+      advanceMatched(base);
+    }
+    requireReport();
+  }
+
+  /** Sends at most one report for all events since the last call. */
+  void sendProgress() {
+    LogPosition durable = getReportableDurable();
+    boolean active = context.guard().isActive();
+    if (reportRequired || durable.index() > reportedDurable.index() || active != reportedActive
+        || unreportedBytes >= REPORT_INTERVAL_BYTES) {
+      context.outbox().send(leaderId, new ConsensusMessage.Progress(matched.index(), durable, readRound));
+      reportedDurable = durable;
+      reportedActive = active;
+      unreportedBytes = 0;
+      reportRequired = false;
+    }
+  }
+
+  private LogPosition getReportableDurable() {
+    LogPosition durable = log.getWatermarks().getDurable().position();
+    boolean installing = durable.index() < log.getSegments().getFirstStart().getIndex();
+    return log.isTermDurable() && !installing ? durable.min(matched) : LogPosition.START;
+  }
+
+  private void truncateAfter(LogTail newTail) {
+    context.host().reportEvent(ReplicaEvent.SUFFIX_TRUNCATED,
+        "uncommitted entries " + (newTail.getIndex() + 1) + " to " + log.getTail().getIndex() + " were replaced");
+    context.guard().prepareTruncation(newTail.position());
+    log.truncateAfter(newTail);
+  }
+
+  private void rejectAppend(LogPosition previous) {
+    long commitIndex = log.getCommittedPrefix().index();
+    long hintIndex = Math.max(commitIndex,
+        log.getTerms().findLastIndex(Math.min(previous.index(), log.getTail().getIndex()), previous.term()));
+    context.outbox().send(leaderId, new ConsensusMessage.AppendRejected(previous.index(), hintIndex,
+        log.getTerms().getTerm(hintIndex), commitIndex));
+  }
+
+  private void advanceMatched(LogPosition position) {
+    if (position.index() > matched.index()) {
+      matched = position;
+    }
+  }
+
+  private void requireReport() {
+    reportRequired = true;
+    context.host().requestDrain();
+  }
+}

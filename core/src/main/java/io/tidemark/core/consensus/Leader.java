@@ -1,0 +1,259 @@
+package io.tidemark.core.consensus;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.EntryType;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.watermark.CommitPoint;
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.model.LogPosition;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The leader of one term: appends entries, moves the commit point and confirms that it still leads. */
+public final class Leader {
+  private record ReadRequest(int nodeId, long nonce, long requestId, long round) {}
+
+  private final ConsensusContext context;
+  private final ConsensusConfig config;
+  private final ReplicaLog log;
+  private final ReadBarriers ownBarriers;
+  private final Map<Integer, Replicator> replicators = new TreeMap<>();
+  private final Deque<ReadRequest> readRequests = new ArrayDeque<>();
+  private final long termStartIndex;
+
+  /** Each heartbeat that requires a reply has a new round, so that a delayed reply confirms no later request. */
+  private long round;
+  private long confirmedRound;
+  private long lastConfirmationNanos;
+  private long nextHeartbeatNanos;
+  private int transferTargetId;
+  private boolean transferRequested;
+  private long transferDeadlineNanos;
+
+  Leader(ConsensusContext context, ReadBarriers ownBarriers, List<Long> unanimousNonces) {
+    this.context = context;
+    this.ownBarriers = ownBarriers;
+    config = context.config();
+    log = context.log();
+    config.getPeers().forEach(peer -> replicators.put(peer, new Replicator(context, peer, false)));
+    lastConfirmationNanos = context.getNanoTime();
+    nextHeartbeatNanos = lastConfirmationNanos;
+    transferDeadlineNanos = lastConfirmationNanos;
+    termStartIndex = appendNonces(EntryType.TERM_START, unanimousNonces);
+    if (!context.guard().isActive()) {
+      appendNonces(EntryType.REJOIN, List.of(config.nonce()));
+    }
+  }
+
+  /** Returns whether the state includes every entry of earlier terms. */
+  public boolean isReady() {
+    return log.getWatermarks().getVisible().getIndex() >= termStartIndex;
+  }
+
+  /** Returns whether memory and the state of a handover allow more entries. */
+  public boolean canAppend() {
+    return transferTargetId == 0 && log.getUnflushedBytes() < config.maxUnflushedBytes();
+  }
+
+  public LogTail getTail() {
+    return log.getTail();
+  }
+
+  public List<FollowerStatus> getFollowers() {
+    return replicators.values().stream().map(Replicator::getStatus).toList();
+  }
+
+  /** Returns a buffer for {@link #appendEntry}, positioned at the payload. */
+  public ByteBuf allocateFrame(int payloadBytes) {
+    int frameBytes = EntryHeader.BYTES + payloadBytes;
+    return context.host().getAllocator().ioBuffer(frameBytes, frameBytes).writerIndex(EntryHeader.BYTES);
+  }
+
+  /** Appends an entry, and takes over the reference to {@code frame}. */
+  public EntryHeader appendEntry(EntryType type, boolean startsSegment, int recordCount, ByteBuf frame) {
+    LogTail tail = log.getTail();
+    boolean followsCheckpoint = tail.getIndex() == log.getSegments().getLastStart().getIndex();
+    EntryHeader header = new EntryHeader(type, startsSegment || followsCheckpoint, tail.getIndex() + 1, log.getTerm(),
+        tail.position().term(), tail.getEndOffset(), recordCount, tail.bytePosition(),
+        Math.max(tail.timeMillis(), context.host().getTimeMillis()), frame.writerIndex() - EntryHeader.BYTES);
+    Entry entry = Entry.seal(header, frame);
+    try {
+      context.appendEntry(entry);
+    } finally {
+      entry.release();
+    }
+    return header;
+  }
+
+  /**
+   * Stops appending and hands leadership to a follower once that has every entry.
+   *
+   * @param nodeId the follower, or 0 for the most current one
+   * @return false if there is no such follower that is active and responsive
+   */
+  public boolean startTransfer(int nodeId, String reason) {
+    Optional<FollowerStatus> target = getFollowers().stream()
+        .filter(follower -> follower.active() && follower.responsive() && (nodeId == 0 || follower.nodeId() == nodeId))
+        .max(Comparator.comparingLong(follower -> follower.durable().getIndex()));
+    target.ifPresent(follower -> {
+      transferTargetId = follower.nodeId();
+      transferRequested = false;
+      transferDeadlineNanos = context.getNanoTime() + 2 * config.electionTimeoutNanos();
+      context.host().reportEvent(ReplicaEvent.TRANSFER_STARTED, "to node " + transferTargetId + ": " + reason);
+      context.host().requestDrain();
+    });
+    return target.isPresent();
+  }
+
+  long getDeadlineNanos() {
+    return nextHeartbeatNanos;
+  }
+
+  /** Returns whether an active majority has answered recently. */
+  boolean hasQuorum() {
+    return context.getNanoTime() - lastConfirmationNanos < 2 * config.electionTimeoutNanos();
+  }
+
+  void onMessage(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.ToLeader message) {
+    Replicator replicator = Objects.requireNonNull(replicators.get(senderId));
+    if (replicator.getNonce() != 0 && replicator.getNonce() != envelope.senderNonce()) {
+      // Nothing that an earlier run reported says anything about the disk of this one.
+      replicator.close();
+      replicator = new Replicator(context, senderId, true);
+      replicators.put(senderId, replicator);
+    }
+    replicator.onReply(envelope);
+    switch (message) {
+      case ConsensusMessage.Progress progress -> replicator.onProgress(progress);
+      case ConsensusMessage.AppendRejected rejection -> replicator.onRejected(rejection);
+      case ConsensusMessage.ReadIndexRequest request ->
+          addReadRequest(senderId, envelope.senderNonce(), request.requestId());
+    }
+    if (replicator.needsRejoinEntry()) {
+      replicator.setRejoinIndex(appendNonces(EntryType.REJOIN, List.of(envelope.senderNonce())));
+    }
+    context.host().requestDrain();
+  }
+
+  void addReadRequest(int nodeId, long nonce, long requestId) {
+    readRequests.add(new ReadRequest(nodeId, nonce, requestId, round + 1));
+  }
+
+  /** Commits what a majority of active replicas has flushed. The leader's own disk is one of them, but not required. */
+  void advanceCommit() {
+    List<LogPosition> durablePositions = new ArrayList<>(config.voters().size());
+    if (context.guard().isActive()) {
+      durablePositions.add(log.getWatermarks().getDurable().position());
+    }
+    for (Replicator replicator : replicators.values()) {
+      if (replicator.isActive()) {
+        durablePositions.add(replicator.getDurable().position());
+      }
+    }
+    if (durablePositions.size() >= config.getMajority()) {
+      durablePositions.sort(Comparator.comparingLong(LogPosition::index));
+      LogPosition position = durablePositions.get(durablePositions.size() - config.getMajority());
+      // An entry of an earlier term can be overwritten even if a majority holds it (Raft, section 5.4.2).
+      if (position.term() == log.getTerm()) {
+        log.advanceCommit(new CommitPoint(position), position);
+      }
+    }
+  }
+
+  /** Sends entries, the commit point and due heartbeats, and answers the read requests that are confirmed. */
+  void sendMessages() {
+    long now = context.getNanoTime();
+    // Requests that arrive while a round is unanswered share the next one.
+    boolean startsRound = now - nextHeartbeatNanos >= 0
+        || (!readRequests.isEmpty() && readRequests.getFirst().round() > round);
+    if (startsRound) {
+      round++;
+      nextHeartbeatNanos = now + config.heartbeatNanos();
+    }
+    for (Replicator replicator : replicators.values()) {
+      replicator.sendEntries();
+      replicator.sendHeartbeat(round, startsRound);
+    }
+    confirmRounds();
+    answerReadRequests();
+    continueTransfer();
+  }
+
+  void close() {
+    replicators.values().forEach(Replicator::close);
+  }
+
+  private void confirmRounds() {
+    long[] rounds = new long[config.voters().size()];
+    int count = 0;
+    rounds[count++] = context.guard().isActive() ? round : 0;
+    for (Replicator replicator : replicators.values()) {
+      rounds[count++] = replicator.isActive() ? replicator.getReadRound() : 0;
+    }
+    Arrays.sort(rounds);
+    if (rounds[count - config.getMajority()] > confirmedRound) {
+      confirmedRound = rounds[count - config.getMajority()];
+      lastConfirmationNanos = context.getNanoTime();
+    }
+  }
+
+  private void answerReadRequests() {
+    long commitIndex = log.getWatermarks().getCommit().getIndex();
+    // Until its first entry commits, a leader may know a lower commit point than its predecessor announced.
+    while (commitIndex >= termStartIndex && !readRequests.isEmpty()
+        && readRequests.getFirst().round() <= confirmedRound) {
+      ReadRequest request = readRequests.removeFirst();
+      var reply = new ConsensusMessage.ReadIndexReply(request.nonce(), request.requestId(), commitIndex);
+      if (request.nodeId() == config.nodeId()) {
+        ownBarriers.onReply(reply);
+      } else {
+        context.outbox().send(request.nodeId(), reply);
+      }
+      if (!readRequests.isEmpty() && readRequests.getFirst().round() > round) {
+        context.host().requestDrain();
+      }
+    }
+  }
+
+  private void continueTransfer() {
+    boolean pastDeadline = context.getNanoTime() - transferDeadlineNanos >= 0;
+    if (transferTargetId == 0) {
+      if (pastDeadline && isDiskStalled()) {
+        startTransfer(0, "a flush has taken " + Duration.ofNanos(log.getFlushAgeNanos()).toMillis() + " ms");
+      }
+    } else if (pastDeadline) {
+      transferTargetId = 0;
+      transferDeadlineNanos = context.getNanoTime() + config.leaderStallNanos();
+      context.host().requestDrain();
+    } else if (!transferRequested && log.getCommittedPrefix().index() == log.getTail().getIndex()
+        && Objects.requireNonNull(replicators.get(transferTargetId)).getDurable().getIndex() == log.getTail()
+            .getIndex()) {
+      transferRequested = true;
+      context.outbox().send(transferTargetId, new ConsensusMessage.TimeoutNow());
+    }
+  }
+
+  /** A handover helps only if the others are flushing, which they show by committing without this disk. */
+  private boolean isDiskStalled() {
+    long limitNanos = canAppend() ? config.leaderStallNanos() : 2 * config.electionTimeoutNanos();
+    return log.getFlushAgeNanos() > limitNanos
+        && log.getWatermarks().getCommit().getIndex() > log.getWatermarks().getDurable().getIndex();
+  }
+
+  private long appendNonces(EntryType type, List<Long> nonces) {
+    byte[] payload = NonceList.CODEC.encode(new NonceList(nonces));
+    return appendEntry(type, false, 0, allocateFrame(payload.length).writeBytes(payload)).index();
+  }
+}

@@ -1,0 +1,38 @@
+package io.tidemark.core.consensus;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.PeerMessage;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Sends messages with this replica's nonce, term and standing, and remembers the nonces of its peers. */
+final class Outbox {
+  private final ConsensusConfig config;
+  private final ReplicaHost host;
+  private final ReplicaLog log;
+  private final RestartGuard guard;
+  private final Map<Integer, Long> lastSeenNonces = new TreeMap<>();
+
+  Outbox(ConsensusConfig config, ReplicaHost host, ReplicaLog log, RestartGuard guard) {
+    this.config = config;
+    this.host = host;
+    this.log = log;
+    this.guard = guard;
+  }
+
+  /** Returns the nonces by node id. Any of them may belong to a run that has ended. */
+  Map<Integer, Long> getLastSeenNonces() {
+    return lastSeenNonces;
+  }
+
+  void send(int nodeId, ConsensusMessage body) {
+    send(nodeId, body, List.of());
+  }
+
+  void send(int nodeId, ConsensusMessage body, List<ByteBuf> payload) {
+    host.sendMessage(nodeId,
+        new PeerMessage.Consensus(config.logId(), config.nonce(), guard.isActive(), log.getTerm(), body), payload);
+  }
+}

@@ -1,0 +1,275 @@
+package io.tidemark.core.consensus;
+
+import io.tidemark.core.Invariants;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.HardState;
+import io.tidemark.core.log.LogStorage;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.ReadTarget;
+import io.tidemark.core.log.RecoveredLog;
+import io.tidemark.core.log.SegmentTable;
+import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.core.log.WitnessStore;
+import io.tidemark.core.watermark.Watermarks;
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.ReplicaStatus;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a Raft group: routes events to its current role and changes roles. Events only record what happened;
+ * {@link #drain} then does the work once for all of them, which is what batches messages and flushes.
+ */
+public final class RaftReplica {
+  private final ConsensusContext context;
+  private final ConsensusConfig config;
+  private final ReplicaLog log;
+  private final RestartGuard guard;
+  private final Applier applier;
+  private final Election election;
+  private final ReadBarriers barriers;
+
+  private @Nullable Leader leader;
+  /** Valid only while its term is the current one. */
+  private @Nullable Follower follower;
+  private boolean leaderConnected;
+  private long leaderContactNanos;
+
+  /** Starts a replica. {@code founding} is true only in the run for which the log was created. */
+  public RaftReplica(ConsensusConfig config, ReplicaHost host, LogStorage storage, RecoveredLog recovered,
+      WitnessStore witnessStore, StateMachine stateMachine, boolean founding) {
+    this.config = config;
+    log = new ReplicaLog(config, host, storage, recovered);
+    guard = new RestartGuard(config, host, log, witnessStore);
+    context = new ConsensusContext(config, host, log, guard, new Outbox(config, host, log, guard));
+    applier = new Applier(context, stateMachine, recovered.checkpoint());
+    election = new Election(context);
+    barriers = new ReadBarriers(context);
+    leaderContactNanos = host.getNanoTime();
+    guard.start(founding);
+  }
+
+  public Watermarks getWatermarks() {
+    return log.getWatermarks();
+  }
+
+  public SegmentTable getSegments() {
+    return log.getSegments();
+  }
+
+  public LogTail getTail() {
+    return log.getTail();
+  }
+
+  public long getTerm() {
+    return log.getTerm();
+  }
+
+  /** Returns the prefix of this replica's own log that is known to be committed. */
+  public LogPosition getCommittedPrefix() {
+    return log.getCommittedPrefix();
+  }
+
+  public ReplicaStatus.State getState() {
+    if (guard.isActive()) {
+      return ReplicaStatus.State.ACTIVE;
+    }
+    return log.getHardState().lost() ? ReplicaStatus.State.LOST : ReplicaStatus.State.RECOVERING;
+  }
+
+  /** Returns the leader role, if this replica has it. */
+  public @Nullable Leader getLeader() {
+    return leader;
+  }
+
+  /** Returns the leader that this replica is in contact with, or 0. */
+  public int getLeaderId() {
+    if (leader != null) {
+      return config.nodeId();
+    }
+    return follower != null && leaderConnected && follower.getTerm() == log.getTerm() ? follower.getLeaderId() : 0;
+  }
+
+  /** Returns how long this replica has been without a leader, or without a message from it. */
+  public long getLeaderSilenceNanos() {
+    return leader != null ? 0 : context.getNanoTime() - leaderContactNanos;
+  }
+
+  /** After a restart or an install, the applied floor can be below the first stored offset until replay catches up. */
+  public boolean canServeReads() {
+    return guard.isActive() && getSegments().getFirstStart().getEndOffset() <= getWatermarks().getFloor().offset();
+  }
+
+  public boolean isWaitingForSnapshots() {
+    return guard.isWaitingForSnapshots();
+  }
+
+  /** Returns the peers that do not answer this replica's pre-votes. */
+  public List<Integer> findSilentPeers() {
+    return election.findSilentPeers();
+  }
+
+  /** Returns when {@link #drain} must run next, even without an event. */
+  public long getDeadlineNanos() {
+    return leader != null ? leader.getDeadlineNanos() : election.getDeadlineNanos();
+  }
+
+  /** Calls back with true once the visible point covers all that is committed now, or with false after a timeout. */
+  public void addReadBarrier(Consumer<Boolean> onDone) {
+    barriers.addBarrier(onDone);
+  }
+
+  /** Reads visible entries as {@link LogStorage#readEntries} does, but may call back at once. */
+  public void readVisibleEntries(ReadTarget target, int maxBytes, Consumer<List<Entry>> onRead) {
+    log.readEntries(target, getWatermarks().getVisible().getIndex(), maxBytes, onRead);
+  }
+
+  /** Makes the replica active without proof that its disk is current. */
+  public void trustDisk() {
+    guard.trustDisk();
+  }
+
+  /** Handles a message. {@code entries} is its verified payload. */
+  public void onMessage(int senderId, PeerMessage.Consensus envelope, List<Entry> entries) {
+    if (senderId == config.nodeId() || !config.voters().contains(senderId)) {
+      return;
+    }
+    context.outbox().getLastSeenNonces().put(senderId, envelope.senderNonce());
+    if (envelope.term() > log.getTerm() && !(envelope.body() instanceof ConsensusMessage.PreVoteRequest)) {
+      stepDown("node " + senderId + " is in term " + envelope.term());
+      election.onTermAdvanced();
+      log.saveHardState(new HardState(envelope.term(), false, log.getHardState().lost()));
+    }
+    boolean currentTerm = envelope.term() == log.getTerm();
+    switch (envelope.body()) {
+      case ConsensusMessage.PreVoteRequest request ->
+          election.onPreVoteRequest(senderId, envelope, request, hasLiveLeader());
+      case ConsensusMessage.PreVoteReply reply -> election.onPreVoteReply(senderId, envelope, reply);
+      case ConsensusMessage.VoteRequest request when currentTerm -> election.onVoteRequest(senderId, envelope, request);
+      case ConsensusMessage.Vote vote when currentTerm -> election.onVote(senderId, envelope, vote);
+      case ConsensusMessage.FromLeader message when currentTerm -> followLeader(senderId, message, entries);
+      case ConsensusMessage.Heartbeat _ -> context.outbox().send(senderId, new ConsensusMessage.StaleTerm());
+      case ConsensusMessage.ToLeader message when currentTerm && leader != null ->
+          Objects.requireNonNull(leader).onMessage(senderId, envelope, message);
+      default -> {
+        // The message belongs to an earlier term or role.
+      }
+    }
+    context.host().requestDrain();
+  }
+
+  /** A closed connection usually means that the peer's process has died, so no timeout is needed to replace it. */
+  public void onPeerDisconnected(int nodeId) {
+    if (leader == null && getLeaderId() == nodeId) {
+      leaderConnected = false;
+      election.scheduleAfterRank(nodeId);
+      context.host().requestDrain();
+    }
+  }
+
+  /**
+   * Does the work that events and time have made due.
+   *
+   * @param appendEntries runs after committed entries are applied, and may append through {@link #getLeader()}
+   */
+  public void drain(Runnable appendEntries) {
+    updateRole();
+    if (leader != null) {
+      leader.advanceCommit();
+    }
+    applier.applyCommittedEntries();
+    guard.refresh();
+    appendEntries.run();
+    log.startFlush(this::onFlushCompleted);
+    sendMessages();
+    barriers.completeBarriers(getWatermarks().getVisible(), canServeReads());
+    applier.reclaimSegments();
+    log.trimCache();
+  }
+
+  public void close() {
+    stepDown("the replica is stopping");
+    barriers.failAll();
+    log.close();
+  }
+
+  private void updateRole() {
+    if (leader != null && !leader.hasQuorum()) {
+      stepDown("no majority of active replicas answers");
+    }
+    if (leader != null) {
+      return;
+    }
+    Optional<Ballot> ballot = election.findWonBallot();
+    if (ballot.isPresent()) {
+      election.onLeaderKnown();
+      leader = new Leader(context, barriers, ballot.get().getUnanimousNonces());
+      context.host().reportEvent(ReplicaEvent.ELECTED, "term " + log.getTerm());
+    } else if (context.getNanoTime() - election.getDeadlineNanos() >= 0) {
+      leaderConnected = false;
+      election.startPreVote(false);
+    }
+  }
+
+  private void sendMessages() {
+    if (getLeaderId() != 0) {
+      barriers.startRequest().ifPresent(requestId -> {
+        if (leader != null) {
+          leader.addReadRequest(config.nodeId(), config.nonce(), requestId);
+        } else {
+          context.outbox().send(getLeaderId(), new ConsensusMessage.ReadIndexRequest(requestId));
+        }
+      });
+    }
+    if (leader != null) {
+      leader.sendMessages();
+    } else if (follower != null && follower.getTerm() == log.getTerm()) {
+      follower.sendProgress();
+    }
+  }
+
+  private void followLeader(int leaderId, ConsensusMessage.FromLeader message, List<Entry> entries) {
+    if (follower == null || follower.getTerm() != log.getTerm()) {
+      follower = new Follower(context, applier, leaderId);
+      context.host().reportEvent(ReplicaEvent.FOLLOWING, "node " + leaderId + " leads term " + log.getTerm());
+    }
+    Invariants.checkInvariant(leader == null && follower.getLeaderId() == leaderId,
+        "node %s is a second leader of term %s", leaderId, log.getTerm());
+    leaderConnected = true;
+    leaderContactNanos = context.getNanoTime();
+    election.onLeaderMessage();
+    switch (message) {
+      case ConsensusMessage.AppendEntries append -> follower.onAppendEntries(append, entries);
+      case ConsensusMessage.Heartbeat heartbeat -> follower.onHeartbeat(heartbeat);
+      case ConsensusMessage.InstallCheckpoint install ->
+          follower.onInstallCheckpoint(StateCheckpoint.CODEC.decode(install.checkpoint()));
+      case ConsensusMessage.ReadIndexReply reply -> barriers.onReply(reply);
+      case ConsensusMessage.TimeoutNow _ -> election.startPreVote(true);
+    }
+  }
+
+  private void onFlushCompleted() {
+    guard.refresh();
+    election.onFlushCompleted();
+    context.host().requestDrain();
+  }
+
+  private boolean hasLiveLeader() {
+    return getLeaderId() != 0 && getLeaderSilenceNanos() < config.electionTimeoutNanos() - config.heartbeatNanos();
+  }
+
+  private void stepDown(String reason) {
+    if (leader != null) {
+      leader.close();
+      leader = null;
+      leaderContactNanos = context.getNanoTime();
+      election.onLeaderKnown();
+      context.host().reportEvent(ReplicaEvent.STEPPED_DOWN, reason);
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package io.tidemark.core.consensus;
+
+/** A change in a replica's role or stored history. */
+public enum ReplicaEvent {
+  ACTIVE_BY_FOUNDING,
+  ACTIVE_BY_WITNESS,
+  ACTIVE_BY_REJOIN,
+  ACTIVE_BY_UNANIMOUS_ELECTION,
+  ACTIVE_BY_TRUST,
+  RECOVERING,
+  CAMPAIGN_STARTED,
+  ELECTED,
+  STEPPED_DOWN,
+  FOLLOWING,
+  TRANSFER_STARTED,
+  SUFFIX_TRUNCATED,
+  CHECKPOINT_INSTALLED,
+  SEGMENTS_DELETED
+}

@@ -1,0 +1,34 @@
+package io.tidemark.core.consensus;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.core.log.Entry;
+import io.tidemark.protocol.message.PeerMessage;
+import java.util.List;
+
+/** The clocks and the effects of a replica, other than its disk. No method blocks or calls back into the replica. */
+public interface ReplicaHost {
+  long getNanoTime();
+
+  long getTimeMillis();
+
+  /** Returns a seeded random number in {@code [0, bound)}. */
+  long nextRandom(long bound);
+
+  ByteBufAllocator getAllocator();
+
+  /** Sends a message, or drops it. Takes over one reference to each payload buffer. */
+  void sendMessage(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload);
+
+  /** Asks for one call of {@code drain} after the events that are already queued, so that they share its work. */
+  void requestDrain();
+
+  /** Returns whether this replica holds every stored snapshot that its applied state retains. */
+  boolean holdsRequiredSnapshots();
+
+  /** Reports an entry that has just become visible. */
+  void onEntryApplied(Entry entry);
+
+  /** Reports a rare event for the operator's log. */
+  void reportEvent(ReplicaEvent event, String details);
+}

@@ -1,0 +1,247 @@
+package io.tidemark.core.consensus;
+
+import static io.tidemark.core.Invariants.checkInvariant;
+
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.HardState;
+import io.tidemark.core.log.LogStorage;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.ReadTarget;
+import io.tidemark.core.log.RecoveredLog;
+import io.tidemark.core.log.SegmentTable;
+import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.core.watermark.CommitPoint;
+import io.tidemark.core.watermark.DurablePoint;
+import io.tidemark.core.watermark.Watermarks;
+import io.tidemark.protocol.model.LogPosition;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One replica's entries and hard state, in memory and on their way to disk. It alone moves the durable point. */
+final class ReplicaLog {
+  private static final long CACHE_AGE_MILLIS = 2_000;
+
+  /** A flush in progress. A truncation lowers its position, so it never vouches for entries written after it. */
+  private static final class PendingFlush {
+    private final HardState hardState;
+    private final long sizeBytes;
+    private final long startNanos;
+    private LogPosition position;
+
+    PendingFlush(HardState hardState, long sizeBytes, long startNanos, LogPosition position) {
+      this.hardState = hardState;
+      this.sizeBytes = sizeBytes;
+      this.startNanos = startNanos;
+      this.position = position;
+    }
+  }
+
+  private final ConsensusConfig config;
+  private final ReplicaHost host;
+  private final LogStorage storage;
+  private final Watermarks watermarks;
+  private final SegmentTable segments;
+  private final TermIndex terms = new TermIndex();
+  private final EntryCache cache = new EntryCache();
+  private final Deque<PendingFlush> pendingFlushes = new ArrayDeque<>();
+
+  private LogTail tail;
+  /** The prefix of this log that is known to be committed: the commit point, limited to matching entries held. */
+  private LogPosition committedPrefix;
+  private HardState hardState;
+  private HardState durableHardState;
+  private boolean flushRequired;
+  private long unflushedBytes;
+  private long bytesSinceFlushStart;
+
+  ReplicaLog(ConsensusConfig config, ReplicaHost host, LogStorage storage, RecoveredLog recovered) {
+    this.config = config;
+    this.host = host;
+    this.storage = storage;
+    tail = recovered.tail();
+    committedPrefix = recovered.checkpoint().tail().position();
+    hardState = recovered.hardState();
+    durableHardState = hardState;
+    watermarks = new Watermarks(recovered.checkpoint().tail(), new DurablePoint(tail.position()));
+    segments = new SegmentTable(recovered.segmentStarts());
+    terms.resetTo(committedPrefix);
+    recovered.termStarts().forEach(terms::addEntry);
+    cache.resetTo(tail.getIndex() + 1);
+    if (hardState.term() < tail.position().term()) {
+      // The hard state was lost, but the entries show that the replica took part in this term.
+      saveHardState(new HardState(tail.position().term(), true, hardState.lost()));
+    }
+  }
+
+  Watermarks getWatermarks() {
+    return watermarks;
+  }
+
+  SegmentTable getSegments() {
+    return segments;
+  }
+
+  TermIndex getTerms() {
+    return terms;
+  }
+
+  LogStorage getStorage() {
+    return storage;
+  }
+
+  LogTail getTail() {
+    return tail;
+  }
+
+  LogPosition getCommittedPrefix() {
+    return committedPrefix;
+  }
+
+  HardState getHardState() {
+    return hardState;
+  }
+
+  HardState getDurableHardState() {
+    return durableHardState;
+  }
+
+  long getTerm() {
+    return hardState.term();
+  }
+
+  /** Returns whether the disk knows the current term; until then a restart could accept an older leader. */
+  boolean isTermDurable() {
+    return durableHardState.term() == hardState.term();
+  }
+
+  long getUnflushedBytes() {
+    return unflushedBytes;
+  }
+
+  /** Returns the age of the oldest flush in progress, or 0. */
+  long getFlushAgeNanos() {
+    return pendingFlushes.isEmpty() ? 0 : host.getNanoTime() - pendingFlushes.getFirst().startNanos;
+  }
+
+  /** Returns whether the log includes {@code position}. Committed entries are taken to match, as Raft guarantees. */
+  boolean contains(LogPosition position) {
+    return position.index() < committedPrefix.index()
+        || (position.index() <= tail.getIndex() && terms.getTerm(position.index()) == position.term());
+  }
+
+  void saveHardState(HardState newState) {
+    hardState = newState;
+    storage.saveHardState(newState);
+    requireFlush();
+  }
+
+  void appendEntry(Entry entry) {
+    checkInvariant(entry.header().follows(tail), "%s does not follow %s", entry.header(), tail);
+    tail = entry.header().getTailAfter();
+    terms.addEntry(entry.getIndex(), entry.header().term());
+    cache.addEntry(entry);
+    storage.appendEntry(entry);
+    unflushedBytes += entry.getSize();
+    bytesSinceFlushStart += entry.getSize();
+    requireFlush();
+  }
+
+  /** Forgets that any entry after {@code lastKept} is or will be durable. Precedes the removal of those entries. */
+  void limitDurable(LogPosition lastKept) {
+    checkInvariant(lastKept.index() >= committedPrefix.index(), "%s is below committed %s", lastKept, committedPrefix);
+    watermarks.limitDurable(lastKept);
+    for (PendingFlush flush : pendingFlushes) {
+      flush.position = flush.position.min(lastKept);
+    }
+  }
+
+  void truncateAfter(LogTail newTail) {
+    checkInvariant(watermarks.getDurable().getIndex() <= newTail.getIndex(), "%s is above the truncation to %s",
+        watermarks.getDurable(), newTail);
+    tail = newTail;
+    terms.truncateAfter(newTail.getIndex());
+    cache.truncateAfter(newTail.getIndex());
+    storage.truncateAfter(newTail);
+    requireFlush();
+  }
+
+  void installCheckpoint(StateCheckpoint checkpoint) {
+    tail = checkpoint.tail();
+    terms.resetTo(tail.position());
+    cache.resetTo(tail.getIndex() + 1);
+    segments.resetTo(tail);
+    advanceCommit(new CommitPoint(tail.position()), tail.position());
+    storage.installCheckpoint(checkpoint);
+    requireFlush();
+  }
+
+  /** Learns a commit point from a log that is known to equal this one up to {@code matched}. */
+  void advanceCommit(CommitPoint commit, LogPosition matched) {
+    watermarks.advanceCommit(commit);
+    LogPosition prefix = commit.position().min(matched);
+    if (prefix.index() > committedPrefix.index()) {
+      committedPrefix = prefix;
+      host.requestDrain();
+    }
+  }
+
+  /** Starts one flush for all writes since the last one, if there are any. */
+  void startFlush(Runnable onDurable) {
+    if (!flushRequired) {
+      return;
+    }
+    pendingFlushes.add(new PendingFlush(hardState, bytesSinceFlushStart, host.getNanoTime(), tail.position()));
+    flushRequired = false;
+    bytesSinceFlushStart = 0;
+    storage.flush(() -> {
+      PendingFlush flush = pendingFlushes.removeFirst();
+      unflushedBytes -= flush.sizeBytes;
+      durableHardState = flush.hardState;
+      watermarks.advanceDurable(new DurablePoint(flush.position));
+      onDurable.run();
+    });
+  }
+
+  boolean isCached(long index) {
+    return cache.contains(index);
+  }
+
+  Entry getCachedEntry(long index) {
+    return cache.getEntry(index);
+  }
+
+  /** Like {@link LogStorage#readEntries}, but calls back at once if the entries are in memory or cannot exist. */
+  void readEntries(ReadTarget target, long maxIndex, int maxBytes, Consumer<List<Entry>> onRead) {
+    long cachedIndex = cache.findIndex(target);
+    // The first cached entry is included for a search by time, which the cache cannot tell to start with it.
+    long maxStoredIndex = Math.min(maxIndex, Math.min(cache.getFirstIndex(), watermarks.getDurable().getIndex()));
+    if (cachedIndex >= 0) {
+      onRead.accept(cache.getEntries(cachedIndex, maxIndex, maxBytes));
+    } else if (maxStoredIndex <= segments.getFirstStart().getIndex()) {
+      onRead.accept(List.of());
+    } else {
+      storage.readEntries(target, maxStoredIndex, maxBytes, onRead);
+    }
+  }
+
+  /** Drops old entries from memory. Those that are not yet both durable and committed stay. */
+  void trimCache() {
+    long maxIndex = Math.min(watermarks.getDurable().getIndex(), committedPrefix.index());
+    long oldestTimeMillis = host.getTimeMillis() - CACHE_AGE_MILLIS;
+    while (cache.getFirstIndex() <= maxIndex && (cache.getSizeBytes() > config.tailCacheBytes()
+        || cache.getEntry(cache.getFirstIndex()).header().timeMillis() < oldestTimeMillis)) {
+      cache.removeFirst();
+    }
+  }
+
+  void close() {
+    cache.resetTo(tail.getIndex() + 1);
+  }
+
+  private void requireFlush() {
+    flushRequired = true;
+    host.requestDrain();
+  }
+}

@@ -1,0 +1,247 @@
+package io.tidemark.core.consensus;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.ReadTarget;
+import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.core.watermark.CommitPoint;
+import io.tidemark.core.watermark.DurablePoint;
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.model.LogPosition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Sends the leader's log to one run of one follower. It probes until the logs match at one entry, and then streams
+ * without waiting for replies, within two windows: bytes not yet received, and bytes not yet flushed.
+ */
+final class Replicator {
+  private static final int MAX_MESSAGE_BYTES = 1 << 20;
+  private static final int MAX_UNRECEIVED_BYTES = 8 << 20;
+
+  private final ConsensusContext context;
+  private final ReplicaLog log;
+  private final int nodeId;
+  private final ByteWindow unreceived = new ByteWindow();
+  private final ByteWindow unflushed = new ByteWindow();
+
+  private long nonce;
+  private boolean closed;
+  private boolean active;
+  private long lastReplyNanos;
+  private long readRound;
+  private long receivedIndex;
+  private DurablePoint durable = new DurablePoint(LogPosition.START);
+  private long rejoinIndex;
+
+  private long nextIndex;
+  private LogPosition lastSent;
+  private long sentCommitIndex;
+  private boolean probing;
+  /** Set while a probe is unanswered or after a failed read; the next reply that is old enough clears it. */
+  private boolean paused;
+  private boolean reading;
+  private long lastAdvanceNanos;
+
+  Replicator(ConsensusContext context, int nodeId, boolean probing) {
+    this.context = context;
+    this.nodeId = nodeId;
+    this.probing = probing;
+    log = context.log();
+    lastSent = log.getTail().position();
+    nextIndex = lastSent.index() + 1;
+    lastReplyNanos = context.getNanoTime();
+    lastAdvanceNanos = lastReplyNanos;
+  }
+
+  FollowerStatus getStatus() {
+    boolean responsive = nonce != 0 && context.getNanoTime() - lastReplyNanos < context.config().electionTimeoutNanos();
+    return new FollowerStatus(nodeId, nonce, active, responsive, durable);
+  }
+
+  long getNonce() {
+    return nonce;
+  }
+
+  boolean isActive() {
+    return active;
+  }
+
+  DurablePoint getDurable() {
+    return durable;
+  }
+
+  long getReadRound() {
+    return readRound;
+  }
+
+  boolean needsRejoinEntry() {
+    return !active && rejoinIndex == 0;
+  }
+
+  void setRejoinIndex(long index) {
+    rejoinIndex = index;
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  void onReply(PeerMessage.Consensus envelope) {
+    nonce = envelope.senderNonce();
+    active |= envelope.senderActive();
+    lastReplyNanos = context.getNanoTime();
+  }
+
+  void onProgress(ConsensusMessage.Progress progress) {
+    if (progress.receivedIndex() > log.getTail().getIndex()) {
+      return;
+    }
+    readRound = Math.max(readRound, progress.readRound());
+    if (progress.durable().index() > durable.getIndex()) {
+      durable = new DurablePoint(progress.durable());
+      unflushed.confirmUpTo(durable.getIndex());
+    }
+    if (progress.receivedIndex() > receivedIndex) {
+      receivedIndex = progress.receivedIndex();
+      unreceived.confirmUpTo(receivedIndex);
+      lastAdvanceNanos = lastReplyNanos;
+    }
+    if (receivedIndex >= nextIndex || (probing && receivedIndex == nextIndex - 1)) {
+      restartAt(receivedIndex + 1, false);
+    } else if (lastReplyNanos - lastAdvanceNanos >= context.config().heartbeatNanos()) {
+      lastAdvanceNanos = lastReplyNanos;
+      paused = false;
+      if (!probing && receivedIndex < nextIndex - 1) {
+        // The last messages may have been lost. If so, the follower rejects this one.
+        sendAppend(lastSent, List.of());
+      }
+    }
+  }
+
+  void onRejected(ConsensusMessage.AppendRejected rejection) {
+    long rejectedIndex = rejection.rejectedIndex();
+    if (rejectedIndex <= receivedIndex || rejectedIndex >= nextIndex || (probing && rejectedIndex != nextIndex - 1)) {
+      return;
+    }
+    long matchedIndex = Math.max(receivedIndex, rejection.commitIndex());
+    long candidate = log.getTerms().findLastIndex(rejection.hintIndex(), rejection.hintTerm());
+    long previousIndex = candidate < rejectedIndex ? Math.max(candidate, matchedIndex) : matchedIndex;
+    restartAt(Math.min(previousIndex + 1, rejectedIndex), true);
+  }
+
+  /** Sends what the windows allow. */
+  void sendEntries() {
+    while (!paused && !reading && unreceived.getSizeBytes() < MAX_UNRECEIVED_BYTES
+        && (probing || unflushed.getSizeBytes() < context.config().maxUnflushedBytes())) {
+      if (nextIndex > log.getTail().getIndex()) {
+        if (probing) {
+          sendProbe(log.getTail().position());
+        }
+        return;
+      }
+      if (nextIndex <= log.getSegments().getFirstStart().getIndex() && !log.isCached(nextIndex)) {
+        sendCheckpoint();
+      } else {
+        readAndSendEntries();
+      }
+    }
+  }
+
+  /** Sends a heartbeat, unless no reply is required and the follower has already been sent the commit point. */
+  void sendHeartbeat(long round, boolean replyRequired) {
+    CommitPoint commit = log.getWatermarks().getCommit();
+    if (replyRequired || (commit.getIndex() > sentCommitIndex && getStatus().responsive())) {
+      sentCommitIndex = commit.getIndex();
+      Map<Integer, Long> nonces = replyRequired ? new TreeMap<>(context.outbox().getLastSeenNonces()) : Map.of();
+      context.outbox().send(nodeId, new ConsensusMessage.Heartbeat(commit.position(), round, replyRequired, nonces));
+    }
+  }
+
+  private void readAndSendEntries() {
+    long fromIndex = nextIndex;
+    boolean cached = log.isCached(fromIndex);
+    reading = true;
+    ReadTarget target = new ReadTarget(ReadTarget.Key.INDEX, fromIndex);
+    log.readEntries(target, log.getTail().getIndex(), probing ? 0 : MAX_MESSAGE_BYTES, entries -> {
+      reading = false;
+      if (!cached) {
+        context.host().requestDrain();
+      }
+      if (closed || fromIndex != nextIndex) {
+        return;
+      }
+      if (entries.isEmpty()) {
+        paused = true;
+      } else if (probing) {
+        sendProbe(entries.getFirst().header().getTailBefore().position());
+      } else {
+        streamEntries(entries);
+      }
+    });
+  }
+
+  private void streamEntries(List<Entry> entries) {
+    List<ByteBuf> frames = new ArrayList<>(entries.size());
+    long sizeBytes = 0;
+    for (Entry entry : entries) {
+      frames.add(entry.retainFrame());
+      sizeBytes += entry.getSize();
+    }
+    if (receivedIndex == nextIndex - 1) {
+      lastAdvanceNanos = context.getNanoTime();
+    }
+    sendAppend(entries.getFirst().header().getTailBefore().position(), frames);
+    lastSent = entries.getLast().header().getPosition();
+    nextIndex = lastSent.index() + 1;
+    unreceived.addSpan(lastSent.index(), sizeBytes);
+    unflushed.addSpan(lastSent.index(), sizeBytes);
+  }
+
+  private void sendCheckpoint() {
+    reading = true;
+    long fromIndex = nextIndex;
+    log.getStorage().readCheckpoint(log.getSegments().getFirstStart().getIndex(), checkpoint -> {
+      reading = false;
+      if (closed || fromIndex != nextIndex) {
+        context.host().requestDrain();
+        return;
+      }
+      if (checkpoint.isPresent()) {
+        long baseIndex = checkpoint.get().tail().getIndex();
+        context.outbox().send(nodeId,
+            new ConsensusMessage.InstallCheckpoint(StateCheckpoint.CODEC.encode(checkpoint.get())));
+        restartAt(baseIndex + 1, true);
+        if (rejoinIndex <= baseIndex) {
+          // The follower will never see that entry.
+          rejoinIndex = 0;
+        }
+      }
+      paused = true;
+    });
+  }
+
+  private void sendProbe(LogPosition previous) {
+    paused = true;
+    lastAdvanceNanos = context.getNanoTime();
+    sendAppend(previous, List.of());
+  }
+
+  private void sendAppend(LogPosition previous, List<ByteBuf> frames) {
+    CommitPoint commit = log.getWatermarks().getCommit();
+    sentCommitIndex = commit.getIndex();
+    context.outbox().send(nodeId, new ConsensusMessage.AppendEntries(previous, commit.position()), frames);
+  }
+
+  private void restartAt(long index, boolean probe) {
+    nextIndex = index;
+    probing = probe;
+    paused = false;
+    lastAdvanceNanos = context.getNanoTime();
+    unreceived.confirmUpTo(Long.MAX_VALUE);
+    unflushed.truncateAfter(index - 1);
+  }
+}

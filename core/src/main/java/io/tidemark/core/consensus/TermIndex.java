@@ -1,0 +1,44 @@
+package io.tidemark.core.consensus;
+
+import io.tidemark.protocol.model.LogPosition;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The term of each entry from a base index on, stored as runs. */
+final class TermIndex {
+  private final NavigableMap<Long, Long> termsByFirstIndex = new TreeMap<>();
+
+  void resetTo(LogPosition base) {
+    termsByFirstIndex.clear();
+    termsByFirstIndex.put(base.index(), base.term());
+  }
+
+  void addEntry(long index, long term) {
+    if (termsByFirstIndex.lastEntry().getValue() != term) {
+      termsByFirstIndex.put(index, term);
+    }
+  }
+
+  void truncateAfter(long index) {
+    termsByFirstIndex.tailMap(index, false).clear();
+  }
+
+  /** Returns the term of an entry between the base and the end of the log. */
+  long getTerm(long index) {
+    return Objects.requireNonNull(termsByFirstIndex.floorEntry(index)).getValue();
+  }
+
+  /** Returns the highest index up to {@code maxIndex} whose term is not known to exceed {@code maxTerm}. */
+  long findLastIndex(long maxIndex, long maxTerm) {
+    long index = maxIndex;
+    for (Map.Entry<Long, Long> run : termsByFirstIndex.headMap(maxIndex, true).descendingMap().entrySet()) {
+      if (run.getValue() <= maxTerm) {
+        break;
+      }
+      index = run.getKey() - 1;
+    }
+    return index;
+  }
+}

@@ -1,0 +1,154 @@
+package io.tidemark.core.replica;
+
+import io.tidemark.core.consensus.ConsensusConfig;
+import io.tidemark.core.consensus.Leader;
+import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.core.consensus.ReplicaHost;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.LogStorage;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.RecoveredLog;
+import io.tidemark.core.log.WitnessStore;
+import io.tidemark.core.retention.RetentionState;
+import io.tidemark.core.watermark.Watermarks;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ReplicaStatus;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a log. Not thread-safe: one event loop owns it, and calls {@link #drain} when the host is asked to.
+ */
+public final class Replica {
+  private final ConsensusConfig config;
+  private final LogDescriptor descriptor;
+  private final ReplicaHost host;
+  private final LogStorage storage;
+  private final LogState state;
+  private final RaftReplica raft;
+
+  private @Nullable Sequencer sequencer;
+  private long announcedSegmentBytes;
+
+  /** Starts a replica. {@code founding} is true only in the run for which the log was created. */
+  public Replica(ConsensusConfig config, LogDescriptor descriptor, ReplicaHost host, LogStorage storage,
+      RecoveredLog recovered, WitnessStore witnessStore, boolean founding) {
+    this.config = config;
+    this.descriptor = descriptor;
+    this.host = host;
+    this.storage = storage;
+    state = new LogState(descriptor, this::onEntryApplied);
+    raft = new RaftReplica(config, host, storage, recovered, witnessStore, state, founding);
+  }
+
+  public RaftReplica getRaft() {
+    return raft;
+  }
+
+  public long getNonce() {
+    return config.nonce();
+  }
+
+  /** Returns the applied retention state. Installing a checkpoint replaces the object, so do not keep it. */
+  public RetentionState getRetention() {
+    return state.getRetention();
+  }
+
+  /** Queues a proposal, or refuses it if this replica does not lead. */
+  public void propose(Proposal proposal) {
+    Sequencer current = updateSequencer();
+    if (current == null) {
+      Sequencer.refuse(proposal, createNotLeaderFailure());
+    } else {
+      current.addProposal(proposal);
+      host.requestDrain();
+    }
+  }
+
+  /** Does the work that events and time have made due. */
+  public void drain() {
+    raft.drain(() -> {
+      Sequencer current = updateSequencer();
+      if (current != null) {
+        current.appendQueuedProposals();
+      }
+    });
+    if (announcedSegmentBytes != getRetention().getSegmentBytes()) {
+      announcedSegmentBytes = getRetention().getSegmentBytes();
+      storage.setSegmentBytes(announcedSegmentBytes);
+    }
+  }
+
+  public Failure createNotLeaderFailure() {
+    int leaderId = raft.getLeaderId();
+    return new Failure(ErrorCode.NOT_LEADER, "node " + config.nodeId() + " does not lead log " + descriptor.name()
+        + (leaderId == 0 ? ": " + describeWait() : "; node " + leaderId + " does"), leaderId, Optional.empty());
+  }
+
+  public Failure createUnavailableFailure() {
+    String wait = describeWait();
+    return Failure.of(ErrorCode.REPLICA_UNAVAILABLE, "node " + config.nodeId() + " cannot serve log "
+        + descriptor.name() + " now" + (wait.isEmpty() ? "" : ": " + wait));
+  }
+
+  public ReplicaStatus getStatus() {
+    Watermarks watermarks = raft.getWatermarks();
+    LogTail first = raft.getSegments().getFirstStart();
+    return new ReplicaStatus(config.nodeId(), config.nonce(), raft.getState(), raft.getTerm(), raft.getLeaderId(),
+        watermarks.getDurable().position().endOffset(), watermarks.getCommit().position().endOffset(),
+        watermarks.getVisible().getOffset(), watermarks.getFloor().offset(), first.getEndOffset(),
+        raft.getTail().bytePosition() - first.bytePosition(), describeWait());
+  }
+
+  /** Releases all buffers and fails all open requests. */
+  public void close() {
+    raft.close();
+    updateSequencer();
+  }
+
+  private String describeWait() {
+    boolean active = raft.getState() == ReplicaStatus.State.ACTIVE;
+    if (raft.getLeaderId() == 0) {
+      List<Integer> silentPeers = raft.findSilentPeers();
+      String wait = "waiting for a leader, which needs " + config.getMajority() + " active voters or all of "
+          + config.voters() + (silentPeers.isEmpty() ? "" : "; nodes " + silentPeers + " do not answer");
+      return active
+          ? wait
+          : wait + ". If the missing nodes cannot return and no disk present was restored from an old copy, run:"
+              + " tidemark log trust-disks " + descriptor.name() + " --reason TEXT";
+    }
+    if (raft.isWaitingForSnapshots()) {
+      return "fetching stored snapshots from its peers";
+    }
+    if (!raft.canServeReads()) {
+      return "catching up with node " + raft.getLeaderId() + (active ? "" : " until its rejoin entry is committed");
+    }
+    return "";
+  }
+
+  private void onEntryApplied(EntryHeader header, Response response) {
+    // A sequencer of an earlier term must not take another leader's entry for its own at the same index.
+    Sequencer current = updateSequencer();
+    if (current != null) {
+      current.onEntryApplied(header, response);
+    }
+  }
+
+  /** Returns the sequencer of the current leadership, after ending that of any earlier one. */
+  private @Nullable Sequencer updateSequencer() {
+    Leader leader = raft.getLeader();
+    Sequencer previous = sequencer;
+    if (previous != null && !previous.getLeader().equals(leader)) {
+      sequencer = null;
+      previous.failAll(createNotLeaderFailure());
+    }
+    if (sequencer == null && leader != null) {
+      sequencer = new Sequencer(leader, raft, state);
+    }
+    return sequencer;
+  }
+}

@@ -1,0 +1,231 @@
+package io.tidemark.core.replica;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.core.consensus.Leader;
+import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.EntryType;
+import io.tidemark.core.retention.RetentionState;
+import io.tidemark.core.session.SessionTable;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns proposals into entries during one term of leadership, and answers them after commit.
+ *
+ * <p>
+ * Offsets are fixed when an entry is appended, so duplicates and fences must be found then, against a copy of the
+ * sessions that includes uncommitted entries. An answer derived from that copy is held until those entries commit.
+ */
+final class Sequencer {
+  /**
+   * Proposals that arrive while this many rounds are uncommitted share the next round. Two keep disks and network busy
+   * at once; more only make entries smaller.
+   */
+  private static final int MAX_ROUNDS_IN_FLIGHT = 2;
+  /** A round of this size starts without waiting, so that a long round trip does not limit throughput. */
+  private static final int FULL_ROUND_BYTES = 512 << 10;
+  private static final int MAX_ENTRY_BYTES = 1 << 20;
+  private static final int MAX_UNCOMMITTED_BYTES = 32 << 20;
+  private static final int MAX_QUEUED_BYTES = 64 << 20;
+  /** What a queued proposal costs besides its payload. */
+  private static final int PROPOSAL_OVERHEAD_BYTES = 512;
+
+  /** An answer that waits for entry {@code index}. Without a response of its own it gets that of the entry. */
+  private record HeldAnswer(long index, @Nullable Response response, Consumer<Response> onResponse) {}
+
+  private final Leader leader;
+  private final RaftReplica raft;
+  private final LogState state;
+  private final Deque<Proposal> queue = new ArrayDeque<>();
+  private final Deque<HeldAnswer> heldAnswers = new ArrayDeque<>();
+  private final Deque<Long> roundEndIndexes = new ArrayDeque<>();
+  private final List<Proposal.Batch> openBatches = new ArrayList<>();
+
+  private @Nullable SessionTable speculativeSessions;
+  private long segmentStartPosition;
+  private long queuedBytes;
+  private int openBatchBytes;
+  private int openRecordCount;
+
+  Sequencer(Leader leader, RaftReplica raft, LogState state) {
+    this.leader = leader;
+    this.raft = raft;
+    this.state = state;
+  }
+
+  Leader getLeader() {
+    return leader;
+  }
+
+  void addProposal(Proposal proposal) {
+    // Commands are small and may be what frees the log, so batches cannot crowd them out.
+    long limitBytes = proposal instanceof Proposal.Batch ? MAX_QUEUED_BYTES : 2L * MAX_QUEUED_BYTES;
+    if (queuedBytes >= limitBytes) {
+      refuse(proposal,
+          Failure.of(ErrorCode.OVERLOADED, "the leader has " + queuedBytes + " bytes queued; retry later"));
+      return;
+    }
+    queuedBytes += proposal.getSize() + PROPOSAL_OVERHEAD_BYTES;
+    queue.add(proposal);
+  }
+
+  /** Appends the queued proposals, if it is time for a round. */
+  void appendQueuedProposals() {
+    if (queue.isEmpty() || !leader.isReady()
+        || (roundEndIndexes.size() >= MAX_ROUNDS_IN_FLIGHT && queuedBytes < FULL_ROUND_BYTES)) {
+      return;
+    }
+    if (speculativeSessions == null) {
+      speculativeSessions = SessionTable.decode(state.getSessions().encode());
+      segmentStartPosition = raft.getSegments().getLastStart().bytePosition();
+    }
+    long previousIndex = leader.getTail().getIndex();
+    long visiblePosition = raft.getWatermarks().getVisible().tail().bytePosition();
+    while (!queue.isEmpty() && leader.canAppend()
+        && leader.getTail().bytePosition() - visiblePosition < MAX_UNCOMMITTED_BYTES) {
+      Proposal proposal = queue.removeFirst();
+      queuedBytes -= proposal.getSize() + PROPOSAL_OVERHEAD_BYTES;
+      switch (proposal) {
+        case Proposal.Batch batch -> admitBatch(batch, speculativeSessions);
+        case Proposal.Control control -> appendControl(control, speculativeSessions);
+      }
+    }
+    appendOpenBatches();
+    if (leader.getTail().getIndex() > previousIndex) {
+      roundEndIndexes.add(leader.getTail().getIndex());
+    }
+  }
+
+  void onEntryApplied(EntryHeader header, Response entryResponse) {
+    while (!heldAnswers.isEmpty() && heldAnswers.getFirst().index() <= header.index()) {
+      HeldAnswer answer = heldAnswers.removeFirst();
+      answer.onResponse().accept(Objects.requireNonNullElse(answer.response(), entryResponse));
+    }
+    while (!roundEndIndexes.isEmpty() && roundEndIndexes.getFirst() <= header.index()) {
+      roundEndIndexes.removeFirst();
+    }
+  }
+
+  /** Answers every open proposal with {@code failure}. Those that were appended may still commit. */
+  void failAll(Failure failure) {
+    while (!heldAnswers.isEmpty()) {
+      heldAnswers.removeFirst().onResponse().accept(failure);
+    }
+    while (!queue.isEmpty()) {
+      refuse(queue.removeFirst(), failure);
+    }
+    openBatches.forEach(batch -> batch.bytes().release());
+    openBatches.clear();
+  }
+
+  static void refuse(Proposal proposal, Response response) {
+    if (proposal instanceof Proposal.Batch batch) {
+      batch.bytes().release();
+    }
+    proposal.onResponse().accept(response);
+  }
+
+  private void admitBatch(Proposal.Batch batch, SessionTable sessions) {
+    LogRequest.Append append = batch.append();
+    if (append.sessionId() > leader.getTail().getIndex()) {
+      refuse(batch, Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
+          "session " + append.sessionId() + " is newer than this leader's log; another node may lead by now"));
+      return;
+    }
+    Response answer = sessions.checkBatch(append);
+    if (answer == null) {
+      answer = checkLimits(batch);
+    }
+    if (answer != null) {
+      long index = leader.getTail().getIndex() + (openBatches.isEmpty() ? 0 : 1);
+      if (index <= raft.getWatermarks().getVisible().getIndex()) {
+        refuse(batch, answer);
+      } else {
+        batch.bytes().release();
+        heldAnswers.add(new HeldAnswer(index, answer, batch.onResponse()));
+      }
+      return;
+    }
+    if (openBatchBytes + batch.getSize() > Math.min(MAX_ENTRY_BYTES, state.getRetention().getSegmentBytes())) {
+      appendOpenBatches();
+    }
+    long baseOffset = leader.getTail().getEndOffset() + openRecordCount;
+    sessions.recordBatch(append.sessionId(), append.sequence(), append.lastNumber(), baseOffset);
+    openBatches.add(batch);
+    openBatchBytes += batch.getSize();
+    openRecordCount += batch.getRecordCount();
+    heldAnswers.add(
+        new HeldAnswer(leader.getTail().getIndex() + 1, new Response.Appended(baseOffset), batch.onResponse()));
+  }
+
+  private @Nullable Failure checkLimits(Proposal.Batch batch) {
+    RetentionState retention = state.getRetention();
+    int maxRecordBytes = retention.getSettings().maxRecordBytes();
+    if (batch.largestRecordBytes() > maxRecordBytes) {
+      return Failure.of(ErrorCode.RECORD_TOO_LARGE, "a record of " + batch.largestRecordBytes()
+          + " bytes exceeds max-record-bytes=" + maxRecordBytes + "; split it, or raise the setting with 'log update'");
+    }
+    if (retention.isDeleted()) {
+      return Failure.of(ErrorCode.UNKNOWN_LOG, "log " + batch.append().logId() + " was deleted");
+    }
+    long endPosition = leader.getTail().bytePosition() + EntryHeader.BYTES
+        + DataEntries.computePayloadBytes(openBatches.size() + 1, openBatchBytes + batch.getSize());
+    return retention.checkAppend(raft.getSegments(), endPosition).orElse(null);
+  }
+
+  private void appendOpenBatches() {
+    if (openBatches.isEmpty()) {
+      return;
+    }
+    ByteBuf frame = leader.allocateFrame(DataEntries.computePayloadBytes(openBatches.size(), openBatchBytes));
+    DataEntries.writePayload(frame, leader.getTail().getEndOffset(), openBatches);
+    appendEntry(EntryType.DATA, openRecordCount, frame);
+    openBatches.forEach(batch -> batch.bytes().release());
+    openBatches.clear();
+    openBatchBytes = 0;
+    openRecordCount = 0;
+  }
+
+  private void appendControl(Proposal.Control control, SessionTable sessions) {
+    appendOpenBatches();
+    LogRequest.Control request = control.type() == EntryType.CLIENT_COMMAND
+        ? LogState.CONTROL_CODEC.decode(control.payload())
+        : null;
+    if (request != null && !state.remembersToken(request.token())) {
+      Optional<Failure> refusal = state.getRetention().checkCommand(raft.getSegments(), leader.getTail().bytePosition(),
+          request.command());
+      if (refusal.isPresent()) {
+        refuse(control, refusal.get());
+        return;
+      }
+    }
+    ByteBuf frame = leader.allocateFrame(control.getSize()).writeBytes(control.payload());
+    EntryHeader header = appendEntry(control.type(), 0, frame);
+    heldAnswers.add(new HeldAnswer(header.index(), null, control.onResponse()));
+    if (request != null && request.command() instanceof Command.SessionCommand command) {
+      sessions.applyCommand(header, request.token(), command, 0);
+    }
+  }
+
+  private EntryHeader appendEntry(EntryType type, int recordCount, ByteBuf frame) {
+    long position = leader.getTail().bytePosition();
+    boolean startsSegment = position + frame.writerIndex() - segmentStartPosition > state.getRetention()
+        .getSegmentBytes();
+    if (startsSegment) {
+      segmentStartPosition = position;
+    }
+    return leader.appendEntry(type, startsSegment, recordCount, frame);
+  }
+}

@@ -1,0 +1,104 @@
+package io.tidemark.core.session;
+
+import io.tidemark.core.Invariants;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of one session. */
+final class Session {
+  /** The stored form. {@code baseOffsets} is a ring indexed by sequence. */
+  record Image(long sessionId, long token, String name, boolean fenced, long nextSequence, long lastNumber,
+      long lastUseOffset, List<Long> baseOffsets) {}
+
+  private final long sessionId;
+  private final long token;
+  private final String name;
+  private final long[] baseOffsets = new long[Limits.SESSION_WINDOW_BATCHES];
+  private boolean fenced;
+  private long nextSequence;
+  private long lastNumber;
+  private long lastUseOffset;
+
+  Session(Image image) {
+    sessionId = image.sessionId();
+    token = image.token();
+    name = image.name();
+    fenced = image.fenced();
+    nextSequence = image.nextSequence();
+    lastNumber = image.lastNumber();
+    lastUseOffset = image.lastUseOffset();
+    for (int slot = 0; slot < image.baseOffsets().size(); slot++) {
+      baseOffsets[slot] = image.baseOffsets().get(slot);
+    }
+  }
+
+  Image toImage() {
+    return new Image(sessionId, token, name, fenced, nextSequence, lastNumber, lastUseOffset,
+        Arrays.stream(baseOffsets).limit(nextSequence).boxed().toList());
+  }
+
+  long getSessionId() {
+    return sessionId;
+  }
+
+  long getToken() {
+    return token;
+  }
+
+  String getName() {
+    return name;
+  }
+
+  long getLastNumber() {
+    return lastNumber;
+  }
+
+  long getLastUseOffset() {
+    return lastUseOffset;
+  }
+
+  void fence() {
+    fenced = true;
+  }
+
+  /** Returns the answer to a batch that must not be stored, or null for the session's next batch. */
+  @Nullable
+  Response checkBatch(LogRequest.Append append) {
+    long sequence = append.sequence();
+    if (sequence < nextSequence) {
+      return sequence >= 0 && nextSequence - sequence <= baseOffsets.length
+          ? new Response.Appended(baseOffsets[(int) (sequence % baseOffsets.length)])
+          : Failure.of(ErrorCode.OUTCOME_UNKNOWN, "batch " + sequence + " of session " + sessionId
+              + " is older than the last " + baseOffsets.length + " batches, whose offsets the log remembers");
+    }
+    if (fenced) {
+      return Failure.of(ErrorCode.SESSION_FENCED, "session " + Names.quote(name) + " was closed, or reopened by another"
+          + " client; the record was not stored. Reopen the session only if this client is its rightful holder");
+    }
+    if (sequence > nextSequence) {
+      return Failure.of(ErrorCode.SEQUENCE_GAP,
+          "session " + sessionId + " expects batch " + nextSequence + ", not " + sequence + "; resend from there");
+    }
+    if (append.lastNumber() != LogRequest.NO_NUMBER
+        && (append.firstNumber() <= lastNumber || append.lastNumber() < append.firstNumber())) {
+      return Failure.of(ErrorCode.INVALID_ARGUMENT, "record numbers " + append.firstNumber() + " to "
+          + append.lastNumber() + " must increase, and exceed the session's last number " + lastNumber);
+    }
+    return null;
+  }
+
+  void recordBatch(long sequence, long batchLastNumber, long baseOffset) {
+    Invariants.checkInvariant(sequence == nextSequence && !fenced, "session %s cannot take batch %s", sessionId,
+        sequence);
+    baseOffsets[(int) (nextSequence++ % baseOffsets.length)] = baseOffset;
+    lastNumber = Math.max(lastNumber, batchLastNumber);
+    lastUseOffset = baseOffset;
+  }
+}

@@ -1,0 +1,126 @@
+package io.tidemark.core.session;
+
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.codec.Codec;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sessions of a log. A session's id is the index of the entry that opened it, so an id is never reused and an
+ * unknown one is refused. The current session of each name is kept forever. Anonymous and replaced sessions expire by
+ * count, least recently used first, and never by time.
+ */
+public final class SessionTable {
+  static final int MAX_EXPIRABLE_SESSIONS = 4096;
+  static final int MAX_NAMED_SESSIONS = 16_384;
+
+  private static final Codec<Image> CODEC = Codec.of(Image.class);
+
+  private record Image(List<Session.Image> sessions) {}
+
+  /** In the order of opening, which makes the encoding the same on every replica. */
+  private final Map<Long, Session> sessionsById = new LinkedHashMap<>();
+  private final Map<Long, Session> sessionsByToken = new HashMap<>();
+  private final Map<String, Session> sessionsByName = new HashMap<>();
+
+  public static SessionTable decode(byte[] encoded) {
+    SessionTable table = new SessionTable();
+    CODEC.decode(encoded).sessions().forEach(image -> table.addSession(new Session(image)));
+    return table;
+  }
+
+  public byte[] encode() {
+    return CODEC.encode(new Image(sessionsById.values().stream().map(Session::toImage).toList()));
+  }
+
+  /** Applies the command of {@code entry}. {@code maxRecordBytes} only goes into the response. */
+  public Response applyCommand(EntryHeader entry, long token, Command.SessionCommand command, int maxRecordBytes) {
+    return switch (command) {
+      case Command.OpenSession open -> openSession(entry, token, open.name(), maxRecordBytes);
+      case Command.CloseSession close -> closeSession(close.sessionId());
+    };
+  }
+
+  /** Returns the answer to a batch that must not be stored, or null if it is the next one of its session. */
+  public @Nullable Response checkBatch(LogRequest.Append append) {
+    Session session = sessionsById.get(append.sessionId());
+    if (session == null) {
+      return Failure.of(ErrorCode.SESSION_EXPIRED, "session " + append.sessionId() + " is closed or has expired: a log"
+          + " keeps the " + MAX_EXPIRABLE_SESSIONS + " most recently used anonymous sessions. Open a new session;"
+          + " a named one never expires");
+    }
+    return session.checkBatch(append);
+  }
+
+  /** Records a batch that passed {@link #checkBatch}. */
+  public void recordBatch(long sessionId, long sequence, long lastNumber, long baseOffset) {
+    Objects.requireNonNull(sessionsById.get(sessionId), "a stored batch belongs to no session").recordBatch(sequence,
+        lastNumber, baseOffset);
+  }
+
+  private Response openSession(EntryHeader entry, long token, String name, int maxRecordBytes) {
+    Session session = token == 0 ? null : sessionsByToken.get(token);
+    if (session == null) {
+      Session previous = sessionsByName.get(name);
+      if (previous != null) {
+        previous.fence();
+      } else if (!name.isEmpty() && sessionsByName.size() >= MAX_NAMED_SESSIONS) {
+        return Failure.of(ErrorCode.LIMIT_EXCEEDED,
+            "cannot open session " + Names.quote(name) + ": the log already has "
+                + MAX_NAMED_SESSIONS + " session names. Reuse a name, or open an anonymous session");
+      }
+      long lastNumber = previous == null ? LogRequest.NO_NUMBER : previous.getLastNumber();
+      session = new Session(
+          new Session.Image(entry.index(), token, name, false, 0, lastNumber, entry.firstOffset(), List.of()));
+      addSession(session);
+      expireSessions();
+    }
+    return new Response.SessionOpened(session.getSessionId(), session.getLastNumber(), maxRecordBytes);
+  }
+
+  private Response closeSession(long sessionId) {
+    Session session = sessionsById.get(sessionId);
+    if (session != null && isExpirable(session)) {
+      removeSession(session);
+    } else if (session != null) {
+      session.fence();
+    }
+    return Response.DONE;
+  }
+
+  private void expireSessions() {
+    if (sessionsById.size() - sessionsByName.size() > MAX_EXPIRABLE_SESSIONS) {
+      sessionsById.values().stream().filter(this::isExpirable)
+          .min(Comparator.comparingLong(Session::getLastUseOffset).thenComparingLong(Session::getSessionId))
+          .ifPresent(this::removeSession);
+    }
+  }
+
+  private boolean isExpirable(Session session) {
+    return !session.equals(sessionsByName.get(session.getName()));
+  }
+
+  private void addSession(Session session) {
+    sessionsById.put(session.getSessionId(), session);
+    sessionsByToken.put(session.getToken(), session);
+    if (!session.getName().isEmpty()) {
+      sessionsByName.put(session.getName(), session);
+    }
+  }
+
+  private void removeSession(Session session) {
+    sessionsById.remove(session.getSessionId());
+    sessionsByToken.remove(session.getToken());
+  }
+}
