@@ -1,0 +1,122 @@
+package io.tidemark.client;
+
+import io.tidemark.client.internal.AsyncSession;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends records to one log, each at most once and in the order of the calls. Thread-safe.
+ *
+ * <p>
+ * Each {@code append} copies the record and returns the future of its offset, which completes once a majority has
+ * flushed it. Futures complete in order, on the client's event loop. {@code append} blocks while the buffer is
+ * full, except in a callback on that loop.
+ *
+ * <p>
+ * A future fails with {@link AppendException}. From then on the session sends nothing, and later records fail too, so
+ * the log holds a prefix of the session's records.
+ */
+public final class AppendSession implements AutoCloseable {
+  /** The result of {@link #getLastNumber()} for a session that has stored no numbered record. */
+  public static final long NO_NUMBER = LogRequest.NO_NUMBER;
+
+  private final BlockingClient client;
+  private final AsyncSession session;
+  private final Consumer<AppendSession> onClose;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  AppendSession(BlockingClient client, AsyncSession session, Consumer<AppendSession> onClose) {
+    this.client = client;
+    this.session = session;
+    this.onClose = onClose;
+  }
+
+  /** Appends a record with the current time. */
+  public CompletableFuture<Long> append(byte @Nullable [] key, byte @Nullable [] value) {
+    awaitCapacity();
+    return session.append(key, value);
+  }
+
+  /** Appends a record with headers or its own timestamp. */
+  public CompletableFuture<Long> append(NewRecord record) {
+    return addRecord(NO_NUMBER, record);
+  }
+
+  /** Appends a numbered record with the current time; see {@link #append(long, NewRecord)}. */
+  public CompletableFuture<Long> append(long number, byte @Nullable [] key, byte @Nullable [] value) {
+    return append(number, NewRecord.of(key, value));
+  }
+
+  /**
+   * Appends a record under a number of the caller's, such as an outbox position. A named session remembers the highest
+   * committed number, so the process that reopens it knows where to continue.
+   *
+   * @param number at least 0 and above every earlier number of the session; gaps are allowed
+   */
+  public CompletableFuture<Long> append(long number, NewRecord record) {
+    if (number < 0) {
+      throw new IllegalArgumentException("number=" + number + " must be at least 0");
+    }
+    return addRecord(number, record);
+  }
+
+  /**
+   * Returns the highest number known to be committed under the session's name, or {@link #NO_NUMBER}. Directly after
+   * opening, it is exact: no record of an earlier holder with a higher number is or will be stored.
+   */
+  public long getLastNumber() {
+    return session.getLastNumber();
+  }
+
+  /** Returns the log's {@code max-record-bytes} when the session was opened. */
+  public int getMaxRecordBytes() {
+    return session.getMaxRecordBytes();
+  }
+
+  /**
+   * Waits until all earlier records are acknowledged.
+   *
+   * @throws AppendException if any record of the session has failed; it describes the last record, and the future of
+   *         each record has that record's own outcome
+   */
+  public void flush() {
+    client.await(session.flush());
+  }
+
+  /**
+   * Waits for the unacknowledged records and closes the session.
+   *
+   * @throws AppendException if one of those records fails
+   */
+  @Override
+  public void close() {
+    client.await(startClose());
+  }
+
+  CompletableFuture<Response> startClose() {
+    if (closed.getAndSet(true)) {
+      return CompletableFuture.completedFuture(Response.DONE);
+    }
+    onClose.accept(this);
+    return session.close();
+  }
+
+  private CompletableFuture<Long> addRecord(long number, NewRecord record) {
+    awaitCapacity();
+    return session.append(number, record.timestampMillis(), record.key(), record.value(), record.headers());
+  }
+
+  private void awaitCapacity() {
+    if (!client.async.getEventLoop().inEventLoop()) {
+      try {
+        session.awaitCapacity();
+      } catch (InterruptedException e) {
+        throw BlockingClient.restoreInterrupt(e);
+      }
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.tidemark.client;
+
+import io.tidemark.client.internal.AsyncClient;
+import io.tidemark.client.internal.Failures;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/** Waits for the results of an {@link AsyncClient} on behalf of the public API. */
+final class BlockingClient {
+  final AsyncClient async;
+  final Duration timeout;
+
+  /** Completes once the client has closed, after which its event loop may run no further task. */
+  private final CompletableFuture<Response> closed = new CompletableFuture<>();
+
+  BlockingClient(AsyncClient async) {
+    this.async = async;
+    timeout = async.getOptions().getRequestTimeout();
+  }
+
+  /** Names are resolved anew for each operation, since a log may have been deleted and created again. */
+  Response.LogLocation resolveLog(String logName) {
+    return await(async.resolveLog(Names.requireValidName("log name", logName), timeout));
+  }
+
+  <T extends Response> T callAnyNode(NodeRequest request, Class<T> type) {
+    return Failures.castResponse(await(async.callAnyNode(request, timeout)), type);
+  }
+
+  <T extends Response> T commitCommand(Response.LogLocation location, Command command, Class<T> type) {
+    return Failures.castResponse(await(async.commitCommand(location, command, timeout)), type);
+  }
+
+  <T extends Response> T commitCommand(String logName, Command command, Class<T> type) {
+    return commitCommand(resolveLog(logName), command, type);
+  }
+
+  <T extends Response> T queryLog(Response.LogLocation location, Query query, Class<T> type) {
+    return Failures.castResponse(await(async.queryLog(location, query, timeout)), type);
+  }
+
+  <T extends Response> T queryLog(String logName, Query query, Class<T> type) {
+    return queryLog(resolveLog(logName), query, type);
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    if (!future.isDone()) {
+      checkMayBlock();
+    }
+    try {
+      return future.get();
+    } catch (InterruptedException e) {
+      throw restoreInterrupt(e);
+    } catch (ExecutionException e) {
+      throw recreateOnThisThread(Objects.requireNonNull(e.getCause()));
+    }
+  }
+
+  void checkMayBlock() {
+    if (async.getEventLoop().inEventLoop()) {
+      throw new IllegalStateException("a blocking method was called from a callback on the client's event loop; "
+          + "run the callback on another executor, for example with thenAcceptAsync");
+    }
+  }
+
+  boolean isClosed() {
+    return closed.isDone();
+  }
+
+  /** Closes the client, and returns once its unfinished work has failed. */
+  void close() {
+    async.close();
+    async.getEventLoop().execute(() -> closed.complete(Response.DONE));
+    closed.completeOnTimeout(Response.DONE, 5, TimeUnit.SECONDS).join();
+  }
+
+  /** Returns an exception like {@code error}, with the stack trace of the caller instead of the event loop's. */
+  static RuntimeException recreateOnThisThread(Throwable error) {
+    if (error instanceof AppendException exception) {
+      return new AppendException(exception.getCode(), exception.getFailure().message());
+    }
+    if (error instanceof TidemarkException exception) {
+      return TidemarkException.of(exception.getFailure());
+    }
+    return error instanceof RuntimeException exception ? exception : new CompletionException(error);
+  }
+
+  static CancellationException restoreInterrupt(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    CancellationException exception = new CancellationException("the thread was interrupted while it waited");
+    exception.initCause(cause);
+    return exception;
+  }
+}

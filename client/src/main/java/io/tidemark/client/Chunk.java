@@ -1,0 +1,11 @@
+package io.tidemark.client;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The payload of one message of a subscription, of which its holder owns one reference.
+ *
+ * @param fromOffset the first record to deliver; the payload may begin earlier
+ * @param toOffset the offset that follows the last record to deliver; the payload may end later
+ */
+record Chunk(ByteBuf batches, long fromOffset, long toOffset) {}

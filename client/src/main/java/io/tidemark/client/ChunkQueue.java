@@ -1,0 +1,101 @@
+package io.tidemark.client;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.client.internal.SubscriptionListener;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the messages of a subscription from the event loop to the thread that polls. */
+final class ChunkQueue implements SubscriptionListener {
+  /** A retained payload keeps its whole socket buffer allocated, so smaller ones are copied. */
+  private static final int MIN_RETAINED_BYTES = 32 << 10;
+  private static final int MAX_POLL_BYTES = 1 << 20;
+
+  private final ByteBufAllocator allocator;
+  private final CompletableFuture<Response.Subscribed> opened = new CompletableFuture<>();
+  private final Deque<Chunk> chunks = new ArrayDeque<>();
+  private volatile long endOffset;
+  private @Nullable TidemarkException failure;
+  private boolean completed;
+
+  ChunkQueue(ByteBufAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  CompletableFuture<Response.Subscribed> getOpened() {
+    return opened;
+  }
+
+  long getEndOffset() {
+    return endOffset;
+  }
+
+  @Override
+  public void onOpened(long startOffset, long logEndOffset) {
+    endOffset = logEndOffset;
+    opened.complete(new Response.Subscribed(startOffset, logEndOffset));
+  }
+
+  @Override
+  public synchronized void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset) {
+    if (failure == null) {
+      int size = batches.readableBytes();
+      ByteBuf owned = size >= MIN_RETAINED_BYTES
+          ? batches.retainedSlice()
+          : allocator.ioBuffer(size).writeBytes(batches, batches.readerIndex(), size);
+      chunks.addLast(new Chunk(owned, fromOffset, toOffset));
+      endOffset = Math.max(endOffset, visibleOffset);
+      notifyAll();
+    }
+  }
+
+  @Override
+  public synchronized void onCompleted() {
+    completed = true;
+    notifyAll();
+  }
+
+  @Override
+  public void onFailure(TidemarkException exception) {
+    synchronized (this) {
+      failure = exception;
+      notifyAll();
+    }
+    opened.completeExceptionally(exception);
+  }
+
+  /** Returns the next chunks, or none after the timeout or at the end. A failure follows the chunks before it. */
+  synchronized List<Chunk> pollChunks(long timeoutNanos) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    long remainingNanos = timeoutNanos;
+    while (chunks.isEmpty() && failure == null && !completed && remainingNanos > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+      remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
+    }
+    if (chunks.isEmpty() && failure != null) {
+      throw BlockingClient.recreateOnThisThread(failure);
+    }
+    List<Chunk> polled = new ArrayList<>();
+    int polledBytes = 0;
+    while (!chunks.isEmpty() && polledBytes < MAX_POLL_BYTES) {
+      polledBytes += chunks.getFirst().batches().readableBytes();
+      polled.add(chunks.removeFirst());
+    }
+    return polled;
+  }
+
+  synchronized void close() {
+    chunks.forEach(chunk -> chunk.batches().release());
+    chunks.clear();
+    failure = TidemarkException.of(ErrorCode.CLOSED, "the reader is closed");
+    notifyAll();
+  }
+}

@@ -1,0 +1,181 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.Names;
+import io.tidemark.transport.Network;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The immutable settings of a client. Start from {@link #DEFAULTS} or {@link #builder()}. */
+public final class ClientOptions {
+  /** The settings of a client that is given none. */
+  public static final ClientOptions DEFAULTS = builder().build();
+
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(3650);
+  private static final int MIN_BUFFER_BYTES = 1 << 10;
+  private static final int MAX_BUFFER_BYTES = 1 << 30;
+
+  private final String rack;
+  private final String actor;
+  private final Duration requestTimeout;
+  private final Duration appendTimeout;
+  private final int appendBufferBytes;
+  private final int batchBytes;
+  private final int batchesInFlight;
+  private final int readWindowBytes;
+  private final @Nullable Network network;
+
+  private ClientOptions(Builder builder) {
+    rack = builder.rack;
+    actor = builder.actor;
+    requestTimeout = builder.requestTimeout;
+    appendTimeout = builder.appendTimeout;
+    appendBufferBytes = builder.appendBufferBytes;
+    batchBytes = builder.batchBytes;
+    batchesInFlight = builder.batchesInFlight;
+    readWindowBytes = builder.readWindowBytes;
+    network = builder.network;
+  }
+
+  /** Returns a builder that holds the defaults. */
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** See {@link Builder#rack}. */
+  public String getRack() {
+    return rack;
+  }
+
+  /** See {@link Builder#actor}. */
+  public String getActor() {
+    return actor;
+  }
+
+  /** See {@link Builder#requestTimeout}. */
+  public Duration getRequestTimeout() {
+    return requestTimeout;
+  }
+
+  /** See {@link Builder#appendTimeout}. */
+  public Duration getAppendTimeout() {
+    return appendTimeout;
+  }
+
+  /** See {@link Builder#appendBufferBytes}. */
+  public int getAppendBufferBytes() {
+    return appendBufferBytes;
+  }
+
+  /** See {@link Builder#batchBytes}. */
+  public int getBatchBytes() {
+    return batchBytes;
+  }
+
+  /** See {@link Builder#batchesInFlight}. */
+  public int getBatchesInFlight() {
+    return batchesInFlight;
+  }
+
+  /** See {@link Builder#readWindowBytes}. */
+  public int getReadWindowBytes() {
+    return readWindowBytes;
+  }
+
+  /** See {@link Builder#network}. */
+  public Optional<Network> getNetwork() {
+    return Optional.ofNullable(network);
+  }
+
+  /** Collects settings. Each method throws {@link IllegalArgumentException} for a value outside its range. */
+  public static final class Builder {
+    private String rack = "";
+    private String actor = System.getProperty("user.name", "unknown");
+    private Duration requestTimeout = Duration.ofSeconds(30);
+    private Duration appendTimeout = Duration.ofSeconds(30);
+    private int appendBufferBytes = 32 << 20;
+    private int batchBytes = 512 << 10;
+    private int batchesInFlight = 2;
+    private int readWindowBytes = 8 << 20;
+    private @Nullable Network network;
+
+    private Builder() {}
+
+    /** Sets the rack whose replicas readers prefer. Default: empty, for none. */
+    public Builder rack(String value) {
+      rack = value.isEmpty() ? value : Names.requireValidName("rack", value);
+      return this;
+    }
+
+    /** Sets who is named in the decision records of this client's commands. Default: the user name. */
+    public Builder actor(String value) {
+      actor = Names.requireValidText("actor", value);
+      return this;
+    }
+
+    /** Sets how long a request other than an append is retried. Default: 30 s. */
+    public Builder requestTimeout(Duration value) {
+      requestTimeout = checkTimeout("requestTimeout", value);
+      return this;
+    }
+
+    /** Sets how long a record may stay unacknowledged before its session fails. Default: 30 s. */
+    public Builder appendTimeout(Duration value) {
+      appendTimeout = checkTimeout("appendTimeout", value);
+      return this;
+    }
+
+    /** Sets the unacknowledged bytes per session at which {@code append} blocks. Default: 32 MiB. */
+    public Builder appendBufferBytes(int value) {
+      appendBufferBytes = checkRange("appendBufferBytes", value, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+      return this;
+    }
+
+    /** Sets the size at which a batch is full. A larger record is a batch of its own. Default: 512 KiB. */
+    public Builder batchBytes(int value) {
+      batchBytes = checkRange("batchBytes", value, 1, Limits.MAX_RECORD_BYTES);
+      return this;
+    }
+
+    /** Sets the unanswered batches per session at which only full batches are still sent. Default: 2. */
+    public Builder batchesInFlight(int value) {
+      batchesInFlight = checkRange("batchesInFlight", value, 1, Limits.SESSION_WINDOW_BATCHES);
+      return this;
+    }
+
+    /** Sets the bytes that a reader receives ahead of the application. Default: 8 MiB. */
+    public Builder readWindowBytes(int value) {
+      readWindowBytes = checkRange("readWindowBytes", value, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+      return this;
+    }
+
+    /**
+     * Runs the client on one of the event loops of {@code value}, which the caller closes after the client. Default: a
+     * thread per client.
+     */
+    public Builder network(Network value) {
+      network = value;
+      return this;
+    }
+
+    /** Returns the settings. */
+    public ClientOptions build() {
+      return new ClientOptions(this);
+    }
+
+    private static Duration checkTimeout(String name, Duration value) {
+      if (value.isNegative() || value.isZero() || value.compareTo(MAX_TIMEOUT) > 0) {
+        throw new IllegalArgumentException(name + "=" + value + " must be positive and at most 3650 days");
+      }
+      return value;
+    }
+
+    private static int checkRange(String name, int value, int minimum, int maximum) {
+      if (value < minimum || value > maximum) {
+        throw new IllegalArgumentException(name + "=" + value + " is outside [" + minimum + ", " + maximum + "]");
+      }
+      return value;
+    }
+  }
+}

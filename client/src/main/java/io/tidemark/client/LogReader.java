@@ -1,0 +1,109 @@
+package io.tidemark.client;
+
+import io.tidemark.client.internal.AsyncSubscription;
+import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Response;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the committed records of one log in order, without gaps or repetitions, and moves to another replica when one
+ * fails. One thread polls; any thread may close it.
+ */
+public final class LogReader implements AutoCloseable {
+  private final BlockingClient client;
+  private final ChunkQueue queue;
+  private final AsyncSubscription subscription;
+  private final long stopOffset;
+  private final Consumer<LogReader> onClose;
+  private volatile long nextOffset;
+  private @Nullable RecordBatch currentBatch;
+  private boolean closed;
+
+  private LogReader(BlockingClient client, ChunkQueue queue, AsyncSubscription subscription, long startOffset,
+      long stopOffset, Consumer<LogReader> onClose) {
+    this.client = client;
+    this.queue = queue;
+    this.subscription = subscription;
+    this.stopOffset = stopOffset;
+    this.onClose = onClose;
+    nextOffset = startOffset;
+  }
+
+  static LogReader open(BlockingClient client, Response.LogLocation location, SubscriptionSpec spec,
+      Consumer<LogReader> onClose) {
+    ChunkQueue queue = new ChunkQueue(client.async.getAllocator());
+    AsyncSubscription subscription = client.async.subscribe(location, spec, queue);
+    try {
+      Response.Subscribed opened = client.await(queue.getOpened());
+      return new LogReader(client, queue, subscription, opened.startOffset(),
+          spec.follow() ? Long.MAX_VALUE : opened.endOffset(), onClose);
+    } catch (RuntimeException e) {
+      subscription.close();
+      queue.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Returns the next records, and invalidates the previous batch. The batch is empty if none arrive within
+   * {@code timeout}, or if the reader {@linkplain #isAtEnd() is at its end}.
+   *
+   * @throws BelowFloorException if the next record was deleted before it was read
+   */
+  public RecordBatch poll(Duration timeout) {
+    if (!timeout.isZero()) {
+      client.checkMayBlock();
+    }
+    replaceCurrentBatch(null);
+    RecordBatch batch;
+    try {
+      batch = new RecordBatch(queue.pollChunks(TimeUnit.NANOSECONDS.convert(timeout)), nextOffset);
+    } catch (InterruptedException e) {
+      throw BlockingClient.restoreInterrupt(e);
+    }
+    if (!replaceCurrentBatch(batch)) {
+      batch.release();
+      throw TidemarkException.of(ErrorCode.CLOSED, "the reader is closed");
+    }
+    subscription.returnCredit(batch.getSizeBytes());
+    nextOffset = batch.nextOffset();
+    return batch;
+  }
+
+  /** Returns the offset of the first record that {@link #poll} has not returned. */
+  public long getNextOffset() {
+    return nextOffset;
+  }
+
+  /** Returns the highest end of the log that a replica has reported to this reader. */
+  public long getEndOffset() {
+    return queue.getEndOffset();
+  }
+
+  /** Returns whether all records have been returned. Never true for a reader that follows the log. */
+  public boolean isAtEnd() {
+    return nextOffset >= stopOffset;
+  }
+
+  /** Ends the subscription and invalidates the last batch. A waiting {@link #poll} fails with the code CLOSED. */
+  @Override
+  public synchronized void close() {
+    replaceCurrentBatch(null);
+    closed = true;
+    subscription.close();
+    queue.close();
+    onClose.accept(this);
+  }
+
+  private synchronized boolean replaceCurrentBatch(@Nullable RecordBatch batch) {
+    if (currentBatch != null) {
+      currentBatch.release();
+    }
+    currentBatch = closed ? null : batch;
+    return !closed;
+  }
+}

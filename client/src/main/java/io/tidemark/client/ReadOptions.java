@@ -1,0 +1,103 @@
+package io.tidemark.client;
+
+import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a reader starts and how it reads. Immutable. By default it stops at the end that the log had when it was
+ * opened, and reads from any replica.
+ */
+public final class ReadOptions {
+  private final long fromOffset;
+  private final @Nullable Instant fromTime;
+  private final String consumerName;
+  private final boolean follow;
+  private final boolean local;
+  private final int nodeId;
+
+  private ReadOptions(long fromOffset, @Nullable Instant fromTime, String consumerName, boolean follow, boolean local,
+      int nodeId) {
+    this.fromOffset = fromOffset;
+    this.fromTime = fromTime;
+    this.consumerName = consumerName;
+    this.follow = follow;
+    this.local = local;
+    this.nodeId = nodeId;
+  }
+
+  /** Starts at {@code offset}. */
+  public static ReadOptions fromOffset(long offset) {
+    return new ReadOptions(Arguments.requireOffset(offset), null, "", false, false, 0);
+  }
+
+  /** Starts at the oldest record that has not been deleted. */
+  public static ReadOptions fromFloor() {
+    return new ReadOptions(LogRequest.FROM_FLOOR, null, "", false, false, 0);
+  }
+
+  /** Starts after the last record. */
+  public static ReadOptions fromEnd() {
+    return new ReadOptions(LogRequest.FROM_END, null, "", false, false, 0);
+  }
+
+  /** Starts at the first record that was appended at or after {@code time}, by the leader's clock. */
+  public static ReadOptions fromTime(Instant time) {
+    return new ReadOptions(0, time, "", false, false, 0);
+  }
+
+  /** Starts at a consumer's checkpoint. With {@link TidemarkClient#openReader}, the consumer is not fenced or moved. */
+  public static ReadOptions fromCheckpoint(String consumerName) {
+    return new ReadOptions(0, null, Arguments.requireConsumerName(consumerName), false, false, 0);
+  }
+
+  /** Returns options that wait for new records at the end of the log, through outages of any length. */
+  public ReadOptions follow(boolean value) {
+    return new ReadOptions(fromOffset, fromTime, consumerName, value, local, nodeId);
+  }
+
+  /**
+   * Returns options that need no majority. The reader still sees only committed records, but its end may be before
+   * records that were already acknowledged. Starting at a time or a checkpoint does need a majority.
+   */
+  public ReadOptions local(boolean value) {
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, value, nodeId);
+  }
+
+  /** Returns options that read only from the replica on this node, or with 0 from any. */
+  public ReadOptions node(int value) {
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, value);
+  }
+
+  String getConsumerName() {
+    if (consumerName.isEmpty()) {
+      throw new IllegalArgumentException("a consumer starts at its checkpoint; use ReadOptions.fromCheckpoint(name)");
+    }
+    return consumerName;
+  }
+
+  SubscriptionSpec createSpec(long startOffset, Duration timeout) {
+    return new SubscriptionSpec(startOffset, follow, local, nodeId, consumerName, timeout);
+  }
+
+  SubscriptionSpec createSpec(BlockingClient client, Response.LogLocation location) {
+    long startOffset = fromOffset;
+    if (fromTime != null) {
+      startOffset = client.queryLog(location, new Query.FindOffset(fromTime.toEpochMilli()), Response.OffsetFound.class)
+          .offset();
+    } else if (!consumerName.isEmpty()) {
+      startOffset = client.queryLog(location, new Query.ListConsumers(), Response.ConsumerList.class).consumers()
+          .stream().filter(consumer -> consumer.name().equals(consumerName)).findFirst()
+          .orElseThrow(() -> TidemarkException.of(ErrorCode.UNKNOWN_CONSUMER, "log " + Names.quote(location.name())
+              + " has no consumer " + Names.quote(consumerName) + "; register it first"))
+          .checkpointOffset();
+    }
+    return createSpec(startOffset, client.timeout);
+  }
+}

@@ -1,0 +1,114 @@
+package io.tidemark.client;
+
+import java.lang.ref.Cleaner;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+
+/**
+ * Consecutive records, as one poll returned them. Iterating copies each record, and the copies stay valid.
+ * {@link #openCursor()} reads without copying.
+ *
+ * <p>
+ * Access the records on the thread that polled, before the next poll and before closing the reader. Later access throws
+ * {@link IllegalStateException}. The offsets and counts are always available.
+ */
+public final class RecordBatch implements Iterable<LogRecord> {
+  private final List<Chunk> chunks;
+  private final long firstOffset;
+  private final long nextOffset;
+  private final int sizeBytes;
+  private final Thread ownerThread = Thread.currentThread();
+  private volatile boolean released;
+
+  RecordBatch(List<Chunk> chunks, long firstOffset) {
+    this.chunks = chunks;
+    this.firstOffset = firstOffset;
+    nextOffset = chunks.isEmpty() ? firstOffset : chunks.get(chunks.size() - 1).toOffset();
+    int totalBytes = 0;
+    for (Chunk chunk : chunks) {
+      totalBytes += chunk.batches().readableBytes();
+    }
+    sizeBytes = totalBytes;
+  }
+
+  /** Returns the offset of the first record. */
+  public long firstOffset() {
+    return firstOffset;
+  }
+
+  /** Returns the offset that follows the last record: the checkpoint once the batch has been processed. */
+  public long nextOffset() {
+    return nextOffset;
+  }
+
+  /** Returns the number of records. */
+  public int size() {
+    return (int) (nextOffset - firstOffset);
+  }
+
+  /** Returns whether there are no records. */
+  public boolean isEmpty() {
+    return nextOffset == firstOffset;
+  }
+
+  /** Returns the number of bytes that were received for this batch. */
+  public int getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns a cursor before the first record. */
+  public BatchCursor openCursor() {
+    checkAccessible();
+    return new BatchCursor(this, chunks);
+  }
+
+  @Override
+  public Iterator<LogRecord> iterator() {
+    BatchCursor cursor = openCursor();
+    return new Iterator<>() {
+      private int remainingCount = size();
+
+      @Override
+      public boolean hasNext() {
+        return remainingCount > 0;
+      }
+
+      @Override
+      public LogRecord next() {
+        if (!cursor.advance()) {
+          throw new NoSuchElementException("the batch ends at offset " + nextOffset);
+        }
+        remainingCount--;
+        return cursor.copyRecord();
+      }
+    };
+  }
+
+  void checkAccessible() {
+    if (released || Thread.currentThread() != ownerThread) {
+      throw new IllegalStateException("the batch [" + firstOffset + ", " + nextOffset + ") is valid only on the thread"
+          + " that polled it, until the next poll or close; iterate it there and keep the copied records");
+    }
+  }
+
+  void release() {
+    released = true;
+    Runnable releaseTask = createReleaseTask(chunks);
+    if (Thread.currentThread() == ownerThread || chunks.isEmpty()) {
+      releaseTask.run();
+    } else {
+      // The owner may be inside an access, so the memory is freed only once it has dropped the batch.
+      CleanerHolder.CLEANER.register(this, releaseTask);
+    }
+  }
+
+  private static Runnable createReleaseTask(List<Chunk> chunks) {
+    return () -> chunks.forEach(chunk -> chunk.batches().release());
+  }
+
+  /** Starts the cleaner's thread only if it is needed. */
+  private static final class CleanerHolder {
+    static final Cleaner CLEANER = Cleaner.create();
+  }
+}

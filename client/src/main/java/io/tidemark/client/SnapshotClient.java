@@ -1,0 +1,182 @@
+package io.tidemark.client;
+
+import io.tidemark.client.internal.SnapshotDownload;
+import io.tidemark.client.internal.SnapshotUpload;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Publishes and fetches snapshots. A snapshot at offset S stands for the records below S, and allows the log to delete
+ * them. Transfers of files use constant memory, and throw {@link UncheckedIOException} if the file fails. Thread-safe.
+ */
+public final class SnapshotClient {
+  private static final int MAX_ARRAY_BYTES = Integer.MAX_VALUE - 8;
+
+  private final BlockingClient client;
+
+  SnapshotClient(BlockingClient client) {
+    this.client = client;
+  }
+
+  /** Stores {@code content} on the log's replicas, and returns once a majority has flushed it. */
+  public SnapshotInfo publishSnapshot(String logName, long offset, String kind, byte[] content) {
+    return upload(logName, offset, kind, content.length,
+        (position, chunk) -> System.arraycopy(content, (int) position, chunk, 0, chunk.length));
+  }
+
+  /** Stores the content of a regular file on the log's replicas, and returns once a majority has flushed it. */
+  public SnapshotInfo publishSnapshot(String logName, long offset, String kind, Path file) {
+    return publishSnapshot(logName, offset, kind, file, ProgressListener.NONE);
+  }
+
+  /** Like {@link #publishSnapshot(String, long, String, Path)}, and reports progress. */
+  public SnapshotInfo publishSnapshot(String logName, long offset, String kind, Path file, ProgressListener listener) {
+    try {
+      // A pipe has size 0, and would be published as an empty snapshot that allows deleting the log.
+      if (!Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
+        throw new IllegalArgumentException("snapshot file " + Names.quote(file.toString()) + " is not a regular file");
+      }
+      try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
+        long sizeBytes = input.length();
+        return upload(logName, offset, kind, sizeBytes, (position, chunk) -> {
+          readChunk(file, input, sizeBytes, position, chunk);
+          listener.onProgress(position + chunk.length, sizeBytes);
+        });
+      }
+    } catch (IOException e) {
+      throw createFileException("read", file, e);
+    }
+  }
+
+  /**
+   * Publishes a snapshot that is kept at {@code uri}. The log does not check that it exists.
+   *
+   * @param sizeBytes the size, or 0 if it is unknown
+   * @param sha256 lowercase hexadecimal, or empty if it is unknown
+   */
+  public SnapshotInfo publishExternalSnapshot(String logName, long offset, String kind, String uri, long sizeBytes,
+      String sha256) {
+    Command command = new Command.PublishExternalSnapshot(Arguments.requireOffset(offset),
+        Arguments.requireSnapshotKind(kind), Names.requireValidText("uri", uri), sizeBytes, sha256);
+    return client.commitCommand(logName, command, Response.SnapshotPublished.class).snapshot();
+  }
+
+  /** Returns the retained snapshots in the order of their offsets. */
+  public List<SnapshotInfo> listSnapshots(String logName) {
+    return client.queryLog(logName, new Query.ListSnapshots(), Response.SnapshotList.class).snapshots();
+  }
+
+  /** Returns the content of a stored snapshot, after checking its SHA-256. */
+  public byte[] fetchSnapshot(String logName, long snapshotId) {
+    Response.LogLocation location = client.resolveLog(logName);
+    SnapshotInfo snapshot = findStoredSnapshot(location, snapshotId);
+    if (snapshot.sizeBytes() > MAX_ARRAY_BYTES) {
+      throw new IllegalArgumentException(
+          "snapshot " + snapshotId + " has " + snapshot.sizeBytes() + " bytes, too many for an array; fetch to a file");
+    }
+    byte[] content = new byte[(int) snapshot.sizeBytes()];
+    download(location, snapshot,
+        (position, chunk) -> System.arraycopy(chunk, 0, content, (int) position, chunk.length));
+    return content;
+  }
+
+  /** Writes a stored snapshot to {@code file}, which is replaced only once the content has passed its SHA-256 check. */
+  public SnapshotInfo fetchSnapshot(String logName, long snapshotId, Path file) {
+    return fetchSnapshot(logName, snapshotId, file, ProgressListener.NONE);
+  }
+
+  /** Like {@link #fetchSnapshot(String, long, Path)}, and reports progress. */
+  public SnapshotInfo fetchSnapshot(String logName, long snapshotId, Path file, ProgressListener listener) {
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new IllegalArgumentException("output file " + Names.quote(file.toString()) + " is not a regular file");
+    }
+    Response.LogLocation location = client.resolveLog(logName);
+    SnapshotInfo snapshot = findStoredSnapshot(location, snapshotId);
+    try {
+      Path target = Files.exists(file) ? file.toRealPath() : file;
+      Path partialFile = target.resolveSibling(".tidemark-" + UUID.randomUUID() + ".partial");
+      try {
+        try (RandomAccessFile output = new RandomAccessFile(partialFile.toFile(), "rw")) {
+          download(location, snapshot, (position, chunk) -> {
+            writeChunk(file, output, position, chunk);
+            listener.onProgress(position + chunk.length, snapshot.sizeBytes());
+          });
+          output.getFD().sync();
+        }
+        Files.move(partialFile, target, StandardCopyOption.ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(partialFile);
+      }
+    } catch (IOException e) {
+      throw createFileException("write", file, e);
+    }
+    return snapshot;
+  }
+
+  private SnapshotInfo upload(String logName, long offset, String kind, long sizeBytes, SnapshotUpload.Source source) {
+    Command.BeginSnapshot command = new Command.BeginSnapshot(Arguments.requireOffset(offset),
+        Arguments.requireSnapshotKind(kind), sizeBytes);
+    CallerExecutor executor = new CallerExecutor();
+    return executor.runUntilDone(
+        new SnapshotUpload(client.async, client.resolveLog(logName), command, source, executor).start(), client);
+  }
+
+  private void download(Response.LogLocation location, SnapshotInfo snapshot, SnapshotDownload.Sink sink) {
+    CallerExecutor executor = new CallerExecutor();
+    executor.runUntilDone(new SnapshotDownload(client.async, location, snapshot, sink, executor).start(), client);
+  }
+
+  private SnapshotInfo findStoredSnapshot(Response.LogLocation location, long snapshotId) {
+    String subject = "snapshot " + snapshotId + " of log " + Names.quote(location.name());
+    SnapshotInfo snapshot = client.queryLog(location, new Query.ListSnapshots(), Response.SnapshotList.class)
+        .snapshots().stream().filter(candidate -> candidate.snapshotId() == snapshotId).findFirst()
+        .orElseThrow(() -> TidemarkException.of(ErrorCode.UNKNOWN_SNAPSHOT,
+            subject + " does not exist or was removed; list the snapshots and choose another"));
+    return switch (snapshot.form()) {
+      case STORED -> snapshot;
+      case EXTERNAL -> throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT,
+          subject + " is external; get it from " + Names.quote(snapshot.uri()));
+      case POSITION -> throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT,
+          subject + " has no content; read from offset " + snapshot.offset());
+    };
+  }
+
+  private static void readChunk(Path file, RandomAccessFile input, long sizeBytes, long position, byte[] chunk) {
+    try {
+      if (input.length() != sizeBytes) {
+        throw new IOException("its size changed from " + sizeBytes + " to " + input.length() + " during the upload");
+      }
+      input.seek(position);
+      input.readFully(chunk);
+    } catch (IOException e) {
+      throw createFileException("read", file, e);
+    }
+  }
+
+  private static void writeChunk(Path file, RandomAccessFile output, long position, byte[] chunk) {
+    try {
+      output.seek(position);
+      output.write(chunk);
+    } catch (IOException e) {
+      throw createFileException("write", file, e);
+    }
+  }
+
+  private static UncheckedIOException createFileException(String action, Path file, IOException cause) {
+    return new UncheckedIOException(
+        "cannot " + action + " snapshot file " + Names.quote(file.toString()) + ": " + cause, cause);
+  }
+}

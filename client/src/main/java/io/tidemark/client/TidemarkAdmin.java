@@ -1,0 +1,221 @@
+package io.tidemark.client;
+
+import io.tidemark.client.internal.Failures;
+import io.tidemark.client.internal.LogStatusQuery;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.model.ReplicaStatus;
+import io.tidemark.protocol.model.RetentionExplanation;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Operations on logs, consumers and retention. Each blocks until it is committed or answered. A change that fails with
+ * the code OUTCOME_UNKNOWN may still take effect; one that fails with another code has not. Thread-safe.
+ */
+public final class TidemarkAdmin {
+  private final BlockingClient client;
+
+  TidemarkAdmin(BlockingClient client) {
+    this.client = client;
+  }
+
+  /** Returns the cluster's id and nodes. */
+  public Response.ClusterDescription describeCluster() {
+    return client.callAnyNode(new NodeRequest.DescribeCluster(), Response.ClusterDescription.class);
+  }
+
+  /** Creates a log with the default settings. */
+  public Response.LogLocation createLog(String logName) {
+    return createLog(logName, Map.of());
+  }
+
+  /** Creates a log, and returns once it accepts appends. {@link LogSettings#toMap()} has the keys of the settings. */
+  public Response.LogLocation createLog(String logName, Map<String, String> settings) {
+    Names.requireValidName("log name", logName);
+    return client.await(client.async.createLog(logName, new TreeMap<>(settings), client.timeout));
+  }
+
+  /** Returns the id and the replicas of a log. */
+  public Response.LogLocation resolveLog(String logName) {
+    return client.resolveLog(logName);
+  }
+
+  /** Returns all logs. */
+  public List<Response.LogLocation> listLogs() {
+    return client.callAnyNode(new NodeRequest.ListLogs(), Response.LogList.class).logs();
+  }
+
+  /** Deletes a log and its records. Fails with the code LOG_IN_USE while consumers are registered. */
+  public void deleteLog(String logName) {
+    client.callAnyNode(new NodeRequest.DeleteLog(client.resolveLog(logName).logId(), getActor()), Response.Done.class);
+  }
+
+  /** Returns a log's settings and byte budget. */
+  public Response.Settings getSettings(String logName) {
+    return client.queryLog(logName, new Query.GetSettings(), Response.Settings.class);
+  }
+
+  /** Changes the named settings and returns all of them. */
+  public Response.Settings updateSettings(String logName, Map<String, String> changes) {
+    return client.commitCommand(logName, new Command.UpdateSettings(new TreeMap<>(changes)), Response.Settings.class);
+  }
+
+  /** Returns the floor, and an end that covers every record acknowledged before the call. */
+  public Response.Offsets getOffsets(String logName) {
+    return client.queryLog(logName, new Query.GetOffsets(), Response.Offsets.class);
+  }
+
+  /** Returns the first offset appended at or after {@code time}, or the end of the log. */
+  public long findOffset(String logName, Instant time) {
+    return client.queryLog(logName, new Query.FindOffset(time.toEpochMilli()), Response.OffsetFound.class).offset();
+  }
+
+  /** Returns the leader and the watermarks of all replicas. Without a majority the status is unconfirmed. */
+  public LogStatus getLogStatus(String logName) {
+    return client.await(LogStatusQuery.getStatus(client.async, client.resolveLog(logName)));
+  }
+
+  /** Starts to hand leadership to the replica on {@code nodeId}, or with 0 to the most current one. */
+  public void transferLeadership(String logName, int nodeId) {
+    Response.LogLocation location = client.resolveLog(logName);
+    client.await(
+        client.async.callLeader(location, new LogRequest.TransferLeadership(location.logId(), nodeId), client.timeout));
+  }
+
+  /**
+   * Makes recovering replicas active without proof that their disks are current, and records that decision.
+   * Acknowledged records are lost if those disks are not current.
+   *
+   * @param nodeIds the replicas to trust; if empty, every reachable replica that is recovering with its data
+   * @return the reports of the replicas that were trusted
+   */
+  public List<ReplicaStatus> trustDisks(String logName, List<Integer> nodeIds, String reason) {
+    Names.requireValidText("reason", reason);
+    Response.LogLocation location = client.resolveLog(logName);
+    List<Integer> replicaIds = location.replicas().stream().map(NodeInfo::nodeId).toList();
+    if (!replicaIds.containsAll(nodeIds)) {
+      throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT,
+          "nodes " + nodeIds + " are not all among the replicas " + replicaIds + " of log " + Names.quote(logName));
+    }
+    LogRequest request = new LogRequest.TrustDisk(location.logId(), getActor(), reason);
+    List<CompletableFuture<Response>> calls = client.await(LogStatusQuery.describeReplicas(client.async, location))
+        .stream()
+        .filter(replica -> nodeIds.isEmpty()
+            ? replica.status().filter(status -> status.state() == ReplicaStatus.State.RECOVERING).isPresent()
+            : nodeIds.contains(replica.node().nodeId()))
+        .map(replica -> client.async.callNode(replica.node(), request, client.timeout)).toList();
+    return calls.stream().map(call -> Failures.castResponse(client.await(call), Response.ReplicaReport.class).status())
+        .toList();
+  }
+
+  /**
+   * Registers a new or evicted consumer. No record at or above its checkpoint is deleted while it is registered.
+   *
+   * @throws BelowFloorException if the first checkpoint has been deleted
+   */
+  public ConsumerInfo registerConsumer(String logName, ConsumerRegistration registration) {
+    Command command = new Command.RegisterConsumer(registration.name(), registration.fromOffset(),
+        registration.evictable(), registration.snapshotKind(), registration.owner());
+    return client.commitCommand(logName, command, Response.ConsumerResult.class).consumer();
+  }
+
+  /** Returns the registered and the evicted consumers. */
+  public List<ConsumerInfo> listConsumers(String logName) {
+    return client.queryLog(logName, new Query.ListConsumers(), Response.ConsumerList.class).consumers();
+  }
+
+  /** Moves a consumer's checkpoint forward as an operator, whichever instance is running. */
+  public void checkpointConsumer(String logName, String consumerName, long offset) {
+    client.commitCommand(logName, new Command.Checkpoint(Arguments.requireConsumerName(consumerName),
+        Command.Checkpoint.ANY_EPOCH, Arguments.requireOffset(offset)), Response.Done.class);
+  }
+
+  /** Moves a consumer's checkpoint back, and fences its running instance. */
+  public ConsumerInfo rewindConsumer(String logName, String consumerName, long offset) {
+    Command command = new Command.RewindConsumer(Arguments.requireConsumerName(consumerName),
+        Arguments.requireOffset(offset));
+    return client.commitCommand(logName, command, Response.ConsumerResult.class).consumer();
+  }
+
+  /** Returns what {@link #evictConsumer} would do now, and changes nothing. */
+  public Response.Eviction previewEviction(String logName, String consumerName) {
+    return client.queryLog(logName, new Query.PreviewEviction(Arguments.requireConsumerName(consumerName)),
+        Response.Eviction.class);
+  }
+
+  /** Stops a consumer from holding the floor. It stays listed, and its instance is told of the decision. */
+  public Response.Eviction evictConsumer(String logName, String consumerName, String reason) {
+    Command command = new Command.EvictConsumer(Arguments.requireConsumerName(consumerName),
+        Names.requireValidText("reason", reason));
+    return client.commitCommand(logName, command, Response.Eviction.class);
+  }
+
+  /** Removes a consumer. */
+  public void unregisterConsumer(String logName, String consumerName) {
+    client.commitCommand(logName, new Command.UnregisterConsumer(Arguments.requireConsumerName(consumerName)),
+        Response.Done.class);
+  }
+
+  /** Cuts the log to the safe limit: the lowest checkpoint, and no further than snapshots cover. */
+  public Response.Trimmed trimLog(String logName) {
+    return trimLog(logName, Long.MAX_VALUE);
+  }
+
+  /** Cuts the log to the lower of {@code toOffset} and the safe limit. */
+  public Response.Trimmed trimLog(String logName, long toOffset) {
+    return client.commitCommand(logName, new Command.Trim(Arguments.requireOffset(toOffset)), Response.Trimmed.class);
+  }
+
+  /** Returns what holds the floor, and what the log will do next. */
+  public RetentionExplanation explainRetention(String logName) {
+    return client.queryLog(logName, new Query.ExplainRetention(), Response.Explanation.class).explanation();
+  }
+
+  /** Returns all decision records of a log, oldest first. */
+  public List<Decision> listDecisions(String logName) {
+    List<Decision> decisions = new ArrayList<>();
+    forEachDecision(logName, 1, decisions::add);
+    return decisions;
+  }
+
+  /** Passes the decision records from {@code fromId} on to {@code action}, oldest first, in constant memory. */
+  public void forEachDecision(String logName, long fromId, Consumer<Decision> action) {
+    Response.LogLocation location = client.resolveLog(logName);
+    long nextId = fromId;
+    while (true) {
+      List<Decision> page = client.queryLog(location, new Query.ListDecisions(nextId), Response.DecisionList.class)
+          .decisions();
+      if (page.isEmpty()) {
+        return;
+      }
+      page.forEach(action);
+      nextId = page.get(page.size() - 1).decisionId() + 1;
+    }
+  }
+
+  /** Returns the decision that deleted {@code offset}, or none if it has not been deleted. */
+  public Optional<Decision> findDecision(String logName, long offset) {
+    return client.queryLog(logName, new Query.FindDecision(Arguments.requireOffset(offset)),
+        Response.DecisionList.class).decisions().stream().findFirst();
+  }
+
+  private String getActor() {
+    return client.async.getOptions().getActor();
+  }
+}

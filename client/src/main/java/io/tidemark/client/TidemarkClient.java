@@ -1,0 +1,170 @@
+package io.tidemark.client;
+
+import io.tidemark.client.internal.AsyncClient;
+import io.tidemark.client.internal.AsyncSession;
+import io.tidemark.client.internal.CheckpointWriter;
+import io.tidemark.client.internal.Failures;
+import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.Network;
+import io.tidemark.transport.netty.NettyNetwork;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A connection to a cluster. It is thread-safe, and one per process is enough. Retries, failover and the choice of
+ * replicas are automatic.
+ *
+ * <p>
+ * Operations throw {@link TidemarkException} when they fail, {@link IllegalArgumentException} for an invalid name or
+ * value, and {@link CancellationException} if the waiting thread is interrupted. Futures complete on the client's event
+ * loop, so their callbacks must not block.
+ */
+public final class TidemarkClient implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TidemarkClient.class);
+  private static final AtomicInteger CLIENT_COUNT = new AtomicInteger();
+
+  private final @Nullable Network ownedNetwork;
+  private final BlockingClient client;
+  private final Set<AppendSession> sessions = ConcurrentHashMap.newKeySet();
+  private final Set<LogReader> readers = ConcurrentHashMap.newKeySet();
+
+  private TidemarkClient(List<Address> bootstrap, ClientOptions options) {
+    Network network = options.getNetwork().orElseGet(() -> NettyNetwork.create("tidemark-client", 1));
+    ownedNetwork = options.getNetwork().isPresent() ? null : network;
+    List<EventLoop> loops = network.getEventLoops();
+    EventLoop loop = loops.get(Math.floorMod(CLIENT_COUNT.getAndIncrement(), loops.size()));
+    // Tokens must differ between processes, even those that start at the same instant.
+    RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    client = new BlockingClient(new AsyncClient(network, loop, bootstrap, options, random));
+  }
+
+  /** Creates a client with the default options; see {@link #connect(String, ClientOptions)}. */
+  public static TidemarkClient connect(String bootstrap) {
+    return connect(bootstrap, ClientOptions.DEFAULTS);
+  }
+
+  /**
+   * Creates a client. It connects on first use, so this succeeds while the cluster is down.
+   *
+   * @param bootstrap some nodes of the cluster, as {@code HOST:PORT,HOST:PORT}
+   */
+  public static TidemarkClient connect(String bootstrap, ClientOptions options) {
+    return connect(Arrays.stream(bootstrap.split(",")).filter(text -> !text.isBlank()).map(Address::parse).toList(),
+        options);
+  }
+
+  /** Creates a client from parsed addresses; see {@link #connect(String, ClientOptions)}. */
+  public static TidemarkClient connect(List<Address> bootstrap, ClientOptions options) {
+    if (bootstrap.isEmpty()) {
+      throw new IllegalArgumentException("bootstrap is empty; give at least one HOST:PORT");
+    }
+    return new TidemarkClient(bootstrap, options);
+  }
+
+  /** Opens an anonymous session, which ends with this process and may expire when it is unused. */
+  public AppendSession openSession(String logName) {
+    return createSession(logName, "");
+  }
+
+  /** Opens a named session, which never expires. Its previous holder is fenced and can store nothing more. */
+  public AppendSession openSession(String logName, String sessionName) {
+    return createSession(logName, Names.requireValidName("session name", sessionName));
+  }
+
+  /**
+   * Opens a reader, which does not hold the floor.
+   *
+   * @throws BelowFloorException if the start has been deleted
+   */
+  public LogReader openReader(String logName, ReadOptions options) {
+    Response.LogLocation location = client.resolveLog(logName);
+    return createReader(location, options.createSpec(client, location));
+  }
+
+  /**
+   * Takes over a registered consumer and follows the log from its checkpoint. Its previous instance is fenced.
+   *
+   * @throws ConsumerEvictedException if the consumer has been evicted
+   * @see TidemarkAdmin#registerConsumer
+   */
+  public LogConsumer openConsumer(String logName, String consumerName) {
+    return openConsumer(logName, ReadOptions.fromCheckpoint(consumerName).follow(true));
+  }
+
+  /** Like {@link #openConsumer(String, String)}, with options that start with {@link ReadOptions#fromCheckpoint}. */
+  public LogConsumer openConsumer(String logName, ReadOptions options) {
+    Command command = new Command.OpenConsumer(options.getConsumerName());
+    Response.LogLocation location = client.resolveLog(logName);
+    ConsumerInfo consumer = client.commitCommand(location, command, Response.ConsumerResult.class).consumer();
+    LogReader reader = createReader(location, options.createSpec(consumer.checkpointOffset(), client.timeout));
+    return new LogConsumer(client, consumer, reader, new CheckpointWriter(client.async, location, consumer));
+  }
+
+  /** Returns the operations on logs, consumers and retention. */
+  public TidemarkAdmin getAdmin() {
+    return new TidemarkAdmin(client);
+  }
+
+  /** Returns the operations on snapshots. */
+  public SnapshotClient getSnapshots() {
+    return new SnapshotClient(client);
+  }
+
+  /**
+   * Waits for the unacknowledged records of all sessions, then closes everything that this client opened. A record that
+   * fails meanwhile is reported through its future, and logged.
+   */
+  @Override
+  public void close() {
+    client.checkMayBlock();
+    if (client.isClosed()) {
+      return;
+    }
+    try {
+      List.copyOf(readers).forEach(LogReader::close);
+      for (CompletableFuture<Response> closing : List.copyOf(sessions).stream().map(AppendSession::startClose)
+          .toList()) {
+        client.await(closing.exceptionally(error -> {
+          LOGGER.warn("A record failed while the client was closing: {}", Failures.unwrapFailure(error).message());
+          return Response.DONE;
+        }));
+      }
+    } finally {
+      client.close();
+      if (ownedNetwork != null) {
+        ownedNetwork.close();
+      }
+    }
+  }
+
+  private AppendSession createSession(String logName, String sessionName) {
+    AsyncSession opened =
+        client.await(client.async.openSession(client.resolveLog(logName), sessionName, client.timeout));
+    AppendSession session = new AppendSession(client, opened, sessions::remove);
+    sessions.add(session);
+    return session;
+  }
+
+  private LogReader createReader(Response.LogLocation location, SubscriptionSpec spec) {
+    LogReader reader = LogReader.open(client, location, spec, readers::remove);
+    readers.add(reader);
+    return reader;
+  }
+}

@@ -1,0 +1,53 @@
+package io.tidemark.client.internal;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.model.Address;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A request that any of several nodes can answer. */
+final class AnyNodeCall extends RetryingCall {
+  /** Bounds the wait for a node that is alive but cut off from the majority. */
+  private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final NodeRotation rotation;
+  private @Nullable Address address;
+
+  AnyNodeCall(ClientContext context, String subject, Supplier<Message> requestFactory, Duration timeout,
+      Supplier<List<Address>> ranking) {
+    super(context, subject, requestFactory, timeout);
+    rotation = new NodeRotation(ranking, context.random);
+  }
+
+  static AnyNodeCall toContacts(ClientContext context, NodeRequest request, Duration timeout) {
+    return new AnyNodeCall(context, request.getClass().getSimpleName(), () -> request, timeout, context::rankContacts);
+  }
+
+  @Override
+  void sendAttempt() {
+    address = rotation.selectNode();
+    if (address == null) {
+      finish(Failure.of(ErrorCode.UNREACHABLE, "the client knows no node; give it a bootstrap address"), false);
+    } else {
+      sendTo(address).setSilenceLimit(NodeConnection.FAILOVER_SILENCE_NANOS).setTimeout(ATTEMPT_TIMEOUT_NANOS);
+    }
+  }
+
+  @Override
+  void handleTransientFailure(Failure failure) {
+    retryAlarm.scheduleIfIdle(rotation.nextDelayNanos());
+  }
+
+  @Override
+  void onEnded(boolean answered) {
+    if (answered && address != null) {
+      context.preferContact(address);
+    }
+  }
+}

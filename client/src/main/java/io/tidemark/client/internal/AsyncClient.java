@@ -1,0 +1,135 @@
+package io.tidemark.client.internal;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * A client that never blocks. Its methods may be called from any thread. Its futures and callbacks complete on its
+ * event loop, in a later task; only a call on a closed client fails at once. Futures fail with
+ * {@link TidemarkException}.
+ */
+public final class AsyncClient implements AutoCloseable {
+  private final ClientContext context;
+
+  /** Creates a client that connects on first use. It draws from {@code random} only here and on {@code loop}. */
+  public AsyncClient(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
+      RandomGenerator random) {
+    context = new ClientContext(network, loop, bootstrap, options, random);
+  }
+
+  public EventLoop getEventLoop() {
+    return context.loop;
+  }
+
+  public ClientOptions getOptions() {
+    return context.options;
+  }
+
+  public ByteBufAllocator getAllocator() {
+    return context.allocator;
+  }
+
+  /** Sends a request to the bootstrap nodes, and to nodes learned since, until one answers it. */
+  public CompletableFuture<Response> callAnyNode(NodeRequest request, Duration timeout) {
+    return AnyNodeCall.toContacts(context, request, timeout).submit();
+  }
+
+  /** Sends a request without payload to the log's leader until a leader answers it. */
+  public CompletableFuture<Response> callLeader(Response.LogLocation location, LogRequest request, Duration timeout) {
+    return new LeaderCall(context, location, () -> request, timeout).submit();
+  }
+
+  /** Sends a request once. Takes over one reference to each buffer, and calls {@code handler} exactly once. */
+  public void callNode(NodeInfo node, Message request, List<ByteBuf> payload, Duration timeout,
+      ResponseHandler handler) {
+    new SingleCall(context, node.address(), request, payload, timeout, handler).submit();
+  }
+
+  /** Sends a request once. The future completes normally, with a {@link Failure} if the request failed. */
+  public CompletableFuture<Response> callNode(NodeInfo node, Message request, Duration timeout) {
+    CompletableFuture<Response> result = new CompletableFuture<>();
+    callNode(node, request, List.of(), timeout, (response, unused) -> result.complete(response));
+    return result;
+  }
+
+  /** Finds the log that has this name now. */
+  public CompletableFuture<Response.LogLocation> resolveLog(String name, Duration timeout) {
+    return callAnyNode(new NodeRequest.ResolveLog(name), timeout)
+        .thenApply(response -> Failures.castResponse(response, Response.LogLocation.class));
+  }
+
+  /** Creates a log, once however often the request is retried. */
+  public CompletableFuture<Response.LogLocation> createLog(String name, Map<String, String> settings,
+      Duration timeout) {
+    return new AnyNodeCall(context, "creating log " + Names.quote(name),
+        () -> new NodeRequest.CreateLog(name, settings, context.createToken(), context.options.getActor()), timeout,
+        context::rankContacts).submit()
+        .thenApply(response -> Failures.castResponse(response, Response.LogLocation.class));
+  }
+
+  /** Commits a command, once however often the request is retried. */
+  public CompletableFuture<Response> commitCommand(Response.LogLocation location, Command command, Duration timeout) {
+    return createCommandCall(location, command, timeout).submit();
+  }
+
+  /** Asks the replicas in turn until one answers the query. */
+  public CompletableFuture<Response> queryLog(Response.LogLocation location, Query query, Duration timeout) {
+    return new AnyNodeCall(context, LogRoute.describeLog(location),
+        () -> new LogRequest.Inspect(location.logId(), query), timeout,
+        () -> context.getRoute(location).rankReplicas()).submit();
+  }
+
+  /** Opens an anonymous session if {@code name} is empty, and otherwise fences the name's previous holder. */
+  public CompletableFuture<AsyncSession> openSession(Response.LogLocation location, String name, Duration timeout) {
+    return commitCommand(location, new Command.OpenSession(name), timeout).thenApply(response -> {
+      AsyncSession session = new AsyncSession(this, location,
+          Failures.castResponse(response, Response.SessionOpened.class));
+      session.submit();
+      return session;
+    });
+  }
+
+  /** Starts a subscription, which moves between the replicas until it ends or is closed. */
+  public AsyncSubscription subscribe(Response.LogLocation location, SubscriptionSpec spec,
+      SubscriptionListener listener) {
+    AsyncSubscription subscription = new AsyncSubscription(context, location, spec, listener);
+    subscription.submit();
+    return subscription;
+  }
+
+  /** Fails all unfinished work and closes the connections, in a later task. The network stays open. */
+  @Override
+  public void close() {
+    context.close();
+  }
+
+  ClientContext getContext() {
+    return context;
+  }
+
+  LeaderCall createCommandCall(Response.LogLocation location, Command command, Duration timeout) {
+    // Repeating these two is harmless, so they do not occupy the log's table of tokens.
+    boolean isIdempotent = command instanceof Command.Checkpoint || command instanceof Command.CloseSession;
+    return new LeaderCall(context, location, () -> new LogRequest.Control(location.logId(),
+        isIdempotent ? 0 : context.createToken(), context.options.getActor(), command), timeout);
+  }
+}

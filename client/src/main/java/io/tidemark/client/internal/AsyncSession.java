@@ -1,0 +1,104 @@
+package io.tidemark.client.internal;
+
+import io.tidemark.client.AppendException;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.record.Header;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An open session. Its methods may be called from any thread. The futures of accepted records complete on the client's
+ * event loop, in the order of the appends, and fail with {@link AppendException}.
+ */
+public final class AsyncSession {
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+
+  private final AsyncClient client;
+  private final Response.LogLocation location;
+  private final Response.SessionOpened opened;
+  private final BatchSender sender;
+  private final AppendBuffer buffer;
+
+  AsyncSession(AsyncClient client, Response.LogLocation location, Response.SessionOpened opened) {
+    this.client = client;
+    this.location = location;
+    this.opened = opened;
+    sender = new BatchSender(client.getContext(), location, opened);
+    buffer = sender.getBuffer();
+  }
+
+  public long getSessionId() {
+    return opened.sessionId();
+  }
+
+  public int getMaxRecordBytes() {
+    return opened.maxRecordBytes();
+  }
+
+  /** Returns the highest number known to be committed under the session's name, or {@link LogRequest#NO_NUMBER}. */
+  public long getLastNumber() {
+    return sender.getLastNumber();
+  }
+
+  /** Appends a record without number and headers, with the current time. */
+  public CompletableFuture<Long> append(byte @Nullable [] key, byte @Nullable [] value) {
+    return append(LogRequest.NO_NUMBER, client.getEventLoop().getTimeMillis(), key, value, List.of());
+  }
+
+  /**
+   * Copies a record into the buffer, even if that is full, and returns its future offset. If the session has failed or
+   * the record is too large, the future has already failed.
+   *
+   * @param number above every earlier number of the session, or {@link LogRequest#NO_NUMBER}
+   */
+  public CompletableFuture<Long> append(long number, long timestampMillis, byte @Nullable [] key,
+      byte @Nullable [] value, List<Header> headers) {
+    return buffer.addRecord(number, timestampMillis, key, value, headers);
+  }
+
+  /** Returns whether the unacknowledged records have reached {@link ClientOptions#getAppendBufferBytes}. */
+  public boolean isBufferFull() {
+    return buffer.isFull();
+  }
+
+  /** Blocks while the buffer is full. Never call it on the event loop. */
+  public void awaitCapacity() throws InterruptedException {
+    buffer.awaitCapacity();
+  }
+
+  /** Completes when all earlier records have completed, and fails if any record of the session has. */
+  public CompletableFuture<Long> flush() {
+    AppendException rejection = buffer.getRejection();
+    CompletableFuture<Long> last = buffer.getLastFuture();
+    return rejection == null || rejection.getCode() == ErrorCode.CLOSED
+        ? last.copy()
+        : last.thenCompose(unused -> CompletableFuture.failedFuture(rejection));
+  }
+
+  /**
+   * Rejects later records, waits for the earlier ones, and frees the session's state in the log if that is possible
+   * promptly. Fails only if a record that was unfinished at the call fails.
+   */
+  public CompletableFuture<Response> close() {
+    buffer.rejectLaterRecords(new AppendException(ErrorCode.CLOSED, "the session is closed; open a new one"));
+    CompletableFuture<Long> last = buffer.getLastFuture();
+    CompletableFuture<Long> drained = last.isDone() ? CompletableFuture.completedFuture(0L) : last;
+    return drained.thenCompose(unused -> {
+      client.getEventLoop().execute(sender::abort);
+      return client.commitCommand(location, new Command.CloseSession(opened.sessionId()), CLOSE_TIMEOUT)
+          .exceptionally(ignored -> Response.DONE);
+    });
+  }
+
+  void submit() {
+    if (!client.getContext().submit(sender)) {
+      sender.abort();
+    }
+  }
+}

@@ -1,0 +1,264 @@
+package io.tidemark.client.internal;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StreamControl;
+import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.record.RecordBatches;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads consecutive records from one replica at a time, and resumes on another at the exact offset. */
+public final class AsyncSubscription {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AsyncSubscription.class);
+  private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MAX_SILENCE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(24);
+  private static final int CREDIT_STEPS_PER_WINDOW = 4;
+
+  private final ClientContext context;
+  private final Response.LogLocation location;
+  private final SubscriptionSpec spec;
+  private final SubscriptionListener listener;
+  private final int windowBytes;
+  private final NodeRotation rotation;
+  private final Alarm retryAlarm;
+  private final Alarm timeoutAlarm;
+  private final AtomicLong returnedBytes = new AtomicLong();
+  private final Operation operation = new Operation() {
+    @Override
+    public void start() {
+      startTimeout();
+      sendSubscribe();
+    }
+
+    @Override
+    public void abort() {
+      fail(Failures.createClosedFailure());
+    }
+  };
+  private @Nullable LogRoute route;
+  private @Nullable Exchange exchange;
+  private boolean opened;
+  private boolean ended;
+  private long firstOffset;
+  private long nextOffset;
+  private long stopOffset = Long.MAX_VALUE;
+  /** The bytes that the listener has received and not returned. */
+  private long heldBytes;
+  /** The credit of the current replica, counting frames in transit as unsent. Negative after a large frame. */
+  private long creditBytes;
+  private long silenceLimitNanos = NodeConnection.FAILOVER_SILENCE_NANOS;
+  private boolean awaitingBacklog;
+  private long startFrameCount;
+  private String lastProblem = "";
+
+  AsyncSubscription(ClientContext context, Response.LogLocation location, SubscriptionSpec spec,
+      SubscriptionListener listener) {
+    this.context = context;
+    this.location = location;
+    this.spec = spec;
+    this.listener = listener;
+    windowBytes = context.options.getReadWindowBytes();
+    nextOffset = spec.fromOffset();
+    rotation = new NodeRotation(this::rankReplicas, context.random);
+    retryAlarm = new Alarm(context.loop, this::sendSubscribe);
+    timeoutAlarm = new Alarm(context.loop,
+        () -> fail(context.createTimeoutFailure(LogRoute.describeLog(location), spec.timeout(), startFrameCount,
+            lastProblem)));
+  }
+
+  /** Reports that delivered bytes were used, which lets the replica send more. Callable from any thread. */
+  public void returnCredit(int byteCount) {
+    int stepBytes = windowBytes / CREDIT_STEPS_PER_WINDOW;
+    long previousBytes = returnedBytes.getAndAdd(byteCount);
+    if (previousBytes < stepBytes && previousBytes + byteCount >= stepBytes) {
+      context.loop.execute(this::grantCredit);
+    }
+  }
+
+  /** Ends the subscription without calling the listener. From another thread, it takes effect in a later task. */
+  public void close() {
+    context.loop.dispatch(this::end);
+  }
+
+  void submit() {
+    if (!context.submit(operation)) {
+      listener.onFailure(TidemarkException.of(Failures.createClosedFailure()));
+    }
+  }
+
+  private LogRoute getRoute() {
+    if (route == null) {
+      route = context.getRoute(location);
+    }
+    return route;
+  }
+
+  private List<Address> rankReplicas() {
+    return spec.nodeId() == 0
+        ? getRoute().rankReplicas()
+        : getRoute().findReplica(spec.nodeId()).map(NodeInfo::address).stream().toList();
+  }
+
+  private void startTimeout() {
+    if (!ended && !spec.timeout().isZero() && !(opened && spec.follow()) && !timeoutAlarm.isScheduled()) {
+      startFrameCount = context.connections.getFrameCount();
+      timeoutAlarm.scheduleIfIdle(spec.timeout().toNanos());
+    }
+  }
+
+  private void sendSubscribe() {
+    if (ended) {
+      return;
+    }
+    Address address = rotation.selectNode();
+    if (address == null) {
+      fail(Failure.of(ErrorCode.INVALID_ARGUMENT, "node " + spec.nodeId() + " has no replica of "
+          + LogRoute.describeLog(location) + "; its replicas are on the nodes "
+          + location.replicas().stream().map(NodeInfo::nodeId).toList()));
+      return;
+    }
+    creditBytes = Math.max(windowBytes - heldBytes, 1);
+    awaitingBacklog = false;
+    LogRequest request = new LogRequest.Subscribe(location.logId(), nextOffset, spec.local(), spec.consumerName(),
+        (int) creditBytes);
+    exchange = context.connections.send(address, request, List.of(), this::handleResponse)
+        .setSilenceLimit(silenceLimitNanos).setTimeout(Math.max(ATTEMPT_TIMEOUT_NANOS, silenceLimitNanos));
+  }
+
+  private void handleResponse(Response response, ByteBuf payload) {
+    if (response instanceof Response.Records records && opened) {
+      handleRecords(payload, records.visibleOffset());
+    } else if (response instanceof Response.Subscribed subscribed) {
+      handleSubscribed(subscribed);
+    } else {
+      handleFailure(Failures.toFailure(response));
+    }
+  }
+
+  private void handleSubscribed(Response.Subscribed subscribed) {
+    if (!opened) {
+      opened = true;
+      nextOffset = nextOffset < 0 ? subscribed.startOffset() : nextOffset;
+      firstOffset = nextOffset;
+      stopOffset = spec.follow() ? Long.MAX_VALUE : subscribed.endOffset();
+      timeoutAlarm.cancel();
+      listener.onOpened(nextOffset, subscribed.endOffset());
+    }
+    awaitingBacklog = nextOffset < subscribed.endOffset();
+    if (!awaitingBacklog) {
+      rotation.resetBackoff();
+    }
+    completeIfAtStop();
+  }
+
+  private void handleRecords(ByteBuf payload, long visibleOffset) {
+    long endOffset;
+    try {
+      endOffset = verifyBatches(payload);
+    } catch (MalformedDataException e) {
+      LOGGER.warn("Reading offset {} of {} from another replica: {}", nextOffset, LogRoute.describeLog(location),
+          e.getMessage());
+      handleFailure(Failure.of(ErrorCode.CORRUPT_DATA, String.valueOf(e.getMessage())));
+      return;
+    }
+    awaitingBacklog = false;
+    timeoutAlarm.cancel();
+    rotation.resetBackoff();
+    creditBytes -= payload.readableBytes();
+    heldBytes += payload.readableBytes();
+    long fromOffset = nextOffset;
+    nextOffset = Math.min(endOffset, stopOffset);
+    listener.onRecords(payload, fromOffset, nextOffset, visibleOffset);
+    completeIfAtStop();
+  }
+
+  /** Returns the offset that follows the payload, which must contain {@code nextOffset} and have no gap. */
+  private long verifyBatches(ByteBuf payload) {
+    long expectedOffset = nextOffset;
+    int index = payload.readerIndex();
+    do {
+      int size = RecordBatches.verifyChecksum(payload, index);
+      long baseOffset = RecordBatches.getBaseOffset(payload, index);
+      long endOffset = RecordBatches.getEndOffset(payload, index);
+      boolean mayStartEarlier = expectedOffset == firstOffset;
+      if (baseOffset != expectedOffset && !(mayStartEarlier && baseOffset < expectedOffset)
+          || endOffset <= expectedOffset) {
+        throw new MalformedDataException(
+            "received offsets [" + baseOffset + ", " + endOffset + "), expected offset " + expectedOffset);
+      }
+      expectedOffset = endOffset;
+      index += size;
+    } while (index < payload.writerIndex());
+    return expectedOffset;
+  }
+
+  private void handleFailure(Failure failure) {
+    // A replica that serves local reads may be behind the one that served the earlier records.
+    boolean isReplicaFault = failure.code() == ErrorCode.CORRUPT_DATA
+        || failure.code() == ErrorCode.OFFSET_OUT_OF_RANGE && opened && spec.local();
+    if (!Failures.isTransient(failure) && !isReplicaFault) {
+      fail(failure);
+      return;
+    }
+    if (lastProblem.isEmpty() || !Failures.isConnectionLoss(failure)) {
+      lastProblem = failure.message();
+    }
+    if (awaitingBacklog && failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+      // On a slow link one large frame looks like silence, and would be abandoned on every replica in turn.
+      silenceLimitNanos = Math.min(2 * silenceLimitNanos, MAX_SILENCE_LIMIT_NANOS);
+    }
+    cancelExchange();
+    startTimeout();
+    getRoute().refreshLocation();
+    retryAlarm.scheduleIfIdle(rotation.nextDelayNanos());
+  }
+
+  private void grantCredit() {
+    heldBytes -= returnedBytes.getAndSet(0);
+    long grantedBytes = windowBytes - heldBytes - creditBytes;
+    if (exchange != null && exchange.isSent() && grantedBytes > 0) {
+      creditBytes += grantedBytes;
+      exchange.sendControl(new StreamControl.AddCredit((int) grantedBytes));
+    }
+  }
+
+  private void completeIfAtStop() {
+    if (nextOffset >= stopOffset && !ended) {
+      end();
+      listener.onCompleted();
+    }
+  }
+
+  private void fail(Failure failure) {
+    if (!ended) {
+      end();
+      listener.onFailure(TidemarkException.of(failure));
+    }
+  }
+
+  private void end() {
+    ended = true;
+    cancelExchange();
+    retryAlarm.cancel();
+    timeoutAlarm.cancel();
+    context.removeOperation(operation);
+  }
+
+  private void cancelExchange() {
+    if (exchange != null) {
+      exchange.cancel();
+      exchange = null;
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package io.tidemark.client.internal;
+
+import io.tidemark.client.AppendException;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeInfo;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the batches of one session to the leader, and completes them in the order of their sequences.
+ *
+ * <p>
+ * Invariants: {@code window} starts at the oldest batch that has not completed and holds at most
+ * {@link Limits#SESSION_WINDOW_BATCHES}; no batch at or after {@code failedSequence} is sent.
+ */
+final class BatchSender implements Operation, LogRoute.Watcher {
+  /** The answers that show that an attempt stored nothing. */
+  private static final Set<ErrorCode> REFUSALS = Set.of(ErrorCode.OVERLOADED, ErrorCode.SEQUENCE_GAP,
+      ErrorCode.REPLICA_UNAVAILABLE, ErrorCode.DISK_FULL, ErrorCode.RECORD_TOO_LARGE, ErrorCode.SESSION_EXPIRED,
+      ErrorCode.SESSION_FENCED, ErrorCode.UNKNOWN_LOG, ErrorCode.INVALID_ARGUMENT, ErrorCode.MALFORMED_REQUEST,
+      ErrorCode.UNREACHABLE);
+
+  private final ClientContext context;
+  private final Response.LogLocation location;
+  private final long sessionId;
+  private final LogRoute route;
+  private final AppendBuffer buffer;
+  private final Deque<PendingBatch> window = new ArrayDeque<>();
+  private final Backoff backoff;
+  private final Alarm retryAlarm;
+  private final Alarm timeoutAlarm;
+  private @Nullable NodeInfo target;
+  private @Nullable Failure failure;
+  private long failedSequence = Long.MAX_VALUE;
+  private long progressFrameCount;
+  private volatile long lastNumber;
+
+  BatchSender(ClientContext context, Response.LogLocation location, Response.SessionOpened opened) {
+    this.context = context;
+    this.location = location;
+    sessionId = opened.sessionId();
+    lastNumber = opened.lastNumber();
+    route = context.getRoute(location);
+    backoff = new Backoff(context.random);
+    retryAlarm = new Alarm(context.loop, this::advance);
+    timeoutAlarm = new Alarm(context.loop, this::checkTimeout);
+    buffer = new AppendBuffer(context, opened, this::advance);
+  }
+
+  AppendBuffer getBuffer() {
+    return buffer;
+  }
+
+  long getLastNumber() {
+    return lastNumber;
+  }
+
+  @Override
+  public void start() {
+    progressFrameCount = context.connections.getFrameCount();
+  }
+
+  @Override
+  public void abort() {
+    failAllBatches(Failures.createClosedFailure());
+  }
+
+  @Override
+  public void onLeaderChanged() {
+    window.forEach(PendingBatch::cancelAttempt);
+    if (route.getLeader() != null && !route.getLeader().equals(target)) {
+      retryAlarm.cancel();
+    }
+    advance();
+  }
+
+  @Override
+  public void onLogDeleted(Failure deletion) {
+    failAllBatches(deletion);
+  }
+
+  @Override
+  public long getWaitNanos(long nowNanos) {
+    PendingBatch oldest = window.peekFirst();
+    return oldest != null && oldest.attempt != null ? nowNanos - oldest.sendNanos : 0;
+  }
+
+  private void advance() {
+    // Sending comes first, so that the callbacks of completed records do not delay the next batch.
+    List<PendingBatch> finished = removeFinishedBatches();
+    PendingBatch oldest = getOldestBatch();
+    if (oldest == null) {
+      route.removeWatcher(this);
+    } else {
+      route.addWatcher(this);
+      timeoutAlarm.scheduleIfIdle(getRemainingNanos(oldest));
+      NodeInfo leader = route.getLeader();
+      if (leader != null && !retryAlarm.isScheduled()) {
+        sendBatches(leader);
+      }
+    }
+    finished.forEach(this::completeBatch);
+  }
+
+  private void sendBatches(NodeInfo leader) {
+    target = leader;
+    for (PendingBatch batch : window) {
+      if (batch.attempt == null && !batch.isAcknowledged() && batch.sequence < failedSequence) {
+        sendBatch(batch, leader);
+      }
+    }
+    while (failure == null && window.size() < Limits.SESSION_WINDOW_BATCHES) {
+      PendingBatch batch = buffer.pollBatch(window.size() >= context.options.getBatchesInFlight());
+      if (batch == null) {
+        return;
+      }
+      batch.seal();
+      window.addLast(batch);
+      sendBatch(batch, leader);
+    }
+  }
+
+  private void sendBatch(PendingBatch batch, NodeInfo leader) {
+    batch.sendNanos = context.loop.getNanoTime();
+    batch.attempt = context.connections.send(leader.address(), batch.createRequest(location.logId(), sessionId),
+        batch.retainPayload(), (response, unused) -> handleResponse(batch, leader, response));
+  }
+
+  private void handleResponse(PendingBatch batch, NodeInfo node, Response response) {
+    batch.attempt = null;
+    if (response instanceof Response.Appended appended) {
+      batch.baseOffset = appended.baseOffset();
+      progressFrameCount = context.connections.getFrameCount();
+      backoff.reset();
+    } else {
+      Failure answer = Failures.toFailure(response);
+      batch.mayBeStored = answer.code() != ErrorCode.SESSION_FENCED
+          && (batch.mayBeStored || !REFUSALS.contains(answer.code()));
+      if (Failures.isTransient(answer)) {
+        retryAlarm.scheduleIfIdle(backoff.nextDelayNanos());
+        route.reportFailure(node, answer);
+      } else {
+        recordFailure(batch.sequence, answer);
+      }
+    }
+    advance();
+  }
+
+  private void recordFailure(long sequence, Failure reason) {
+    if (sequence < failedSequence) {
+      failedSequence = sequence;
+      failure = reason;
+      buffer.rejectLaterRecords(createException(reason, false));
+    }
+  }
+
+  /** A batch after the failure still waits for its answer, which tells whether it is definitely absent. */
+  private List<PendingBatch> removeFinishedBatches() {
+    List<PendingBatch> finished = new ArrayList<>();
+    while (!window.isEmpty() && (window.getFirst().isAcknowledged()
+        || window.getFirst().sequence >= failedSequence && window.getFirst().attempt == null)) {
+      finished.add(window.removeFirst());
+    }
+    if (failure != null && window.isEmpty()) {
+      for (PendingBatch batch = buffer.pollBatch(false); batch != null; batch = buffer.pollBatch(false)) {
+        finished.add(batch);
+      }
+      retryAlarm.cancel();
+      timeoutAlarm.cancel();
+      context.removeOperation(this);
+    }
+    return finished;
+  }
+
+  private void completeBatch(PendingBatch batch) {
+    buffer.releaseCapacity(batch);
+    if (batch.isAcknowledged()) {
+      lastNumber = Math.max(lastNumber, batch.getLastNumber());
+      batch.completeFutures();
+    } else {
+      batch.failFutures(createException(Objects.requireNonNull(failure), batch.mayBeStored));
+    }
+  }
+
+  private void checkTimeout() {
+    PendingBatch oldest = getOldestBatch();
+    if (oldest == null) {
+      return;
+    }
+    long remainingNanos = getRemainingNanos(oldest);
+    if (remainingNanos > 0) {
+      timeoutAlarm.scheduleIfIdle(remainingNanos);
+    } else {
+      failAllBatches(context.createTimeoutFailure(LogRoute.describeLog(location), context.options.getAppendTimeout(),
+          progressFrameCount, route.getLastProblem()));
+    }
+  }
+
+  private void failAllBatches(Failure reason) {
+    PendingBatch oldest = getOldestBatch();
+    window.forEach(PendingBatch::cancelAttempt);
+    recordFailure(oldest == null ? 0 : oldest.sequence, reason);
+    advance();
+  }
+
+  private @Nullable PendingBatch getOldestBatch() {
+    return window.isEmpty() ? buffer.peekBatch() : window.getFirst();
+  }
+
+  private long getRemainingNanos(PendingBatch batch) {
+    return batch.creationNanos + context.options.getAppendTimeout().toNanos() - context.loop.getNanoTime();
+  }
+
+  private static AppendException createException(Failure reason, boolean mayBeStored) {
+    return mayBeStored
+        ? new AppendException(ErrorCode.OUTCOME_UNKNOWN,
+            "the record may or may not be stored (reopening a named session tells which): " + reason.message())
+        : new AppendException(reason.code(), "the record was not stored: " + reason.message());
+  }
+}

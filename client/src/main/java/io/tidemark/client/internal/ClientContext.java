@@ -1,0 +1,139 @@
+package io.tidemark.client.internal;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Units;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** What the operations of one client share. Confined to the event loop, except where a method says otherwise. */
+final class ClientContext {
+  private static final int MAX_CONTACT_COUNT = 32;
+
+  final EventLoop loop;
+  final ByteBufAllocator allocator;
+  final ClientOptions options;
+  final RandomGenerator random;
+  final ConnectionPool connections;
+
+  /** The nodes to ask about the cluster. The last one that answered is first, so a client reads its own writes. */
+  private final List<Address> contacts;
+  private final Map<Long, LogRoute> routes = new LinkedHashMap<>();
+  private final Set<Operation> operations = new LinkedHashSet<>();
+  private volatile boolean closed;
+
+  ClientContext(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
+      RandomGenerator random) {
+    this.loop = loop;
+    this.options = options;
+    this.random = random;
+    allocator = network.getAllocator();
+    connections = new ConnectionPool(network, loop);
+    contacts = copyShuffled(bootstrap);
+  }
+
+  /** Starts an operation in a later task, or returns false if the client is closed. Callable from any thread. */
+  boolean submit(Operation operation) {
+    synchronized (operations) {
+      if (!closed) {
+        operations.add(operation);
+        // Queued under the lock, so that the task precedes the one that close() queues.
+        loop.execute(operation::start);
+      }
+      return !closed;
+    }
+  }
+
+  void removeOperation(Operation operation) {
+    synchronized (operations) {
+      operations.remove(operation);
+    }
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Callable from any thread. */
+  void close() {
+    synchronized (operations) {
+      if (!closed) {
+        closed = true;
+        loop.execute(this::abortOperations);
+      }
+    }
+  }
+
+  LogRoute getRoute(Response.LogLocation location) {
+    for (NodeInfo replica : location.replicas()) {
+      if (contacts.size() < MAX_CONTACT_COUNT && !contacts.contains(replica.address())) {
+        contacts.add(replica.address());
+      }
+    }
+    LogRoute route = routes.computeIfAbsent(location.logId(), unused -> new LogRoute(this, location));
+    route.updateLocation(location);
+    return route;
+  }
+
+  List<Address> rankContacts() {
+    return contacts.stream().sorted(Comparator.comparing(connections::isSuspected)).toList();
+  }
+
+  void preferContact(Address address) {
+    if (contacts.remove(address)) {
+      contacts.add(0, address);
+    }
+  }
+
+  long createToken() {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
+
+  <T> List<T> copyShuffled(List<T> values) {
+    List<T> copy = new ArrayList<>(values);
+    for (int index = copy.size() - 1; index > 0; index--) {
+      Collections.swap(copy, index, random.nextInt(index + 1));
+    }
+    return copy;
+  }
+
+  /**
+   * Describes the timeout of work that had no effect.
+   *
+   * @param startFrameCount the value of {@link ConnectionPool#getFrameCount} when the work started
+   */
+  Failure createTimeoutFailure(String subject, Duration timeout, long startFrameCount, String lastProblem) {
+    String detail =
+        " within " + Units.formatDuration(timeout) + (lastProblem.isEmpty() ? "" : " (" + lastProblem + ")");
+    return connections.getFrameCount() == startFrameCount
+        ? Failure.of(ErrorCode.UNREACHABLE,
+            subject + ": no node answered" + detail + "; check the addresses and that the nodes are running")
+        : Failure.of(ErrorCode.NO_QUORUM,
+            subject + ": no majority answered" + detail + "; check the replicas with 'tidemark log status'");
+  }
+
+  private void abortOperations() {
+    List<Operation> aborted;
+    synchronized (operations) {
+      aborted = List.copyOf(operations);
+    }
+    aborted.forEach(Operation::abort);
+    routes.values().forEach(LogRoute::stopProbing);
+    connections.close();
+  }
+}

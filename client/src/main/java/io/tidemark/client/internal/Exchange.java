@@ -1,0 +1,113 @@
+package io.tidemark.client.internal;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Units;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StreamControl;
+import io.tidemark.transport.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One request on one connection, from its submission until its last response. */
+final class Exchange {
+  private final NodeConnection connection;
+  private final long requestId;
+  private final Message request;
+  private final ResponseHandler handler;
+  private List<ByteBuf> payload;
+  private long silenceLimitNanos = NodeConnection.DEFAULT_SILENCE_LIMIT_NANOS;
+  private EventLoop.@Nullable Timer timeoutTimer;
+  private boolean sent;
+  private boolean ended;
+
+  Exchange(NodeConnection connection, long requestId, Message request, List<ByteBuf> payload, ResponseHandler handler) {
+    this.connection = connection;
+    this.requestId = requestId;
+    this.request = request;
+    this.payload = payload;
+    this.handler = handler;
+  }
+
+  /** Fails the exchange if its connection delivers no frame at all for this long. */
+  Exchange setSilenceLimit(long limitNanos) {
+    silenceLimitNanos = limitNanos;
+    return this;
+  }
+
+  /** Fails the exchange if its first response takes this long. */
+  Exchange setTimeout(long timeoutNanos) {
+    timeoutTimer = connection.getEventLoop().schedule(timeoutNanos,
+        () -> fail("no answer within " + Units.formatDuration(Duration.ofNanos(timeoutNanos))));
+    return this;
+  }
+
+  long getSilenceLimitNanos() {
+    return silenceLimitNanos;
+  }
+
+  /** Returns whether the request may have reached the node. */
+  boolean isSent() {
+    return sent;
+  }
+
+  /** Sends a further frame with the request id of a subscription. */
+  void sendControl(StreamControl control) {
+    if (sent) {
+      connection.sendFrame(requestId, control, List.of());
+    }
+  }
+
+  /** Ends the exchange without calling its handler. */
+  void cancel() {
+    if (!ended) {
+      end();
+      if (request instanceof LogRequest.Subscribe) {
+        sendControl(new StreamControl.Unsubscribe());
+      }
+    }
+  }
+
+  void transmit() {
+    sent = true;
+    connection.sendFrame(requestId, request, payload);
+    payload = List.of();
+  }
+
+  void deliverResponse(Response response, ByteBuf responsePayload) {
+    if (response instanceof Response.Subscribed) {
+      cancelTimeout();
+    } else if (!(response instanceof Response.Records)) {
+      end();
+    }
+    handler.onResponse(response, responsePayload);
+  }
+
+  void fail(String reason) {
+    if (!ended) {
+      cancel();
+      ErrorCode code = sent ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNREACHABLE;
+      handler.onResponse(Failure.of(code, "node at " + connection.getAddress() + ": " + reason), Unpooled.EMPTY_BUFFER);
+    }
+  }
+
+  private void end() {
+    ended = true;
+    connection.removeExchange(requestId);
+    cancelTimeout();
+    payload.forEach(ByteBuf::release);
+    payload = List.of();
+  }
+
+  private void cancelTimeout() {
+    if (timeoutTimer != null) {
+      timeoutTimer.cancel();
+      timeoutTimer = null;
+    }
+  }
+}

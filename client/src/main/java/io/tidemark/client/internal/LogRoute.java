@@ -1,0 +1,198 @@
+package io.tidemark.client.internal;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.model.ReplicaStatus;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client knows about the replicas and the leader of one log.
+ *
+ * <p>
+ * The leader is found with {@link LogRequest.DescribeReplica}, never by sending the work itself to a guess: a write
+ * that is answered with {@link ErrorCode#NOT_LEADER} has an unknown outcome, and one that was never sent has none.
+ */
+final class LogRoute {
+  private static final long SUSPICION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Work that needs the leader. */
+  interface Watcher {
+    /** Called when another node is known to lead, or none is. Requests to the previous leader should be given up. */
+    void onLeaderChanged();
+
+    void onLogDeleted(Failure failure);
+
+    /** Returns how long the oldest request to the leader has been unanswered, or 0. */
+    long getWaitNanos(long nowNanos);
+  }
+
+  private final ClientContext context;
+  private final Set<Watcher> watchers = new LinkedHashSet<>();
+  private final Set<Integer> probedNodeIds = new HashSet<>();
+  private final Alarm probeAlarm;
+  private final Backoff backoff;
+  private Response.LogLocation location;
+  private @Nullable NodeInfo leader;
+  private long term;
+  private long lastRefreshNanos;
+  private boolean refreshing;
+  private String lastProblem = "";
+
+  LogRoute(ClientContext context, Response.LogLocation location) {
+    this.context = context;
+    this.location = location;
+    probeAlarm = new Alarm(context.loop, this::checkLeader);
+    backoff = new Backoff(context.random);
+    lastRefreshNanos = context.loop.getNanoTime();
+  }
+
+  /** Returns the log as error messages name it. */
+  static String describeLog(Response.LogLocation location) {
+    return "log " + Names.quote(location.name());
+  }
+
+  void updateLocation(Response.LogLocation newLocation) {
+    location = newLocation;
+  }
+
+  @Nullable
+  NodeInfo getLeader() {
+    return leader;
+  }
+
+  /** Returns the latest reason why no leader is known, or an empty string. */
+  String getLastProblem() {
+    return lastProblem;
+  }
+
+  /** Returns the replicas in the order in which to read from them: followers first, and of those the own rack's. */
+  List<Address> rankReplicas() {
+    int leaderId = leader != null ? leader.nodeId() : location.leaderId();
+    return context.copyShuffled(location.replicas()).stream()
+        .sorted(Comparator.<NodeInfo, Boolean>comparing(node -> context.connections.isSuspected(node.address()))
+            .thenComparing(node -> node.nodeId() == leaderId)
+            .thenComparing(node -> !node.rack().equals(context.options.getRack())))
+        .map(NodeInfo::address).toList();
+  }
+
+  Optional<NodeInfo> findReplica(int nodeId) {
+    return location.replicas().stream().filter(node -> node.nodeId() == nodeId).findFirst();
+  }
+
+  void addWatcher(Watcher watcher) {
+    if (watchers.add(watcher) && !probeAlarm.isScheduled()) {
+      if (leader == null) {
+        // Usually one replica's answer is enough, which saves the connections to the others.
+        findReplica(location.leaderId()).or(() -> context.copyShuffled(location.replicas()).stream().findFirst())
+            .ifPresent(this::probeReplica);
+      }
+      probeAlarm.scheduleIfIdle(PROBE_INTERVAL_NANOS);
+    }
+  }
+
+  void removeWatcher(Watcher watcher) {
+    watchers.remove(watcher);
+  }
+
+  /** Forgets the leader if {@code failure} shows that {@code node} does not lead, or cannot be reached. */
+  void reportFailure(NodeInfo node, Failure failure) {
+    lastProblem = failure.message();
+    boolean isLeaderLost = failure.code() != ErrorCode.OVERLOADED && failure.code() != ErrorCode.SEQUENCE_GAP;
+    if (isLeaderLost && node.equals(leader)) {
+      probeAlarm.reschedule(failure.leaderId() != 0 ? 0 : backoff.nextDelayNanos());
+      changeLeader(null);
+    }
+  }
+
+  void stopProbing() {
+    probeAlarm.cancel();
+  }
+
+  /** Asks the cluster where the log is, at most once per second. A log of the same name and another id is ignored. */
+  void refreshLocation() {
+    long nowNanos = context.loop.getNanoTime();
+    if (refreshing || nowNanos - lastRefreshNanos < REFRESH_INTERVAL_NANOS) {
+      return;
+    }
+    refreshing = true;
+    lastRefreshNanos = nowNanos;
+    AnyNodeCall.toContacts(context, new NodeRequest.ResolveLog(location.name()), REFRESH_TIMEOUT).submit()
+        .whenComplete((response, unused) -> {
+          refreshing = false;
+          if (response instanceof Response.LogLocation resolved && resolved.logId() == location.logId()) {
+            location = resolved;
+          }
+        });
+  }
+
+  private void checkLeader() {
+    if (watchers.isEmpty()) {
+      backoff.reset();
+      return;
+    }
+    long nowNanos = context.loop.getNanoTime();
+    if (leader == null || watchers.stream().anyMatch(watcher -> watcher.getWaitNanos(nowNanos) >= SUSPICION_NANOS)) {
+      location.replicas().stream().filter(node -> !node.equals(leader)).forEach(this::probeReplica);
+    } else {
+      backoff.reset();
+      lastRefreshNanos = nowNanos;
+    }
+    refreshLocation();
+    probeAlarm.scheduleIfIdle(leader == null ? backoff.nextDelayNanos() : PROBE_INTERVAL_NANOS);
+  }
+
+  private void probeReplica(NodeInfo node) {
+    if (!probedNodeIds.add(node.nodeId())) {
+      return;
+    }
+    context.connections.send(node.address(), new LogRequest.DescribeReplica(location.logId()), List.of(),
+        (response, unused) -> {
+          probedNodeIds.remove(node.nodeId());
+          if (response instanceof Response.ReplicaReport report) {
+            handleReport(report.status());
+          } else if (response instanceof Failure failure && failure.code() == ErrorCode.UNKNOWN_LOG) {
+            List.copyOf(watchers).forEach(watcher -> watcher.onLogDeleted(failure));
+          } else if (lastProblem.isEmpty()) {
+            lastProblem = Failures.toFailure(response).message();
+          }
+        }).setTimeout(REFRESH_TIMEOUT.toNanos());
+  }
+
+  private void handleReport(ReplicaStatus status) {
+    if (!status.waitingFor().isEmpty()) {
+      lastProblem = "node " + status.nodeId() + ": " + status.waitingFor();
+    }
+    // Followers name a dead leader until they notice its death, so a lost leader has to speak for itself.
+    boolean isCredible = status.term() > term || leader == null && status.leaderId() == status.nodeId();
+    Optional<NodeInfo> reported = findReplica(status.leaderId());
+    if (isCredible && reported.isPresent()) {
+      term = status.term();
+      lastProblem = "";
+      if (!reported.get().equals(leader)) {
+        changeLeader(reported.get());
+      }
+    }
+  }
+
+  private void changeLeader(@Nullable NodeInfo newLeader) {
+    leader = newLeader;
+    List.copyOf(watchers).forEach(Watcher::onLeaderChanged);
+  }
+}

@@ -1,0 +1,167 @@
+package io.tidemark.client.internal;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Address;
+import io.tidemark.transport.Connection;
+import io.tidemark.transport.ConnectionListener;
+import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.Network;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A connection to one node: matches responses to requests, and detects a node that is paused or cut off. A connection
+ * without outstanding requests sends nothing and has no timer.
+ */
+final class NodeConnection implements ConnectionListener {
+  static final long DEFAULT_SILENCE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** The silence after which work that any node can do moves to another node. */
+  static final long FAILOVER_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+
+  private static final long PING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final ConnectionPool pool;
+  private final EventLoop loop;
+  private final Address address;
+  private final Map<Long, Exchange> exchanges = new LinkedHashMap<>();
+  private final Alarm silenceCheck;
+  private final Connection connection;
+  private long lastRequestId;
+  private long lastActivityNanos;
+  /** Counted in checks rather than read from the clock, so that a pause of this process is not blamed on the node. */
+  private long silenceNanos;
+  private long lastQueuedBytes;
+  private boolean connected;
+  private boolean closed;
+
+  NodeConnection(ConnectionPool pool, Network network, EventLoop loop, Address address) {
+    this.pool = pool;
+    this.loop = loop;
+    this.address = address;
+    silenceCheck = new Alarm(loop, this::checkSilence);
+    connection = network.connect(address, loop, this);
+  }
+
+  EventLoop getEventLoop() {
+    return loop;
+  }
+
+  Address getAddress() {
+    return address;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Requests are held until the connection is established, so a refused connection proves that none was sent. */
+  Exchange startExchange(Message request, List<ByteBuf> payload, ResponseHandler handler) {
+    if (exchanges.isEmpty()) {
+      lastActivityNanos = loop.getNanoTime();
+    }
+    Exchange exchange = new Exchange(this, ++lastRequestId, request, payload, handler);
+    exchanges.put(lastRequestId, exchange);
+    if (connected) {
+      exchange.transmit();
+    }
+    silenceCheck.scheduleIfIdle(PING_DELAY_NANOS);
+    return exchange;
+  }
+
+  void sendFrame(long requestId, Message message, List<ByteBuf> payload) {
+    connection.send(requestId, message, payload);
+  }
+
+  void removeExchange(long requestId) {
+    exchanges.remove(requestId);
+  }
+
+  void close(String reason) {
+    if (!closed) {
+      closed = true;
+      silenceCheck.cancel();
+      connection.close();
+      pool.recordFailure(address);
+      List.copyOf(exchanges.values()).forEach(exchange -> exchange.fail(reason));
+    }
+  }
+
+  @Override
+  public void onConnected(Connection unused) {
+    connected = true;
+    exchanges.values().forEach(Exchange::transmit);
+    if (silenceNanos > 0) {
+      sendPing();
+    }
+  }
+
+  @Override
+  public void onMessage(Connection unused, long requestId, Message message, ByteBuf payload) {
+    recordActivity();
+    pool.recordFrame(address);
+    Exchange exchange = exchanges.get(requestId);
+    if (exchange != null && message instanceof Response response) {
+      exchange.deliverResponse(response, payload);
+    } else if (requestId == 0 && message instanceof Failure failure) {
+      close(failure.message());
+    }
+  }
+
+  @Override
+  public void onClosed(Connection unused, String reason) {
+    close(reason);
+  }
+
+  private void recordActivity() {
+    lastActivityNanos = loop.getNanoTime();
+    silenceNanos = 0;
+  }
+
+  private void checkSilence() {
+    // A ping waits behind large frames, so a draining send queue also shows that the node is alive.
+    long queuedBytes = connection.getQueuedBytes();
+    if (queuedBytes > 0 && queuedBytes < lastQueuedBytes) {
+      recordActivity();
+    }
+    lastQueuedBytes = queuedBytes;
+    if (silenceNanos > 0) {
+      silenceNanos += CHECK_INTERVAL_NANOS;
+      silenceCheck.scheduleIfIdle(CHECK_INTERVAL_NANOS);
+      failSilentExchanges();
+    } else if (!exchanges.isEmpty()) {
+      long remainingNanos = lastActivityNanos + PING_DELAY_NANOS - loop.getNanoTime();
+      if (remainingNanos <= 0) {
+        silenceNanos = PING_DELAY_NANOS;
+        sendPing();
+      }
+      silenceCheck.scheduleIfIdle(remainingNanos > 0 ? remainingNanos : CHECK_INTERVAL_NANOS);
+    }
+  }
+
+  private void sendPing() {
+    if (connected) {
+      connection.send(++lastRequestId, new NodeRequest.Ping());
+    }
+  }
+
+  private void failSilentExchanges() {
+    String reason = "silent for " + TimeUnit.NANOSECONDS.toMillis(silenceNanos) + " ms";
+    if (silenceNanos >= DEFAULT_SILENCE_LIMIT_NANOS
+        && exchanges.values().stream().allMatch(exchange -> silenceNanos >= exchange.getSilenceLimitNanos())) {
+      close(reason);
+      return;
+    }
+    if (silenceNanos >= FAILOVER_SILENCE_NANOS) {
+      pool.recordFailure(address);
+    }
+    exchanges.values().stream().filter(exchange -> silenceNanos >= exchange.getSilenceLimitNanos()).toList()
+        .forEach(exchange -> exchange.fail(reason));
+  }
+}

@@ -1,0 +1,100 @@
+package io.tidemark.client.internal;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.client.AppendException;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.record.Header;
+import io.tidemark.protocol.record.RecordBatchBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A batch of a session, from its first record until the futures of its records complete. */
+final class PendingBatch {
+  private static final long NOT_ACKNOWLEDGED = -1;
+
+  final long sequence;
+  final long creationNanos;
+
+  // The state of sending, which only the event loop uses.
+  @Nullable
+  Exchange attempt;
+  long sendNanos;
+  long baseOffset = NOT_ACKNOWLEDGED;
+  /** Whether some attempt ended without showing that the batch was refused. */
+  boolean mayBeStored;
+
+  private final ByteBuf buffer;
+  private final RecordBatchBuilder builder;
+  private final List<CompletableFuture<Long>> futures = new ArrayList<>();
+  private long firstNumber = LogRequest.NO_NUMBER;
+  private long lastNumber = LogRequest.NO_NUMBER;
+
+  PendingBatch(long sequence, long creationNanos, ByteBuf buffer) {
+    this.sequence = sequence;
+    this.creationNanos = creationNanos;
+    this.buffer = buffer;
+    builder = new RecordBatchBuilder(buffer);
+  }
+
+  CompletableFuture<Long> addRecord(long number, long timestampMillis, byte @Nullable [] key, byte @Nullable [] value,
+      List<Header> headers) {
+    builder.addRecord(timestampMillis, key, value, headers);
+    if (number != LogRequest.NO_NUMBER) {
+      firstNumber = firstNumber == LogRequest.NO_NUMBER ? number : firstNumber;
+      lastNumber = number;
+    }
+    CompletableFuture<Long> future = new CompletableFuture<>();
+    futures.add(future);
+    return future;
+  }
+
+  int getSize() {
+    return builder.getSize();
+  }
+
+  int getRecordCount() {
+    return futures.size();
+  }
+
+  long getLastNumber() {
+    return lastNumber;
+  }
+
+  boolean isAcknowledged() {
+    return baseOffset != NOT_ACKNOWLEDGED;
+  }
+
+  void seal() {
+    builder.finishBatch();
+  }
+
+  LogRequest.Append createRequest(long logId, long sessionId) {
+    return new LogRequest.Append(logId, sessionId, sequence, firstNumber, lastNumber);
+  }
+
+  List<ByteBuf> retainPayload() {
+    return List.of(buffer.retainedDuplicate());
+  }
+
+  void cancelAttempt() {
+    if (attempt != null) {
+      mayBeStored |= attempt.isSent();
+      attempt.cancel();
+      attempt = null;
+    }
+  }
+
+  void completeFutures() {
+    buffer.release();
+    for (int index = 0; index < futures.size(); index++) {
+      futures.get(index).complete(baseOffset + index);
+    }
+  }
+
+  void failFutures(AppendException exception) {
+    buffer.release();
+    futures.forEach(future -> future.completeExceptionally(exception));
+  }
+}

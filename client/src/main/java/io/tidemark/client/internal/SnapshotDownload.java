@@ -1,0 +1,183 @@
+package io.tidemark.client.internal;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.transport.EventLoop;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams a stored snapshot from one replica at a time. After a failure it continues on the next replica at the same
+ * position; after a SHA-256 mismatch it starts over without the replica that sent the last chunk.
+ */
+public final class SnapshotDownload {
+  /** Where the content of a snapshot goes. It is unverified until the download completes. */
+  @FunctionalInterface
+  public interface Sink {
+    /** Stores {@code chunk} at {@code position}. Positions are consecutive, and may start over at 0. */
+    void writeChunk(long position, byte[] chunk);
+  }
+
+  private final AsyncClient client;
+  private final EventLoop loop;
+  private final Response.LogLocation location;
+  private final SnapshotInfo snapshot;
+  private final Sink sink;
+  private final Executor ioExecutor;
+  private final Duration timeout;
+  private final NodeRotation rotation;
+  private final CompletableFuture<SnapshotInfo> result = new CompletableFuture<>();
+  private final Set<Address> excludedReplicas = new HashSet<>();
+  private final MessageDigest digest = SnapshotChunks.createDigest();
+  /** The bytes below this position have been passed to {@code ioExecutor}. */
+  private long receivedPosition;
+  /** The number of chunks that {@code ioExecutor} has not written. */
+  private int unwrittenCount;
+  private long progressNanos;
+  private long progressFrameCount;
+  private @Nullable Attempt attempt;
+
+  /** {@code ioExecutor} calls {@code sink} and hashes the bytes; it must run its tasks one at a time, in order. */
+  public SnapshotDownload(AsyncClient client, Response.LogLocation location, SnapshotInfo snapshot, Sink sink,
+      Executor ioExecutor) {
+    this.client = client;
+    this.location = location;
+    this.snapshot = snapshot;
+    this.sink = sink;
+    this.ioExecutor = ioExecutor;
+    loop = client.getEventLoop();
+    timeout = client.getOptions().getRequestTimeout();
+    rotation = new NodeRotation(() -> client.getContext().getRoute(location).rankReplicas().stream()
+        .filter(address -> !excludedReplicas.contains(address)).toList(), client.getContext().random);
+  }
+
+  /** Starts the download and returns a future that completes once the content is verified. Call it once. */
+  public CompletableFuture<SnapshotInfo> start() {
+    loop.execute(() -> {
+      recordProgress();
+      beginAttempt(Failure.of(ErrorCode.UNREACHABLE, LogRoute.describeLog(location) + " has no replicas"));
+    });
+    return result;
+  }
+
+  private void recordProgress() {
+    progressNanos = loop.getNanoTime();
+    progressFrameCount = client.getContext().connections.getFrameCount();
+  }
+
+  private void beginAttempt(Failure previousFailure) {
+    Address address = rotation.selectNode();
+    if (address == null) {
+      result.completeExceptionally(TidemarkException.of(previousFailure));
+    } else {
+      attempt = new Attempt(address);
+      attempt.advance();
+    }
+  }
+
+  private void writeChunk(long position, byte[] chunk) {
+    try {
+      sink.writeChunk(position, chunk);
+    } catch (RuntimeException e) {
+      result.completeExceptionally(e);
+    }
+    digest.update(chunk);
+    loop.execute(() -> {
+      unwrittenCount--;
+      if (attempt != null) {
+        attempt.advance();
+      }
+    });
+  }
+
+  private final class Attempt {
+    private final Address address;
+    private final Map<Long, byte[]> earlyChunks = new HashMap<>();
+    private long requestPosition = receivedPosition;
+
+    Attempt(Address address) {
+      this.address = address;
+    }
+
+    void advance() {
+      long windowBytes = (long) (SnapshotChunks.WINDOW_CHUNKS - unwrittenCount) * SnapshotChunks.CHUNK_BYTES;
+      while (!result.isDone() && requestPosition < Math.min(snapshot.sizeBytes(), receivedPosition + windowBytes)) {
+        long position = requestPosition;
+        int length = SnapshotChunks.getChunkLength(position, snapshot.sizeBytes());
+        requestPosition += length;
+        new SingleCall(client.getContext(), address,
+            new LogRequest.ReadSnapshotChunk(location.logId(), snapshot.snapshotId(), position, length), List.of(),
+            timeout, (response, payload) -> handleResponse(position, length, response, payload)).submit();
+      }
+      if (receivedPosition == snapshot.sizeBytes() && unwrittenCount == 0) {
+        verifyDigest();
+      }
+    }
+
+    private void handleResponse(long position, int length, Response response, ByteBuf payload) {
+      if (attempt != this) {
+        return;
+      }
+      if (response instanceof Failure failure) {
+        handleFailure(failure);
+      } else if (payload.readableBytes() != length) {
+        handleFailure(Failure.of(ErrorCode.CORRUPT_DATA, "node at " + address + " sent " + payload.readableBytes()
+            + " bytes of snapshot " + snapshot.snapshotId() + " at position " + position + ", expected " + length));
+      } else {
+        recordProgress();
+        earlyChunks.put(position, ByteBufUtil.getBytes(payload));
+        while (earlyChunks.containsKey(receivedPosition)) {
+          long chunkPosition = receivedPosition;
+          byte[] chunk = Objects.requireNonNull(earlyChunks.remove(chunkPosition));
+          receivedPosition += chunk.length;
+          unwrittenCount++;
+          ioExecutor.execute(() -> writeChunk(chunkPosition, chunk));
+        }
+      }
+    }
+
+    private void verifyDigest() {
+      String sha256 = SnapshotChunks.finishDigest(digest);
+      if (sha256.equals(snapshot.sha256())) {
+        attempt = null;
+        result.complete(snapshot);
+        return;
+      }
+      receivedPosition = 0;
+      handleFailure(Failure.of(ErrorCode.CORRUPT_DATA, "snapshot " + snapshot.snapshotId() + " from node at " + address
+          + " has SHA-256 " + sha256 + ", expected " + snapshot.sha256() + "; use another snapshot"));
+    }
+
+    private void handleFailure(Failure failure) {
+      attempt = null;
+      if (failure.code() == ErrorCode.CORRUPT_DATA || failure.code() == ErrorCode.UNKNOWN_SNAPSHOT) {
+        excludedReplicas.add(address);
+      } else if (!Failures.isTransient(failure)) {
+        result.completeExceptionally(TidemarkException.of(failure));
+        return;
+      } else if (loop.getNanoTime() - progressNanos >= timeout.toNanos()) {
+        result.completeExceptionally(TidemarkException.of(client.getContext()
+            .createTimeoutFailure("snapshot " + snapshot.snapshotId(), timeout, progressFrameCount,
+                failure.message())));
+        return;
+      }
+      loop.schedule(rotation.nextDelayNanos(), () -> beginAttempt(failure));
+    }
+  }
+}

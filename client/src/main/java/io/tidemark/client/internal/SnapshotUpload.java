@@ -1,0 +1,167 @@
+package io.tidemark.client.internal;
+
+import io.netty.buffer.Unpooled;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.transport.EventLoop;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Streams a stored snapshot to the leader, and starts over if the leader changes. */
+public final class SnapshotUpload {
+  private static final int MIN_ATTEMPT_COUNT = 5;
+  private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The content of a snapshot. */
+  @FunctionalInterface
+  public interface Source {
+    /** Fills {@code chunk} with the bytes at {@code position}. Each attempt reads in order from position 0. */
+    void readChunk(long position, byte[] chunk);
+  }
+
+  private final AsyncClient client;
+  private final EventLoop loop;
+  private final Response.LogLocation location;
+  private final Command.BeginSnapshot command;
+  private final Source source;
+  private final Executor ioExecutor;
+  private final Duration timeout;
+  private final Backoff backoff;
+  private final CompletableFuture<SnapshotInfo> result = new CompletableFuture<>();
+  private int failureCount;
+  private long firstFailureNanos;
+
+  /** {@code ioExecutor} calls {@code source} and hashes the bytes; it must run its tasks one at a time, in order. */
+  public SnapshotUpload(AsyncClient client, Response.LogLocation location, Command.BeginSnapshot command, Source source,
+      Executor ioExecutor) {
+    this.client = client;
+    this.location = location;
+    this.command = command;
+    this.source = source;
+    this.ioExecutor = ioExecutor;
+    loop = client.getEventLoop();
+    timeout = client.getOptions().getRequestTimeout();
+    backoff = new Backoff(client.getContext().random);
+  }
+
+  /** Starts the upload and returns the future of the committed manifest. Call it once. */
+  public CompletableFuture<SnapshotInfo> start() {
+    beginAttempt();
+    return result;
+  }
+
+  private void beginAttempt() {
+    LeaderCall call = client.createCommandCall(location, command, timeout);
+    call.submit().exceptionally(Failures::unwrapFailure).thenAccept(response -> {
+      if (response instanceof Response.UploadOpened opened) {
+        loop.execute(new Attempt(call.getTarget(), opened.snapshotId())::sendChunks);
+      } else {
+        result.completeExceptionally(TidemarkException.of(Failures.toFailure(response)));
+      }
+    });
+  }
+
+  private boolean shouldRetry(Failure failure) {
+    if (failureCount++ == 0) {
+      firstFailureNanos = loop.getNanoTime();
+    }
+    return (Failures.isTransient(failure) || failure.code() == ErrorCode.UNKNOWN_SNAPSHOT)
+        && (failureCount < MIN_ATTEMPT_COUNT || loop.getNanoTime() - firstFailureNanos < timeout.toNanos());
+  }
+
+  private final class Attempt {
+    private final NodeInfo leader;
+    private final long snapshotId;
+    private final MessageDigest digest = SnapshotChunks.createDigest();
+    private long nextPosition;
+    private int pendingChunkCount;
+    private boolean ended;
+
+    Attempt(NodeInfo leader, long snapshotId) {
+      this.leader = leader;
+      this.snapshotId = snapshotId;
+    }
+
+    void sendChunks() {
+      while (!ended && pendingChunkCount < SnapshotChunks.WINDOW_CHUNKS && nextPosition < command.sizeBytes()) {
+        long position = nextPosition;
+        nextPosition += SnapshotChunks.getChunkLength(position, command.sizeBytes());
+        pendingChunkCount++;
+        ioExecutor.execute(() -> readAndSendChunk(position));
+      }
+      if (!ended && pendingChunkCount == 0) {
+        finish();
+      }
+    }
+
+    private void readAndSendChunk(long position) {
+      byte[] chunk = new byte[SnapshotChunks.getChunkLength(position, command.sizeBytes())];
+      try {
+        source.readChunk(position, chunk);
+      } catch (RuntimeException e) {
+        loop.dispatch(() -> abandon(() -> result.completeExceptionally(e)));
+        return;
+      }
+      digest.update(chunk);
+      client.callNode(leader, new LogRequest.WriteSnapshotChunk(location.logId(), snapshotId, position),
+          List.of(Unpooled.wrappedBuffer(chunk)), timeout, (response, unused) -> loop.dispatch(() -> {
+            pendingChunkCount--;
+            if (response instanceof Failure failure) {
+              handleFailure(failure);
+            } else {
+              sendChunks();
+            }
+          }));
+    }
+
+    private void finish() {
+      LogRequest request = new LogRequest.FinishSnapshot(location.logId(), snapshotId,
+          SnapshotChunks.finishDigest(digest));
+      client.callLeader(location, request, timeout).exceptionally(Failures::unwrapFailure).thenAccept(response -> {
+        if (response instanceof Response.SnapshotPublished published) {
+          result.complete(published.snapshot());
+        } else if (response instanceof Failure failure && failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+          result.completeExceptionally(TidemarkException.of(failure));
+        } else {
+          handleFailure(Failures.toFailure(response));
+        }
+      });
+    }
+
+    private void handleFailure(Failure failure) {
+      if (ended) {
+        return;
+      }
+      if (shouldRetry(failure)) {
+        ended = true;
+        // A new upload needs the space of the old one, so the abort has the full timeout.
+        loop.schedule(backoff.nextDelayNanos(), () -> abortUpload(timeout, SnapshotUpload.this::beginAttempt));
+      } else {
+        ErrorCode code = Failures.isTransient(failure) ? ErrorCode.NO_QUORUM : failure.code();
+        abandon(() -> result.completeExceptionally(TidemarkException.of(new Failure(code,
+            "the snapshot was not published: " + failure.message(), 0, failure.missingRange()))));
+      }
+    }
+
+    private void abandon(Runnable continuation) {
+      if (!ended) {
+        ended = true;
+        abortUpload(ABORT_TIMEOUT, continuation);
+      }
+    }
+
+    private void abortUpload(Duration abortTimeout, Runnable continuation) {
+      client.commitCommand(location, new Command.AbortSnapshot(snapshotId), abortTimeout)
+          .whenComplete((unused, ignored) -> continuation.run());
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.tidemark.client.internal;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.client.TidemarkException;
+
+/** Receives the events of a subscription, on the client's event loop. */
+public interface SubscriptionListener {
+  /** Called once, first. {@code endOffset} is the end of the log at that time. */
+  default void onOpened(long startOffset, long endOffset) {}
+
+  /**
+   * Delivers the records from {@code fromOffset}, which continues the previous call, up to {@code toOffset}. The
+   * listener passes {@code batches.readableBytes()} to {@link AsyncSubscription#returnCredit} once it has used them.
+   *
+   * @param batches whole batches with verified checksums, which may also hold records outside the range; valid only
+   *        during the call, unless the listener retains them
+   * @param visibleOffset the end of the log at the replica
+   */
+  void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset);
+
+  /** Called last, when a subscription that does not follow the log has delivered all its records. */
+  default void onCompleted() {}
+
+  /** Called last, when the subscription cannot continue or its client closes. */
+  void onFailure(TidemarkException exception);
+}
