@@ -46,6 +46,28 @@ public final class Converters {
     }
   }
 
+  /** The reason that a decision record gives. */
+  public static final class ReasonConverter implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) {
+      if (text.isBlank()) {
+        throw new TypeConversionException("the reason is empty; say why, for the decision record");
+      }
+      return parseArgument(text, reason -> Names.requireValidText("reason", reason));
+    }
+  }
+
+  /** A node id. The protocol reads 0 as "any node". */
+  public static final class NodeIdConverter implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      if (!text.strip().matches("[1-9]\\d{0,8}")) {
+        throw new TypeConversionException(Names.quote(text) + " is not a node id; ids are integers from 1");
+      }
+      return Integer.valueOf(text.strip());
+    }
+  }
+
   /** An offset, id or count. Negative numbers have special meanings in the protocol and must not get there. */
   public static final class NonNegativeConverter implements ITypeConverter<Long> {
     @Override

@@ -1,6 +1,9 @@
 package io.tidemark.cli;
 
+import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.model.MissingRange;
+import io.tidemark.protocol.model.SnapshotInfo;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -47,7 +50,10 @@ final class FailureReporter {
         printFailure(ErrorCode.INVALID_ARGUMENT.name(), message, new JsonObject());
         return ExitCode.USAGE;
       }
-      case CommandFailure commandFailure -> printFailure(commandFailure.getCode(), message, new JsonObject());
+      case CommandFailure commandFailure -> printFailure(commandFailure.getCode(), message,
+          commandFailure.getDetails());
+      case TidemarkException refusal -> printFailure(refusal.getCode().name(), message,
+          refusal.getFailure().missingRange().map(FailureReporter::convertMissingRange).orElseGet(JsonObject::new));
       case IOException ioFailure -> printFailure("IO_ERROR", message + describeFileError(ioFailure), new JsonObject());
       default -> {
         var stackTrace = new StringWriter();
@@ -57,6 +63,16 @@ final class FailureReporter {
       }
     }
     return ExitCode.SOFTWARE;
+  }
+
+  private static JsonObject convertMissingRange(MissingRange range) {
+    return new JsonObject().put("from_offset", range.fromOffset()).put("floor_offset", range.floorOffset())
+        .put("snapshot_id", range.snapshot().map(SnapshotInfo::snapshotId))
+        .put("snapshot_offset", range.snapshot().map(SnapshotInfo::offset))
+        .put("snapshot_kind", range.snapshot().map(SnapshotInfo::kind))
+        .put("snapshot_form", range.snapshot().map(SnapshotInfo::form))
+        .put("kind_matches", range.kindMatches())
+        .put("decision_id", range.decisionId() == 0 ? null : range.decisionId());
   }
 
   /** The message of these exceptions is only a path. */

@@ -1,6 +1,12 @@
 package io.tidemark.cli;
 
+import io.tidemark.cli.admin.ConsumerCommands;
+import io.tidemark.cli.admin.LogCommands;
+import io.tidemark.cli.admin.RetentionCommands;
+import io.tidemark.cli.admin.SnapshotCommands;
 import io.tidemark.cli.cluster.ClusterCommands;
+import io.tidemark.cli.stream.AppendCommand;
+import io.tidemark.cli.stream.ReadCommand;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +24,13 @@ import picocli.CommandLine.ScopeType;
     footer = "%nExit status: 0 success, 1 failure, 2 usage error.")
 final class RootCommand {
   private static final List<Class<?>> SUBCOMMANDS = List.of(
-      ClusterCommands.class);
+      ClusterCommands.class,
+      LogCommands.class,
+      AppendCommand.class,
+      ReadCommand.class,
+      ConsumerCommands.class,
+      SnapshotCommands.class,
+      RetentionCommands.class);
 
   private final Output output;
 

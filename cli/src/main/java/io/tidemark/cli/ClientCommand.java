@@ -1,0 +1,25 @@
+package io.tidemark.cli;
+
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.TidemarkClient;
+import java.io.IOException;
+import java.time.Duration;
+
+/** A command that sends requests to the cluster in {@code --cluster} or {@code --bootstrap}. */
+public abstract class ClientCommand extends BaseCommand {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  @Override
+  protected final void run() throws IOException, InterruptedException {
+    String bootstrap = findBootstrap().orElseThrow(() -> createUsageError("no cluster is selected; pass --cluster "
+        + "DIRECTORY or --bootstrap HOST:PORT, or set TIDEMARK_CLUSTER or TIDEMARK_BOOTSTRAP"));
+    Duration timeout = getTimeout(DEFAULT_TIMEOUT);
+    ClientOptions options = ClientOptions.builder().requestTimeout(timeout).appendTimeout(timeout).build();
+    try (TidemarkClient client = TidemarkClient.connect(bootstrap, options)) {
+      run(client);
+    }
+  }
+
+  /** Runs the command with a client that is closed afterwards. */
+  protected abstract void run(TidemarkClient client) throws IOException, InterruptedException;
+}

@@ -1,0 +1,15 @@
+package io.tidemark.cli;
+
+import picocli.CommandLine.Parameters;
+
+/** A command whose first parameter is the name of a log. */
+public abstract class LogCommand extends ClientCommand {
+  @Parameters(index = "0", paramLabel = "LOG", converter = Converters.NameConverter.class,
+      description = "The log's name.")
+  protected String logName;
+
+  /** Returns an object whose first field is the log's name. */
+  protected final JsonObject createResult() {
+    return new JsonObject().put("log", logName);
+  }
+}

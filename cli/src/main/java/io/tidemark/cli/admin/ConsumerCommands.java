@@ -1,0 +1,150 @@
+package io.tidemark.cli.admin;
+
+import io.tidemark.cli.Converters;
+import io.tidemark.cli.Formats;
+import io.tidemark.cli.JsonObject;
+import io.tidemark.cli.LogCommand;
+import io.tidemark.cli.Table;
+import io.tidemark.client.ConsumerRegistration;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.Units;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ConsumerInfo;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tidemark consumer}. */
+@Command(name = "consumer", description = "Manage the consumers whose checkpoints keep records from being deleted.",
+    subcommands = {ConsumerCommands.Register.class, ConsumerCommands.ListConsumers.class,
+        ConsumerCommands.Checkpoint.class, ConsumerCommands.Rewind.class, ConsumerCommands.Evict.class,
+        ConsumerCommands.Unregister.class})
+public final class ConsumerCommands {
+  private ConsumerCommands() {}
+
+  /** A command whose second parameter is the name of a consumer. */
+  abstract static class ConsumerCommand extends LogCommand {
+    @Parameters(index = "1", paramLabel = "NAME", converter = Converters.NameConverter.class,
+        description = "The consumer's name.")
+    String consumerName;
+
+    final JsonObject convertConsumer(ConsumerInfo consumer) {
+      return createResult().putAll(JsonObject.fromRecord(consumer));
+    }
+  }
+
+  @Command(name = "register", description = "Register a new or evicted consumer.")
+  static final class Register extends ConsumerCommand {
+    @Option(names = "--from", required = true, paramLabel = "OFFSET", converter = Converters.StartOffsetConverter.class,
+        description = "The first checkpoint: an offset, 'floor' or 'end'.")
+    private long fromOffset;
+
+    @Option(names = "--evictable", description = "Let the log evict the consumer rather than refuse appends.")
+    private boolean evictable;
+
+    @Option(names = "--snapshot-kind", paramLabel = "KIND", converter = Converters.NameConverter.class,
+        description = "The kind of snapshot that the consumer can restore from.")
+    private String snapshotKind = "";
+
+    @Option(names = "--owner", paramLabel = "TEXT", description = "Whom to contact when the consumer holds the floor.")
+    private String owner = "";
+
+    @Override
+    protected void run(TidemarkClient client) {
+      ConsumerInfo consumer = client.getAdmin().registerConsumer(logName,
+          new ConsumerRegistration(consumerName, fromOffset, evictable, snapshotKind, owner));
+      getOutput().printResult(convertConsumer(consumer), "Registered " + describeProtection(consumer) + " consumer "
+          + consumerName + " at offset " + consumer.checkpointOffset() + ".");
+    }
+  }
+
+  @Command(name = "list", description = "List the registered and the evicted consumers.")
+  static final class ListConsumers extends LogCommand {
+    @Override
+    protected void run(TidemarkClient client) {
+      getOutput().printList(client.getAdmin().listConsumers(logName), JsonObject::fromRecord,
+          new Table("NAME", "STATE", "CHECKPOINT", "LAG RECORDS", "LAG SIZE", "LAG TIME", "CLASS", "SNAPSHOT KIND",
+              "OWNER"),
+          (table, consumer) -> table.addRow(consumer.name(), consumer.state(), consumer.checkpointOffset(),
+              consumer.lagRecords(), Units.formatSize(consumer.lagBytes()), Formats.formatMillis(consumer.lagMillis()),
+              describeProtection(consumer), consumer.snapshotKind(), consumer.owner()));
+    }
+  }
+
+  @Command(name = "checkpoint", description = "Move a checkpoint forward. Records below it may then be deleted.")
+  static final class Checkpoint extends ConsumerCommand {
+    @Parameters(index = "2", paramLabel = "OFFSET", converter = Converters.NonNegativeConverter.class,
+        description = "The next offset that the consumer needs.")
+    private long offset;
+
+    @Override
+    protected void run(TidemarkClient client) {
+      client.getAdmin().checkpointConsumer(logName, consumerName, offset);
+      getOutput().printResult(createResult().put("name", consumerName).put("checkpoint_offset", offset),
+          "Moved the checkpoint of " + consumerName + " to offset " + offset + ".");
+    }
+  }
+
+  @Command(name = "rewind", description = "Move a checkpoint back, and fence the consumer's running instance.")
+  static final class Rewind extends ConsumerCommand {
+    @Parameters(index = "2", paramLabel = "OFFSET", converter = Converters.NonNegativeConverter.class,
+        description = "The new checkpoint, at or above the floor.")
+    private long offset;
+
+    @Override
+    protected void run(TidemarkClient client) {
+      getOutput().printResult(convertConsumer(client.getAdmin().rewindConsumer(logName, consumerName, offset)),
+          "Rewound " + consumerName + " to offset " + offset + ".");
+    }
+  }
+
+  @Command(name = "evict", description = "Stop a consumer from holding the floor, and record that decision.")
+  static final class Evict extends ConsumerCommand {
+    @Option(names = "--reason", paramLabel = "TEXT", converter = Converters.ReasonConverter.class,
+        description = "Why, for the decision record. Required without --dry-run.")
+    private @Nullable String reason;
+
+    @Option(names = "--dry-run", description = "Show the effect and change nothing.")
+    private boolean dryRun;
+
+    @Override
+    protected void run(TidemarkClient client) {
+      Response.Eviction eviction;
+      if (dryRun) {
+        eviction = client.getAdmin().previewEviction(logName, consumerName);
+      } else if (reason != null) {
+        eviction = client.getAdmin().evictConsumer(logName, consumerName, reason);
+      } else {
+        throw createUsageError("Missing required option: '--reason=TEXT'");
+      }
+      JsonObject result = convertConsumer(eviction.consumer()).put("dry_run", dryRun)
+          .put("decision_id", dryRun ? null : eviction.decisionId())
+          .put("safe_limit_offset", eviction.safeLimitOffset()).put("released_bytes", eviction.releasedBytes())
+          .put("restore_snapshot", eviction.snapshot());
+      String title = dryRun
+          ? "Dry run: nothing was changed. Evicting " + consumerName + " would give:"
+          : "Evicted " + consumerName + " by decision " + eviction.decisionId() + ".";
+      getOutput().printResult(result, title + "\n" + new Table()
+          .addRow("checkpoint", eviction.consumer().checkpointOffset())
+          .addRow("safe limit", eviction.safeLimitOffset())
+          .addRow("released", Units.formatSize(eviction.releasedBytes()))
+          .addRow("restores from", eviction.snapshot().map(Formats::describeSnapshot).orElse("no snapshot"))
+          .formatRows());
+    }
+  }
+
+  @Command(name = "unregister", description = "Remove a consumer, and record that decision.")
+  static final class Unregister extends ConsumerCommand {
+    @Override
+    protected void run(TidemarkClient client) {
+      client.getAdmin().unregisterConsumer(logName, consumerName);
+      getOutput().printResult(createResult().put("name", consumerName).put("unregistered", true),
+          "Unregistered " + consumerName + ".");
+    }
+  }
+
+  private static String describeProtection(ConsumerInfo consumer) {
+    return consumer.evictable() ? "evictable" : "protected";
+  }
+}

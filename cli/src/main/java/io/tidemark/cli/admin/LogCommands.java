@@ -1,0 +1,146 @@
+package io.tidemark.cli.admin;
+
+import io.tidemark.cli.ClientCommand;
+import io.tidemark.cli.Converters;
+import io.tidemark.cli.JsonObject;
+import io.tidemark.cli.LogCommand;
+import io.tidemark.cli.Output;
+import io.tidemark.cli.Table;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.Units;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.model.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code tidemark log}. */
+@Command(name = "log", description = "Create, inspect, change and delete logs.",
+    subcommands = {LogCommands.Create.class, LogCommands.ListLogs.class, LogStatusCommand.class,
+        LogCommands.ShowSettings.class, LogCommands.Update.class, LogCommands.Delete.class,
+        LogCommands.TransferLeadership.class, LogCommands.TrustDisks.class})
+public final class LogCommands {
+  private static final String SET_DESCRIPTION = "A log setting: max-bytes, retain-bytes, segment-bytes, "
+      + "max-record-bytes, snapshot-policy (required or position), snapshot-kinds or snapshots-per-kind. Repeatable.";
+
+  private LogCommands() {}
+
+  @Command(name = "create", description = "Create a log, and return once it accepts appends.")
+  static final class Create extends LogCommand {
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = SET_DESCRIPTION)
+    private List<String> assignments = new ArrayList<>();
+
+    @Override
+    protected void run(TidemarkClient client) {
+      Map<String, String> changes = parseAssignments(assignments);
+      LogSettings settings = LogSettings.DEFAULTS.withChanges(changes);
+      Response.LogLocation location = client.getAdmin().createLog(logName, changes);
+      Optional<String> notice = Optional.of("The log cannot be cut yet: no snapshot stands for its records. Publish "
+          + "snapshots with 'tidemark snapshot publish " + logName + "', or, if its readers keep no state, run "
+          + "'tidemark log update " + logName + " --set snapshot-policy=position'.")
+          .filter(_ -> settings.snapshotPolicy() == LogSettings.SnapshotPolicy.REQUIRED);
+      getOutput().printResult(convertLocation(location).put("settings", settings).put("notice", notice),
+          "Created log " + logName + " on nodes " + formatReplicas(location) + "."
+              + notice.map(text -> "\n" + text).orElse(""));
+    }
+  }
+
+  @Command(name = "list", description = "List the logs.")
+  static final class ListLogs extends ClientCommand {
+    @Override
+    protected void run(TidemarkClient client) {
+      getOutput().printList(client.getAdmin().listLogs(), LogCommands::convertLocation,
+          new Table("LOG", "ID", "REPLICAS"),
+          (table, log) -> table.addRow(log.name(), log.logId(), formatReplicas(log)));
+    }
+  }
+
+  @Command(name = "settings", description = "Show a log's settings and byte budget.")
+  static final class ShowSettings extends LogCommand {
+    @Override
+    protected void run(TidemarkClient client) {
+      printSettings(getOutput(), createResult(), client.getAdmin().getSettings(logName));
+    }
+  }
+
+  @Command(name = "update", description = "Change a log's settings.")
+  static final class Update extends LogCommand {
+    @Option(names = "--set", required = true, paramLabel = "KEY=VALUE", description = SET_DESCRIPTION)
+    private List<String> assignments;
+
+    @Override
+    protected void run(TidemarkClient client) {
+      Map<String, String> changes = parseAssignments(assignments);
+      LogSettings.DEFAULTS.withChanges(changes);
+      printSettings(getOutput(), createResult(), client.getAdmin().updateSettings(logName, changes));
+    }
+  }
+
+  @Command(name = "delete", description = "Delete a log and its records. Refused while consumers are registered.")
+  static final class Delete extends LogCommand {
+    @Override
+    protected void run(TidemarkClient client) {
+      client.getAdmin().deleteLog(logName);
+      getOutput().printResult(createResult().put("deleted", true), "Deleted log " + logName + ".");
+    }
+  }
+
+  @Command(name = "transfer-leadership", description = "Start to hand a log's leadership to another replica.")
+  static final class TransferLeadership extends LogCommand {
+    @Option(names = "--node", paramLabel = "N", converter = Converters.NodeIdConverter.class,
+        description = "The new leader. Default: the most current follower.")
+    private int nodeId;
+
+    @Override
+    protected void run(TidemarkClient client) {
+      client.getAdmin().transferLeadership(logName, nodeId);
+      getOutput().printResult(createResult().put("transfer_started", true),
+          "Started the transfer; 'tidemark log status " + logName + "' shows the result.");
+    }
+  }
+
+  @Command(name = "trust-disks", description = "Make recovering replicas active without proof that their disks are "
+      + "current, and record that decision. Acknowledged records are lost if a disk was restored from an old copy.")
+  static final class TrustDisks extends LogCommand {
+    @Option(names = "--reason", required = true, paramLabel = "TEXT", converter = Converters.ReasonConverter.class,
+        description = "Why, for the decision record.")
+    private String reason;
+
+    @Option(names = "--node", paramLabel = "N", split = ",", converter = Converters.NodeIdConverter.class,
+        description = "The replicas to trust. Default: all that are recovering and have their data.")
+    private List<Integer> nodeIds = new ArrayList<>();
+
+    @Override
+    protected void run(TidemarkClient client) {
+      List<ReplicaStatus> trusted = client.getAdmin().trustDisks(logName, nodeIds, reason);
+      List<Integer> trustedIds = trusted.stream().map(ReplicaStatus::nodeId).toList();
+      getOutput().printResult(createResult().put("trusted_node_ids", trustedIds), trusted.isEmpty()
+          ? "No reachable replica is recovering with its data; nothing was trusted."
+          : "Trusted the disks of nodes " + trustedIds + ".");
+    }
+  }
+
+  private static JsonObject convertLocation(Response.LogLocation location) {
+    return new JsonObject().put("log", location.name()).put("name", location.name()).put("log_id", location.logId())
+        .put("replicas", location.replicas());
+  }
+
+  private static String formatReplicas(Response.LogLocation location) {
+    return location.replicas().stream().map(NodeInfo::nodeId).sorted().map(String::valueOf)
+        .collect(Collectors.joining(","));
+  }
+
+  private static void printSettings(Output output, JsonObject result, Response.Settings response) {
+    var table = new Table();
+    response.settings().toMap().forEach((key, value) -> table.addRow(key,
+        key.endsWith("-bytes") && value.matches("\\d+") ? Units.formatSize(Long.parseLong(value)) : value));
+    table.addRow("budget", Units.formatSize(response.budgetBytes()));
+    output.printResult(result.putAll(JsonObject.fromRecord(response)), table.formatRows());
+  }
+}

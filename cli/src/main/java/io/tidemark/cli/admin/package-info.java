@@ -1,0 +1,5 @@
+/** Commands that manage logs, consumers, snapshots and retention. */
+@NullMarked
+package io.tidemark.cli.admin;
+
+import org.jspecify.annotations.NullMarked;

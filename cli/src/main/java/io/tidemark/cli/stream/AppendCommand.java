@@ -1,0 +1,148 @@
+package io.tidemark.cli.stream;
+
+import io.tidemark.cli.CommandFailure;
+import io.tidemark.cli.Converters;
+import io.tidemark.cli.JsonObject;
+import io.tidemark.cli.LogCommand;
+import io.tidemark.cli.Output;
+import io.tidemark.client.AppendException;
+import io.tidemark.client.AppendSession;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.ErrorCode;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * {@code tidemark append}. One thread reads and submits lines while another prints their offsets, so that an offset or
+ * a failure appears at once, even while standard input is idle.
+ */
+@Command(name = "append", description = "Append each line of standard input as a record, and print its offset once a "
+    + "majority has flushed it. The bytes of a line are stored unchanged, without the line feed.")
+public final class AppendCommand extends LogCommand {
+  private static final int MAX_UNPRINTED_LINES = 1 << 17;
+  private static final long END_OF_INPUT = -1;
+  private static final long ALREADY_STORED = -2;
+
+  @Option(names = "--session", paramLabel = "NAME", converter = Converters.NameConverter.class,
+      description = "Append in this named session, and fence its previous holder.")
+  private @Nullable String sessionName;
+
+  @Option(names = "--first-number", paramLabel = "NUMBER", converter = Converters.NonNegativeConverter.class,
+      description = "With --session: number the lines from here, and skip those that the session has stored. "
+          + "Repeating the command with the same input then appends each line once.")
+  private @Nullable Long firstNumber;
+
+  @Mixin
+  private LineFormat lineFormat;
+
+  /** One future per line, in order: an offset, {@link #ALREADY_STORED}, and finally {@link #END_OF_INPUT}. */
+  private final BlockingQueue<CompletableFuture<Long>> results = new ArrayBlockingQueue<>(MAX_UNPRINTED_LINES);
+
+  @Override
+  protected void run(TidemarkClient client) throws InterruptedException {
+    lineFormat.validateOptions();
+    if (firstNumber != null && sessionName == null) {
+      throw createUsageError("--first-number needs --session, which remembers the numbers");
+    }
+    AppendSession session =
+        sessionName == null ? client.openSession(logName) : client.openSession(logName, sessionName);
+    Thread.ofPlatform().daemon().name("tidemark-input").start(() -> submitLines(session));
+    try {
+      printResults();
+      getOutput().flush();
+    } catch (Output.ClosedPipeException _) {
+      throw new CommandFailure("IO_ERROR", "standard output was closed, so the rest of the input may not have been "
+          + "appended; redirect it to /dev/null to discard the offsets");
+    }
+  }
+
+  private void submitLines(AppendSession session) {
+    var reader = new LineReader(System.in, lineFormat.getMaxLineBytes(session.getMaxRecordBytes()));
+    long storedNumber = session.getLastNumber();
+    try {
+      for (long lineIndex = 0; true; lineIndex++) {
+        byte[] line = reader.readLine();
+        if (line == null) {
+          addResult(CompletableFuture.completedFuture(END_OF_INPUT));
+          return;
+        } else if (firstNumber == null) {
+          addResult(session.append(lineFormat.parseLine(line)));
+        } else if (firstNumber + lineIndex > storedNumber) {
+          addResult(session.append(firstNumber + lineIndex, lineFormat.parseLine(line)));
+        } else {
+          addResult(CompletableFuture.completedFuture(ALREADY_STORED));
+        }
+      }
+    } catch (LineReader.LineTooLongException _) {
+      addResult(CompletableFuture.failedFuture(new AppendException(ErrorCode.RECORD_TOO_LARGE, "the record exceeds "
+          + "max-record-bytes=" + session.getMaxRecordBytes() + "; split it, or raise the limit with 'tidemark log "
+          + "update " + logName + " --set max-record-bytes=SIZE'")));
+    } catch (IllegalArgumentException e) {
+      addResult(CompletableFuture.failedFuture(
+          new AppendException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()))));
+    } catch (Throwable e) {
+      addResult(CompletableFuture.failedFuture(e));
+    }
+  }
+
+  private void addResult(CompletableFuture<Long> result) {
+    try {
+      results.put(result);
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("the input thread was interrupted", e);
+    }
+  }
+
+  private void printResults() throws InterruptedException {
+    for (long lineIndex = 0; true; lineIndex++) {
+      CompletableFuture<Long> result = results.poll();
+      if (result == null || !result.isDone()) {
+        getOutput().flush();
+      }
+      long offset = awaitOffset(result == null ? results.take() : result, lineIndex + 1);
+      if (offset == END_OF_INPUT) {
+        return;
+      }
+      printOffset(offset, lineIndex);
+    }
+  }
+
+  private static long awaitOffset(CompletableFuture<Long> result, long lineNumber) {
+    try {
+      return result.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof AppendException failure) {
+        String outcome = failure.isDefinitelyAbsent() ? "were not stored" : "may or may not be stored";
+        throw new CommandFailure(failure.getCode().name(),
+            "line " + lineNumber + " and later lines " + outcome + ": " + failure.getMessage(),
+            new JsonObject().put("line", lineNumber).put("definitely_absent", failure.isDefinitelyAbsent()));
+      }
+      throw e;
+    }
+  }
+
+  private void printOffset(long offset, long lineIndex) {
+    if (!getOutput().isJson()) {
+      getOutput().printLine(offset == ALREADY_STORED ? "duplicate" : Long.toString(offset));
+      return;
+    }
+    getOutput().printJson(generator -> {
+      generator.writeStartObject();
+      if (offset == ALREADY_STORED) {
+        generator.writeNullProperty("offset").writeBooleanProperty("duplicate", true);
+      } else {
+        generator.writeNumberProperty("offset", offset);
+      }
+      if (firstNumber != null) {
+        generator.writeNumberProperty("number", firstNumber + lineIndex);
+      }
+      generator.writeEndObject();
+    });
+  }
+}

@@ -1,0 +1,65 @@
+package io.tidemark.cli.stream;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Splits a byte stream at line feeds, without decoding it. A carriage return belongs to its line. */
+final class LineReader {
+  private static final int INITIAL_BUFFER_BYTES = 64 << 10;
+
+  private final InputStream input;
+  private final int maxLineBytes;
+  private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
+  private int lineStart;
+  private int dataEnd;
+  private boolean endOfInput;
+
+  /** A line is longer than the limit. The rest of it has not been read. */
+  static final class LineTooLongException extends IOException {}
+
+  LineReader(InputStream input, int maxLineBytes) {
+    this.input = input;
+    this.maxLineBytes = maxLineBytes;
+  }
+
+  /** Returns the next line without its line feed, or null at the end. The last line needs no line feed. */
+  byte @Nullable [] readLine() throws IOException {
+    int length = 0;
+    while (true) {
+      while (lineStart + length < dataEnd && buffer[lineStart + length] != '\n') {
+        length++;
+      }
+      if (length > maxLineBytes) {
+        throw new LineTooLongException();
+      }
+      if (lineStart + length < dataEnd) {
+        return takeLine(length, 1);
+      }
+      if (endOfInput) {
+        return length == 0 ? null : takeLine(length, 0);
+      }
+      fillBuffer();
+    }
+  }
+
+  private byte[] takeLine(int length, int terminatorLength) {
+    byte[] line = Arrays.copyOfRange(buffer, lineStart, lineStart + length);
+    lineStart += length + terminatorLength;
+    return line;
+  }
+
+  private void fillBuffer() throws IOException {
+    if (lineStart > 0) {
+      System.arraycopy(buffer, lineStart, buffer, 0, dataEnd - lineStart);
+      dataEnd -= lineStart;
+      lineStart = 0;
+    } else if (dataEnd == buffer.length) {
+      buffer = Arrays.copyOf(buffer, 2 * buffer.length);
+    }
+    int readBytes = input.read(buffer, dataEnd, buffer.length - dataEnd);
+    endOfInput = readBytes < 0;
+    dataEnd += Math.max(0, readBytes);
+  }
+}

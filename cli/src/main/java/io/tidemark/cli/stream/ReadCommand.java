@@ -1,0 +1,121 @@
+package io.tidemark.cli.stream;
+
+import io.tidemark.cli.Converters;
+import io.tidemark.cli.LogCommand;
+import io.tidemark.client.LogConsumer;
+import io.tidemark.client.LogReader;
+import io.tidemark.client.LogRecord;
+import io.tidemark.client.ReadOptions;
+import io.tidemark.client.RecordBatch;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.message.LogRequest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code tidemark read}. */
+@Command(name = "read", description = "Print records as offset, key and value, separated by tabs, up to the end that "
+    + "the log has when the command starts.")
+public final class ReadCommand extends LogCommand {
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
+  @Option(names = "--from", paramLabel = "OFFSET", converter = Converters.StartOffsetConverter.class,
+      description = "Start at an offset, at 'floor' (the default) or at 'end'.")
+  private @Nullable Long fromOffset;
+
+  @Option(names = "--from-time", paramLabel = "TIME", converter = Converters.TimeConverter.class,
+      description = "Start at a time, such as 2030-01-31T08:00:00Z, or a duration before now, such as 2h.")
+  private @Nullable Instant fromTime;
+
+  @Option(names = "--consumer", paramLabel = "NAME", converter = Converters.NameConverter.class,
+      description = "Start at this consumer's checkpoint.")
+  private @Nullable String consumerName;
+
+  @Option(names = "--commit", description = "With --consumer: fence its running instance, and move its checkpoint "
+      + "past the records that were written to standard output.")
+  private boolean commit;
+
+  @Option(names = {"-f", "--follow"}, description = "Wait for new records at the end of the log.")
+  private boolean follow;
+
+  @Option(names = "--limit", paramLabel = "COUNT", converter = Converters.NonNegativeConverter.class,
+      description = "Stop after this many records.")
+  private long remainingCount = Long.MAX_VALUE;
+
+  @Option(names = "--node", paramLabel = "N", converter = Converters.NodeIdConverter.class,
+      description = "Read only from the replica on this node.")
+  private int nodeId;
+
+  @Option(names = "--local", description = "Need no majority. Records are committed, but the newest may be missing.")
+  private boolean local;
+
+  @Option(names = "--base64", description = "Print keys and values in Base64.")
+  private boolean base64;
+
+  @Option(names = "--values-only", description = "Without --json: print only the values.")
+  private boolean valuesOnly;
+
+  @Override
+  protected void run(TidemarkClient client) {
+    if (Stream.of(fromOffset, fromTime, consumerName).filter(Objects::nonNull).count() > 1) {
+      throw createUsageError("--from, --from-time and --consumer exclude each other");
+    }
+    if (commit && consumerName == null) {
+      throw createUsageError("--commit needs --consumer");
+    }
+    ReadOptions options = selectStart().follow(follow).local(local).node(nodeId);
+    var printer = new RecordPrinter(getOutput(), base64, valuesOnly);
+    if (commit) {
+      consumeRecords(client.openConsumer(logName, options), printer);
+    } else {
+      LogReader reader = client.openReader(logName, options);
+      while (remainingCount > 0 && !reader.isAtEnd()) {
+        writeBatch(reader.poll(POLL_TIMEOUT), printer);
+      }
+    }
+  }
+
+  private ReadOptions selectStart() {
+    if (consumerName != null) {
+      return ReadOptions.fromCheckpoint(consumerName);
+    }
+    if (fromTime != null) {
+      return ReadOptions.fromTime(fromTime);
+    }
+    if (fromOffset == null || fromOffset == LogRequest.FROM_FLOOR) {
+      return ReadOptions.fromFloor();
+    }
+    return fromOffset == LogRequest.FROM_END ? ReadOptions.fromEnd() : ReadOptions.fromOffset(fromOffset);
+  }
+
+  private void consumeRecords(LogConsumer consumer, RecordPrinter printer) {
+    long writtenOffset = consumer.getNextOffset();
+    CompletableFuture<Long> checkpoint = CompletableFuture.completedFuture(writtenOffset);
+    while (remainingCount > 0 && !consumer.isAtEnd()) {
+      long remainingBefore = remainingCount;
+      writeBatch(consumer.poll(POLL_TIMEOUT), printer);
+      writtenOffset += remainingBefore - remainingCount;
+      // A checkpoint that failed during an outage is repeated, even if no more records arrive.
+      if (remainingCount < remainingBefore || checkpoint.isCompletedExceptionally()) {
+        checkpoint = consumer.checkpointAsync(writtenOffset);
+      }
+    }
+    if (writtenOffset > consumer.getCheckpointOffset()) {
+      consumer.checkpoint(writtenOffset);
+    }
+  }
+
+  /** Returns once the operating system has accepted the records, up to {@code --limit}. */
+  private void writeBatch(RecordBatch batch, RecordPrinter printer) {
+    for (Iterator<LogRecord> records = batch.iterator(); remainingCount > 0 && records.hasNext(); remainingCount--) {
+      printer.printRecord(records.next());
+    }
+    getOutput().flush();
+  }
+}
