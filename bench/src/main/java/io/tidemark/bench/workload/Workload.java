@@ -1,0 +1,84 @@
+package io.tidemark.bench.workload;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The traffic and the faults of one run. Times are in nanoseconds since the start of the run.
+ *
+ * @param rateSteps in the order of their start times
+ * @param diskCapacityBytes the capacity of each node of a local cluster, if the file sets it
+ * @param snapshots absent if the file does not set it
+ */
+public record Workload(long seed, long durationNanos, long warmupNanos, PayloadKind payload, Population logs,
+    Population producers, Population keys, List<RateStep> rateSteps, List<RecordSize> recordSizes,
+    List<ReaderGroup> readerGroups, Optional<Long> diskCapacityBytes, Optional<Snapshots> snapshots,
+    List<Fault> faults) {
+  /** The content of record values. */
+  public enum PayloadKind {
+    RANDOM, JSON
+  }
+
+  /** A number of logs, producers or keys. The weight of the one of rank r is {@code r ^ -zipfExponent}. */
+  public record Population(int count, double zipfExponent) {
+    public double[] computeWeights() {
+      double[] weights = new double[count];
+      Arrays.setAll(weights, index -> Math.pow(index + 1, -zipfExponent));
+      return weights;
+    }
+  }
+
+  /** The total append rate from {@code startNanos} until the next step. */
+  public record RateStep(long startNanos, double recordsPerSecond) {}
+
+  /** A size of key plus value, and its relative frequency. */
+  public record RecordSize(int bytes, double weight) {}
+
+  /** An interval in which the readers of a group do not poll. */
+  public record Pause(long startNanos, long endNanos) {}
+
+  /** Where a reader starts. */
+  public enum StartPosition {
+    LATEST, EARLIEST
+  }
+
+  /**
+   * Readers with the same behavior.
+   *
+   * @param checkpointIntervalNanos 0 for readers that are not registered as consumers
+   * @param maxRecordsPerSecond the limit of each reader, or 0 for none
+   * @param logsPerReader 0 for all logs
+   */
+  public record ReaderGroup(String name, int count, long startNanos, StartPosition from, long checkpointIntervalNanos,
+      List<Pause> pauses, double maxRecordsPerSecond, int logsPerReader) {
+    public boolean isRegistered() {
+      return checkpointIntervalNanos > 0;
+    }
+  }
+
+  /** How often a stored snapshot of each log is published, and its size. */
+  public record Snapshots(long intervalNanos, int sizeBytes) {
+    public static final Snapshots DEFAULTS = new Snapshots(TimeUnit.SECONDS.toNanos(1), 64 << 10);
+  }
+
+  /** Returns whether an event at {@code timeNanos} counts in the statistics. */
+  public boolean isMeasured(long timeNanos) {
+    return timeNanos >= warmupNanos && timeNanos < durationNanos;
+  }
+
+  public double getMeasuredSeconds() {
+    return (durationNanos - warmupNanos) / 1e9;
+  }
+
+  /** Returns this workload with snapshots, so that retention runs even if the file does not set them. */
+  public Workload withDefaultSnapshots() {
+    return new Workload(seed, durationNanos, warmupNanos, payload, logs, producers, keys, rateSteps, recordSizes,
+        readerGroups, diskCapacityBytes, snapshots.or(() -> Optional.of(Snapshots.DEFAULTS)), faults);
+  }
+
+  public boolean hasFault(Fault.Kind kind) {
+    return faults.stream().anyMatch(fault -> fault.kind() == kind);
+  }
+}
