@@ -4,6 +4,8 @@ import io.tidemark.cli.admin.ConsumerCommands;
 import io.tidemark.cli.admin.LogCommands;
 import io.tidemark.cli.admin.RetentionCommands;
 import io.tidemark.cli.admin.SnapshotCommands;
+import io.tidemark.cli.bench.BenchCommand;
+import io.tidemark.cli.bench.DemoCommand;
 import io.tidemark.cli.cluster.ClusterCommands;
 import io.tidemark.cli.stream.AppendCommand;
 import io.tidemark.cli.stream.ReadCommand;
@@ -30,7 +32,9 @@ final class RootCommand {
       ReadCommand.class,
       ConsumerCommands.class,
       SnapshotCommands.class,
-      RetentionCommands.class);
+      RetentionCommands.class,
+      BenchCommand.class,
+      DemoCommand.class);
 
   private final Output output;
 

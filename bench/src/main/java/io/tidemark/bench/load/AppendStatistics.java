@@ -1,0 +1,97 @@
+package io.tidemark.bench.load;
+
+import io.tidemark.bench.workload.Workload;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What the producers of a run submitted and got back. Thread-safe. */
+public final class AppendStatistics {
+  private final Workload workload;
+  private final Timeline timeline;
+  private final Histogram latencies = Latencies.createSharedHistogram(3);
+  private final Histogram sendDelays = Latencies.createSharedHistogram(3);
+  private final LongAdder scheduledCount = new LongAdder();
+  private final LongAdder measuredScheduledCount = new LongAdder();
+  private final LongAdder acknowledgedCount = new LongAdder();
+  private final LongAdder measuredAcknowledgedCount = new LongAdder();
+  private final LongAdder failedCount = new LongAdder();
+  private final AtomicLong lastAcknowledgementNanos = new AtomicLong();
+  private final AtomicLong longestGapNanos = new AtomicLong();
+  private final AtomicLong newestAcknowledgedSendNanos = new AtomicLong(-1);
+
+  AppendStatistics(Workload workload, Timeline timeline) {
+    this.workload = workload;
+    this.timeline = timeline;
+  }
+
+  public long getAcknowledgedCount() {
+    return acknowledgedCount.sum();
+  }
+
+  public long getScheduledCount() {
+    return scheduledCount.sum();
+  }
+
+  /** Returns the number of records that are due but neither acknowledged nor failed. */
+  public long getPendingCount() {
+    long finishedCount = acknowledgedCount.sum() + failedCount.sum();
+    return scheduledCount.sum() - finishedCount;
+  }
+
+  /** Returns the latest intended send time of any acknowledged record. No record is sent before that time. */
+  public long getNewestAcknowledgedSendNanos() {
+    return newestAcknowledgedSendNanos.get();
+  }
+
+  long getUnacknowledgedCount() {
+    return scheduledCount.sum() - acknowledgedCount.sum();
+  }
+
+  long getMeasuredAcknowledgedCount() {
+    return measuredAcknowledgedCount.sum();
+  }
+
+  void recordSend(long intendedNanos, long nowNanos) {
+    scheduledCount.increment();
+    if (workload.isMeasured(intendedNanos)) {
+      measuredScheduledCount.increment();
+      Latencies.record(sendDelays, nowNanos - intendedNanos);
+    }
+  }
+
+  void recordFailure() {
+    failedCount.increment();
+  }
+
+  void recordAcknowledgement(long intendedNanos, long nowNanos) {
+    timeline.recordAcknowledgement(intendedNanos, nowNanos - intendedNanos);
+    if (workload.isMeasured(intendedNanos)) {
+      Latencies.record(latencies, nowNanos - intendedNanos);
+    }
+    if (workload.isMeasured(nowNanos)) {
+      measuredAcknowledgedCount.increment();
+    }
+    newestAcknowledgedSendNanos.accumulateAndGet(intendedNanos, Math::max);
+    endGap(nowNanos);
+    acknowledgedCount.increment();
+  }
+
+  /** Ends the current interval without acknowledgements. It counts if it overlaps the measured interval. */
+  void endGap(long nowNanos) {
+    long startNanos = lastAcknowledgementNanos.getAndAccumulate(nowNanos, Math::max);
+    if (nowNanos - startNanos > longestGapNanos.get() && nowNanos >= workload.warmupNanos()
+        && startNanos < workload.durationNanos()) {
+      longestGapNanos.accumulateAndGet(nowNanos - startNanos, Math::max);
+    }
+  }
+
+  void addToResult(ObjectNode result) {
+    result.put("offered_rate", Math.round(measuredScheduledCount.sum() / workload.getMeasuredSeconds()));
+    result.put("achieved_rate", Math.round(measuredAcknowledgedCount.sum() / workload.getMeasuredSeconds()));
+    result.set("ack_ms", Latencies.summarize(latencies));
+    result.put("longest_ack_gap_ms", Latencies.round(longestGapNanos.get() / 1e6));
+    result.set("send_delay_ms", Latencies.summarize(sendDelays));
+  }
+}

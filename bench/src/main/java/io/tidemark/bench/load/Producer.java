@@ -1,0 +1,87 @@
+package io.tidemark.bench.load;
+
+import io.tidemark.bench.verify.LogVerifier;
+import io.tidemark.bench.verify.RecordLayout;
+import io.tidemark.client.AppendSession;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** One service: a client with a session for each log. One thread appends. */
+final class Producer {
+  private static final Duration REOPEN_DELAY = Duration.ofMillis(100);
+
+  private final RunContext context;
+  private final int producerIndex;
+  private final TidemarkClient client;
+  private final int[] nextSequences;
+  /** Null while the session is being reopened after a failure. */
+  private final AtomicReferenceArray<@Nullable AppendSession> sessions;
+
+  Producer(RunContext context, int producerIndex) {
+    this.context = context;
+    this.producerIndex = producerIndex;
+    client = context.createClient("");
+    nextSequences = new int[context.logs.size()];
+    sessions = new AtomicReferenceArray<>(context.logs.size());
+  }
+
+  void openSessions() {
+    for (int logIndex = 0; logIndex < sessions.length(); logIndex++) {
+      openSession(logIndex);
+    }
+  }
+
+  /** Completes the record's header and submits it. An interrupted thread only counts the record as failed. */
+  void appendRecord(int logIndex, byte[] key, byte[] value, long intendedNanos) {
+    context.appends.recordSend(intendedNanos, context.clock.getNanos());
+    AppendSession session = sessions.get(logIndex);
+    if (session == null || Thread.currentThread().isInterrupted()) {
+      context.appends.recordFailure();
+      return;
+    }
+    LogVerifier history = context.logs.get(logIndex).history();
+    long recordId = RecordLayout.createRecordId(producerIndex, nextSequences[logIndex]++);
+    RecordLayout.writeHeader(key, value, history.getLogTag(), recordId, intendedNanos);
+    try {
+      session.append(key, value).whenComplete((offset, error) -> {
+        if (error == null) {
+          long nowNanos = context.clock.getNanos();
+          history.checkAcknowledgement(offset, recordId);
+          context.appends.recordAcknowledgement(intendedNanos, nowNanos);
+        } else {
+          handleFailure(logIndex, session, error);
+        }
+      });
+    } catch (CancellationException _) {
+      context.appends.recordFailure();
+    }
+  }
+
+  /** The name fences the failed session, so none of its records can follow a record of the new one. */
+  private void openSession(int logIndex) {
+    sessions.set(logIndex, client.openSession(context.logs.get(logIndex).name(), "producer-" + producerIndex));
+  }
+
+  private void handleFailure(int logIndex, AppendSession session, Throwable error) {
+    context.recordClientError(error);
+    context.appends.recordFailure();
+    if (sessions.compareAndSet(logIndex, session, null)) {
+      TaskGroup.ofVirtualThreads("reopen", context::recordFailure).start(() -> reopenSession(logIndex));
+    }
+  }
+
+  private void reopenSession(int logIndex) throws InterruptedException {
+    while (context.clock.waitUntil(context.clock.getNanos() + REOPEN_DELAY.toNanos())) {
+      try {
+        openSession(logIndex);
+        return;
+      } catch (TidemarkException e) {
+        context.recordClientError(e);
+      }
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.tidemark.bench.load;
+
+import io.tidemark.bench.verify.ReadVerifier;
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.client.RecordBatch;
+import io.tidemark.client.TidemarkClient;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import org.HdrHistogram.Histogram;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** One reading service: a client, its pauses and rate limit, and its statistics. Each of its logs has a thread. */
+final class Reader {
+  private static final long PAUSE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  final Workload.ReaderGroup group;
+  final String consumerName;
+  final TidemarkClient client;
+  final LongAdder checkpointCount = new LongAdder();
+  final LongAdder evictionCount = new LongAdder();
+
+  private final RunContext context;
+  private final Histogram latencies = Latencies.createHistogram();
+  private final LongConsumer latencyRecorder = this::recordLatency;
+  private long measuredReadCount;
+  private long receiveNanos;
+  private long oldestSendNanos;
+  private long newestSendNanos = -1;
+  private volatile long nextPollNanos;
+  private volatile boolean paused;
+
+  Reader(RunContext context, Workload.ReaderGroup group, String consumerName, String rack) {
+    this.context = context;
+    this.group = group;
+    this.consumerName = consumerName;
+    client = context.createClient(rack);
+  }
+
+  void setPaused(boolean value) {
+    paused = value;
+  }
+
+  /** Waits out the rate limit and the pauses. Both end with the load, so that the reader can finish. */
+  void waitUntilAllowed() throws InterruptedException {
+    RunClock clock = context.clock;
+    if (nextPollNanos > 0) {
+      clock.waitUntil(nextPollNanos);
+    }
+    for (Workload.Pause pause : group.pauses()) {
+      if (clock.getNanos() >= pause.startNanos()) {
+        clock.waitUntil(pause.endNanos());
+      }
+    }
+    while (paused && !clock.isStopped()) {
+      clock.waitUntil(clock.getNanos() + PAUSE_POLL_NANOS);
+    }
+  }
+
+  /** Verifies and measures a batch that was received at {@code nowNanos}. Only this reader's threads share the lock. */
+  synchronized void processBatch(RecordBatch batch, ReadVerifier verifier, long nowNanos) {
+    receiveNanos = nowNanos;
+    oldestSendNanos = Long.MAX_VALUE;
+    CursorView.verifyBatch(batch, verifier, latencyRecorder);
+    if (oldestSendNanos != Long.MAX_VALUE) {
+      context.timeline.recordRead(oldestSendNanos, nowNanos - oldestSendNanos);
+    }
+    if (context.workload.isMeasured(nowNanos)) {
+      measuredReadCount += batch.size();
+    }
+    if (group.maxRecordsPerSecond() > 0) {
+      nextPollNanos = Math.max(nextPollNanos, nowNanos) + (long) (batch.size() * 1e9 / group.maxRecordsPerSecond());
+    }
+  }
+
+  /** Returns the latest intended send time of any record that this reader has received. */
+  synchronized long getNewestSendNanos() {
+    return newestSendNanos;
+  }
+
+  /** Returns the result keys of a group. Call it after the readers have ended. */
+  static ObjectNode summarize(List<Reader> readers, double measuredSeconds) {
+    ObjectNode result = JsonNodeFactory.instance.objectNode().put("count", readers.size())
+        .put("total_read_rate",
+            Math.round(readers.stream().mapToLong(reader -> reader.measuredReadCount).sum() / measuredSeconds))
+        .put("evictions", readers.stream().mapToLong(reader -> reader.evictionCount.sum()).sum());
+    return result.set("append_to_read_ms",
+        Latencies.summarize(Latencies.merge(readers.stream().map(reader -> reader.latencies))));
+  }
+
+  private void recordLatency(long intendedNanos) {
+    oldestSendNanos = Math.min(oldestSendNanos, intendedNanos);
+    newestSendNanos = Math.max(newestSendNanos, intendedNanos);
+    if (context.workload.isMeasured(intendedNanos)) {
+      Latencies.record(latencies, receiveNanos - intendedNanos);
+    }
+  }
+}

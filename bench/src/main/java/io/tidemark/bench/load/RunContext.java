@@ -1,0 +1,102 @@
+package io.tidemark.bench.load;
+
+import io.tidemark.bench.verify.Violations;
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.transport.Network;
+import io.tidemark.transport.netty.NettyNetwork;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What the producers, readers and monitors of one run share. Thread-safe. */
+final class RunContext {
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+  final Workload workload;
+  final LoadOptions options;
+  final Workload.Snapshots snapshots;
+  final RunClock clock = new RunClock();
+  final Timeline timeline;
+  final AppendStatistics appends;
+  final Violations violations;
+  final List<BenchLog> logs = new CopyOnWriteArrayList<>();
+
+  private final Network network = NettyNetwork.create("bench-client",
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16));
+  private final List<TidemarkClient> clients = new CopyOnWriteArrayList<>();
+  private final Map<String, LongAdder> errorCounts = new ConcurrentHashMap<>();
+  private final List<String> failures = new CopyOnWriteArrayList<>();
+  private volatile boolean closed;
+
+  RunContext(Workload workload, LoadOptions options) {
+    this.workload = workload;
+    this.options = options;
+    snapshots = workload.snapshots().orElse(new Workload.Snapshots(0, 0));
+    timeline = new Timeline(workload.durationNanos());
+    appends = new AppendStatistics(workload, timeline);
+    violations = new Violations(options.notices());
+  }
+
+  /** Returns a client with connections of its own. No append times out, so an outage shows as latency. */
+  TidemarkClient createClient(String rack) {
+    TidemarkClient client = TidemarkClient.connect(options.bootstrap(),
+        ClientOptions.builder().network(network).rack(rack).actor("bench").requestTimeout(options.timeout())
+            .appendTimeout(options.timeout().plusNanos(workload.durationNanos())).build());
+    clients.add(client);
+    return client;
+  }
+
+  /** Counts a failed request. Those are expected during faults, so they do not fail the run by themselves. */
+  void recordClientError(Throwable error) {
+    Throwable cause = error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
+    String name = cause instanceof TidemarkException known ? known.getCode().name() : cause.getClass().getSimpleName();
+    errorCounts.computeIfAbsent(name, _ -> {
+      if (!closed) {
+        options.notices().accept("first client error " + name + ": " + cause.getMessage());
+      }
+      return new LongAdder();
+    }).increment();
+  }
+
+  /** Records a problem that is no wrong answer, but keeps the run from being verified. */
+  void recordFailure(String message) {
+    if (!closed) {
+      failures.add(message);
+      options.notices().accept("failure: " + message);
+    }
+  }
+
+  List<String> getFailures() {
+    return List.copyOf(failures);
+  }
+
+  void addErrorCounts(ObjectNode counts) {
+    new TreeMap<>(errorCounts).forEach((name, count) -> counts.put(name, count.sum()));
+  }
+
+  /** Suppresses the reports of errors that the cleanup itself causes. */
+  void beginClose() {
+    closed = true;
+    clock.stop();
+  }
+
+  /** Closes all clients, without waiting for appends that cannot be acknowledged. */
+  void closeClients() {
+    CompletableFuture<?>[] closing = clients.stream()
+        .map(client -> CompletableFuture.runAsync(client::close, Thread::startVirtualThread).exceptionally(_ -> null))
+        .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.allOf(closing).completeOnTimeout(null, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+    network.close();
+  }
+}

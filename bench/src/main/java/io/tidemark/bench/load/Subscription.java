@@ -1,0 +1,167 @@
+package io.tidemark.bench.load;
+
+import io.tidemark.bench.verify.ReadVerifier;
+import io.tidemark.bench.verify.Violation;
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.client.ConsumerRegistration;
+import io.tidemark.client.LogConsumer;
+import io.tidemark.client.LogReader;
+import io.tidemark.client.MissingRangeException;
+import io.tidemark.client.ReadOptions;
+import io.tidemark.client.RecordBatch;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One reader's position in one log: it opens the read, polls, checkpoints and recovers. One thread runs it. */
+final class Subscription {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private final RunContext context;
+  private final Reader reader;
+  private final BenchLog log;
+  private final SnapshotChecker snapshots;
+  private @Nullable ReadVerifier verifier;
+  private @Nullable LogReader logReader;
+  private @Nullable LogConsumer consumer;
+  private boolean registered;
+  private long nextCheckpointNanos;
+  private long checkpointOffset;
+  private boolean finished;
+
+  /** {@code checkpointPhase} is in [0, 1); it spreads the checkpoints of a group over their interval. */
+  Subscription(RunContext context, Reader reader, BenchLog log, double checkpointPhase) {
+    this.context = context;
+    this.reader = reader;
+    this.log = log;
+    snapshots = new SnapshotChecker(context, reader.client, log);
+    nextCheckpointNanos = (long) (checkpointPhase * reader.group.checkpointIntervalNanos());
+  }
+
+  /** Opens the read now if it starts with the run, so that it misses no record. */
+  void prepare() {
+    if (reader.group.startNanos() == 0) {
+      open();
+    }
+  }
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  /** Reads until the appends are done and every acknowledged record has been passed. */
+  void readRecords(BooleanSupplier appendsDone) throws InterruptedException {
+    context.clock.waitUntil(reader.group.startNanos());
+    try {
+      while (verifier == null || !appendsDone.getAsBoolean()
+          || verifier.getNextOffset() < log.history().getAcknowledgedEndOffset()) {
+        try {
+          pollOrRecover();
+        } catch (TidemarkException e) {
+          context.recordClientError(e);
+          close();
+          Thread.sleep(RETRY_DELAY);
+        }
+      }
+      finished = true;
+    } finally {
+      close();
+    }
+  }
+
+  private void pollOrRecover() throws InterruptedException {
+    try {
+      if (consumer == null && logReader == null) {
+        open();
+      }
+      reader.waitUntilAllowed();
+      poll();
+    } catch (MissingRangeException e) {
+      close();
+      long readOffset = verifier == null ? 0 : verifier.getNextOffset();
+      if (registered) {
+        log.history().report(Violation.READER_EVICTED, readOffset, reader.consumerName + " got " + e.getMessage());
+        throw new IllegalStateException("consumer " + reader.consumerName + " cannot continue", e);
+      }
+      snapshots.restoreSnapshot(readOffset, e).ifPresent(snapshot -> {
+        reader.evictionCount.increment();
+        verifier = new ReadVerifier(log.history(), snapshot.offset());
+      });
+    }
+  }
+
+  private void poll() throws InterruptedException {
+    // A poll that finds records does not block, and so would not notice the interrupt.
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    RecordBatch batch = consumer != null ? consumer.poll(POLL_TIMEOUT)
+        : Objects.requireNonNull(logReader).poll(POLL_TIMEOUT);
+    long nowNanos = context.clock.getNanos();
+    if (!batch.isEmpty()) {
+      reader.processBatch(batch, Objects.requireNonNull(verifier), nowNanos);
+    }
+    if (consumer != null && nowNanos >= nextCheckpointNanos && batch.nextOffset() > checkpointOffset) {
+      long intervalNanos = reader.group.checkpointIntervalNanos();
+      nextCheckpointNanos += ((nowNanos - nextCheckpointNanos) / intervalNanos + 1) * intervalNanos;
+      checkpointOffset = batch.nextOffset();
+      log.retention().noteCheckpoint(reader.consumerName, checkpointOffset);
+      consumer.checkpointAsync(checkpointOffset).whenComplete((_, error) -> {
+        if (error == null) {
+          reader.checkpointCount.increment();
+        } else {
+          context.recordClientError(error);
+        }
+      });
+    }
+  }
+
+  private void open() {
+    boolean fromFloor = reader.group.from() == Workload.StartPosition.EARLIEST;
+    if (reader.group.isRegistered()) {
+      registerConsumer(fromFloor);
+      consumer = reader.client.openConsumer(log.name(), reader.consumerName);
+      checkpointOffset = consumer.getNextOffset();
+      log.retention().noteCheckpoint(reader.consumerName, checkpointOffset);
+      verifier = new ReadVerifier(log.history(), checkpointOffset);
+    } else if (verifier == null) {
+      logReader = reader.client.openReader(log.name(),
+          (fromFloor ? ReadOptions.fromFloor() : ReadOptions.fromEnd()).follow(true));
+      verifier = new ReadVerifier(log.history(), logReader.getNextOffset());
+    } else {
+      logReader = reader.client.openReader(log.name(), ReadOptions.fromOffset(verifier.getNextOffset()).follow(true));
+    }
+  }
+
+  private void registerConsumer(boolean fromFloor) {
+    if (registered) {
+      return;
+    }
+    String name = reader.consumerName;
+    try {
+      reader.client.getAdmin().registerConsumer(log.name(),
+          fromFloor ? ConsumerRegistration.fromFloor(name) : ConsumerRegistration.fromEnd(name));
+    } catch (TidemarkException e) {
+      // The name is unique, so it exists only if an earlier attempt with an unknown outcome succeeded.
+      if (e.getCode() != ErrorCode.CONSUMER_EXISTS) {
+        throw e;
+      }
+    }
+    registered = true;
+  }
+
+  private void close() {
+    if (consumer != null) {
+      consumer.close();
+    }
+    if (logReader != null) {
+      logReader.close();
+    }
+    consumer = null;
+    logReader = null;
+  }
+}

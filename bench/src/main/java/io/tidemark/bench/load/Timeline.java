@@ -1,0 +1,54 @@
+package io.tidemark.bench.load;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.HdrHistogram.AtomicHistogram;
+import org.HdrHistogram.Histogram;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Latencies by the second of the run in which the record was meant to be sent. Thread-safe. */
+public final class Timeline {
+  private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final AtomicReferenceArray<AtomicHistogram> acknowledgementLatencies;
+  private final AtomicLongArray maxReadLatencies;
+
+  Timeline(long durationNanos) {
+    int secondCount = (int) Math.ceilDiv(durationNanos, SECOND_NANOS);
+    acknowledgementLatencies = new AtomicReferenceArray<>(secondCount);
+    maxReadLatencies = new AtomicLongArray(secondCount);
+  }
+
+  public int getSecondCount() {
+    return maxReadLatencies.length();
+  }
+
+  /** Returns the keys of one line of the latency file. */
+  public ObjectNode describeSecond(int second) {
+    Histogram latencies = getHistogram(second);
+    ObjectNode line = JsonNodeFactory.instance.objectNode().put("second", second)
+        .put("acknowledged", latencies.getTotalCount());
+    line.set("ack_ms", Latencies.summarize(latencies));
+    return line.put("append_to_read_max_ms", Latencies.round(maxReadLatencies.get(second) / 1e6));
+  }
+
+  void recordAcknowledgement(long intendedNanos, long latencyNanos) {
+    Latencies.record(getHistogram((int) (intendedNanos / SECOND_NANOS)), latencyNanos);
+  }
+
+  void recordRead(long intendedNanos, long latencyNanos) {
+    int second = (int) (intendedNanos / SECOND_NANOS);
+    if (latencyNanos > maxReadLatencies.get(second)) {
+      maxReadLatencies.accumulateAndGet(second, latencyNanos, Math::max);
+    }
+  }
+
+  private Histogram getHistogram(int second) {
+    if (acknowledgementLatencies.get(second) == null) {
+      acknowledgementLatencies.compareAndSet(second, null, Latencies.createSharedHistogram(2));
+    }
+    return acknowledgementLatencies.get(second);
+  }
+}

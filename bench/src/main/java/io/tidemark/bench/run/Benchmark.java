@@ -1,0 +1,137 @@
+package io.tidemark.bench.run;
+
+import io.tidemark.bench.cluster.ClusterOptions;
+import io.tidemark.bench.cluster.LocalCluster;
+import io.tidemark.bench.cluster.LocalNode;
+import io.tidemark.bench.fault.ExitAction;
+import io.tidemark.bench.fault.FaultSchedule;
+import io.tidemark.bench.fault.TemporaryCluster;
+import io.tidemark.bench.load.LoadOptions;
+import io.tidemark.bench.load.LoadRun;
+import io.tidemark.bench.load.RunClock;
+import io.tidemark.bench.load.TaskGroup;
+import io.tidemark.bench.workload.Fault;
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.server.config.NodeSetting;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Runs a workload on an existing or a temporary cluster.
+ *
+ * @param timeout the limit for one request, for a node to start, and for the backlog to drain after the load
+ * @param latencyOutput receives one JSON line for each second of the run
+ * @param notices receives progress, faults, warnings and violations, from any thread
+ */
+public record Benchmark(Workload workload, Map<String, String> logSettings, Duration timeout, Writer latencyOutput,
+    Consumer<String> notices) {
+  /** Small enough that retention runs within seconds at the peak rate. */
+  private static final long DEFAULT_DISK_CAPACITY_BYTES = 2L << 30;
+  private static final int PROGRESS_INTERVAL_SECONDS = 10;
+
+  /** Throws {@link IllegalArgumentException} if the settings are invalid or too small for the workload's records. */
+  public static void checkLogSettings(Workload workload, Map<String, String> logSettings) {
+    int maxRecordBytes = LogSettings.DEFAULTS.withChanges(logSettings).maxRecordBytes();
+    int largestBytes = workload.recordSizes().stream().mapToInt(Workload.RecordSize::bytes).max().orElse(0);
+    if (largestBytes > maxRecordBytes) {
+      throw new IllegalArgumentException("record_bytes=" + largestBytes + " exceeds the log setting max-record-bytes="
+          + maxRecordBytes + "; raise it with --log-set");
+    }
+  }
+
+  /**
+   * Creates logs on a running cluster, runs the load, and deletes them.
+   *
+   * @param localNodes the cluster's nodes if they are on this machine, for their resource use
+   */
+  public ObjectNode runOnExistingCluster(String bootstrap, List<LocalNode> localNodes)
+      throws IOException, InterruptedException {
+    if (workload.diskCapacityBytes().isPresent()) {
+      notices.accept("warning: the workload field 'disk' is ignored on an existing cluster");
+    }
+    if (!workload.faults().isEmpty()) {
+      notices.accept("warning: the workload field 'faults' is ignored on an existing cluster");
+    }
+    try (LoadRun run = new LoadRun(workload, createLoadOptions(bootstrap, false));
+        ExitAction _ = new ExitAction(run::deleteLogs).register()) {
+      ResourceMonitor resources = new ResourceMonitor(localNodes);
+      run.prepare();
+      run.start();
+      monitorLoad(run, resources, () -> {});
+      return completeResult(run, resources, run.finish(() -> {}));
+    }
+  }
+
+  /** Starts {@code cluster} and runs the load and the faults on it. The caller closes or keeps the cluster. */
+  public ObjectNode runOnTemporaryCluster(TemporaryCluster cluster, ClusterOptions options)
+      throws IOException, InterruptedException {
+    Map<String, String> settings = new HashMap<>(options.settings());
+    settings.putIfAbsent(NodeSetting.DISK_CAPACITY.getKey(),
+        workload.diskCapacityBytes().orElse(DEFAULT_DISK_CAPACITY_BYTES).toString());
+    if (workload.hasFault(Fault.Kind.FLUSH_STALL)) {
+      cluster.enableFlushStalls(options.nodeCount());
+    }
+    cluster.start(options.withSettings(settings), workload.hasFault(Fault.Kind.PARTITION), timeout);
+    LocalCluster nodes = cluster.getCluster();
+    String fileSystem = Files.getFileStore(nodes.getDirectory()).type();
+    notices.accept("started " + options.nodeCount() + " nodes in " + nodes.getDirectory() + " (" + fileSystem + ")");
+    try (LoadRun run = new LoadRun(workload.withDefaultSnapshots(), createLoadOptions(nodes.getBootstrap(), true))) {
+      ResourceMonitor resources = new ResourceMonitor(nodes.getNodes());
+      FaultSchedule faults = new FaultSchedule(cluster, run, notices);
+      TaskGroup.Task exitCheck = () -> cluster.getFaults().takeUnexpectedExits().forEach(run::recordFailure);
+      run.prepare();
+      run.start();
+      faults.start(workload);
+      monitorLoad(run, resources, exitCheck);
+      faults.finish(timeout);
+      ObjectNode result = run.finish(exitCheck).put("file_system", fileSystem);
+      faults.addToResult(result);
+      return completeResult(run, resources, result);
+    }
+  }
+
+  private LoadOptions createLoadOptions(String bootstrap, boolean readEveryReplica) {
+    String logPrefix = "bench-" + HexFormat.of().toHexDigits(new SecureRandom().nextInt());
+    return new LoadOptions(bootstrap, logPrefix, logSettings, timeout, readEveryReplica, notices);
+  }
+
+  /** Takes a sample every second until the duration has passed, and then stops the load. */
+  private void monitorLoad(LoadRun run, ResourceMonitor resources, TaskGroup.Task check)
+      throws IOException, InterruptedException {
+    RunClock clock = run.getClock();
+    for (int second = 0; TimeUnit.SECONDS.toNanos(second) <= workload.durationNanos(); second++) {
+      clock.waitUntil(TimeUnit.SECONDS.toNanos(second));
+      resources.takeSample(clock.getNanos());
+      check.run();
+      if (second > 0 && second % PROGRESS_INTERVAL_SECONDS == 0) {
+        notices.accept(second + " s: " + run.getAppends().getAcknowledgedCount() + " acknowledged, "
+            + run.getAppends().getPendingCount() + " pending; ack_ms of the last second: "
+            + run.getTimeline().describeSecond(second - 1).path("ack_ms"));
+      }
+    }
+    clock.waitUntil(workload.durationNanos());
+    run.stopLoad();
+  }
+
+  private ObjectNode completeResult(LoadRun run, ResourceMonitor resources, ObjectNode result) throws IOException {
+    for (int second = 0; second < run.getTimeline().getSecondCount(); second++) {
+      ObjectNode line = run.getTimeline().describeSecond(second);
+      resources.addToLine(second, line);
+      latencyOutput.write(line + "\n");
+    }
+    resources.addToResult(workload, result);
+    // The verdict is the last key, where a reader of the line looks for it.
+    return result.set("result", result.remove("result"));
+  }
+}

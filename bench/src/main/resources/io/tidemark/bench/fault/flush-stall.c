@@ -1,0 +1,74 @@
+/*
+ * Loaded into nodes with LD_PRELOAD. fsync and fdatasync do not return while a slot of the control file, which
+ * TIDEMARK_STALL_CONTROL names and FlushStallShim.java writes, holds the id of this process.
+ */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdatomic.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#define POLL_INTERVAL_MICROS 200
+
+struct slot {
+  _Atomic int64_t stalled_pid;
+  _Atomic int64_t blocked_flush_count;
+};
+
+static struct slot *slots;
+static size_t slot_count;
+static int64_t own_pid;
+static int (*next_fsync)(int);
+static int (*next_fdatasync)(int);
+
+/* Without a control file no flush is blocked, which the controlling process sees in the counts. */
+__attribute__((constructor)) static void map_control_file(void) {
+  next_fsync = (int (*)(int))dlsym(RTLD_NEXT, "fsync");
+  next_fdatasync = (int (*)(int))dlsym(RTLD_NEXT, "fdatasync");
+  own_pid = getpid();
+  const char *path = getenv("TIDEMARK_STALL_CONTROL");
+  int descriptor = path == NULL ? -1 : open(path, O_RDWR | O_CLOEXEC);
+  if (descriptor < 0) {
+    return;
+  }
+  struct stat status;
+  if (fstat(descriptor, &status) == 0) {
+    slots = mmap(NULL, status.st_size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+    slot_count = slots == MAP_FAILED ? 0 : status.st_size / sizeof(struct slot);
+  }
+  close(descriptor);
+}
+
+static void wait_while_stalled(void) {
+  for (struct slot *slot = slots; slot < slots + slot_count; slot++) {
+    if (slot->stalled_pid == own_pid) {
+      slot->blocked_flush_count++;
+      while (slot->stalled_pid == own_pid) {
+        usleep(POLL_INTERVAL_MICROS);
+      }
+    }
+  }
+}
+
+/* The second wait holds a flush that was in progress when the stall began. */
+static int run_flush(int (*flush)(int), int descriptor) {
+  wait_while_stalled();
+  int result = flush(descriptor);
+  int flush_errno = errno;
+  wait_while_stalled();
+  errno = flush_errno;
+  return result;
+}
+
+int fsync(int descriptor) {
+  return run_flush(next_fsync, descriptor);
+}
+
+int fdatasync(int descriptor) {
+  return run_flush(next_fdatasync, descriptor);
+}

@@ -1,0 +1,100 @@
+package io.tidemark.cli.bench;
+
+import io.tidemark.bench.cluster.ClusterOptions;
+import io.tidemark.bench.cluster.LocalCluster;
+import io.tidemark.bench.run.Benchmark;
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.bench.workload.WorkloadParser;
+import io.tidemark.cli.CommandFailure;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code tidemark bench}. */
+@Command(name = "bench", description = "Run an open-loop workload, verify every answer, and print the result as one "
+    + "line of JSON. Without --cluster or --bootstrap, start a local cluster for the run.")
+public final class BenchCommand extends TemporaryClusterCommand {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
+
+  @Option(names = "--workload", required = true, paramLabel = "FILE",
+      description = "The workload; see docs/benchmark.md and workloads/.")
+  private Path workloadFile;
+
+  @Option(names = "--latency-file", paramLabel = "FILE",
+      description = "Write one JSON line for each second: latencies, and the nodes' memory and disk use.")
+  private @Nullable Path latencyFile;
+
+  @Option(names = "--nodes", paramLabel = "COUNT", description = "The number of local nodes. Default: 5.")
+  private @Nullable Integer nodeCount;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of all local nodes. Repeatable.")
+  private List<String> nodeAssignments = new ArrayList<>();
+
+  @Option(names = "--log-set", paramLabel = "KEY=VALUE", description = "A setting of the run's logs. Repeatable.")
+  private List<String> logAssignments = new ArrayList<>();
+
+  @Override
+  protected void run() throws IOException, InterruptedException {
+    Workload workload = readWorkload();
+    Map<String, String> logSettings = parseAssignments(logAssignments);
+    Benchmark.checkLogSettings(workload, logSettings);
+    ObjectNode result;
+    try (Writer latencyOutput = latencyFile == null ? Writer.nullWriter() : Files.newBufferedWriter(latencyFile)) {
+      Benchmark benchmark = new Benchmark(workload, logSettings, getTimeout(DEFAULT_TIMEOUT), latencyOutput,
+          this::printNotice);
+      Optional<String> bootstrap = findBootstrap();
+      result = bootstrap.isPresent() ? runOnExistingCluster(benchmark, bootstrap.get()) : runOnNewCluster(benchmark);
+    }
+    getOutput().printLine(result.toString());
+    switch (result.path("result").asString()) {
+      case "verified" -> {
+      }
+      case "violation" -> throw new CommandFailure("VIOLATION", "the cluster gave wrong answers; see 'violations'");
+      default -> throw new CommandFailure("INCOMPLETE",
+          "the run could not be verified; see 'failures', 'unacknowledged', 'unread' and 'unfinished_readers'");
+    }
+  }
+
+  private Workload readWorkload() throws IOException {
+    try {
+      return WorkloadParser.parse(Files.readAllBytes(workloadFile), warning -> printNotice("warning: " + warning));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("workload " + workloadFile + ": " + e.getMessage(), e);
+    }
+  }
+
+  private ObjectNode runOnExistingCluster(Benchmark benchmark, String bootstrap)
+      throws IOException, InterruptedException {
+    if (hasClusterOptions() || nodeCount != null || !nodeAssignments.isEmpty()) {
+      throw createUsageError("--directory, --base-port, --keep, --nodes and --set apply to a new local cluster, but "
+          + "an option, TIDEMARK_CLUSTER or TIDEMARK_BOOTSTRAP selects the existing cluster " + bootstrap);
+    }
+    Optional<Path> directory = findClusterDirectory().filter(LocalCluster::exists);
+    boolean isLocal = directory.isPresent() && LocalCluster.open(directory.get()).getBootstrap().equals(bootstrap);
+    return benchmark.runOnExistingCluster(bootstrap,
+        isLocal ? LocalCluster.open(directory.get()).getNodes() : List.of());
+  }
+
+  private ObjectNode runOnNewCluster(Benchmark benchmark) throws IOException, InterruptedException {
+    ClusterOptions defaults = ClusterOptions.DEFAULTS;
+    ClusterOptions options = new ClusterOptions(Objects.requireNonNullElse(nodeCount, defaults.nodeCount()),
+        defaults.rackCount(), defaults.basePort(), parseAssignments(nodeAssignments));
+    return runWithCluster(options.nodeCount(),
+        (cluster, firstPort) -> benchmark.runOnTemporaryCluster(cluster, options.withBasePort(firstPort)));
+  }
+
+  private void printNotice(String message) {
+    getOutput().printNotice("bench: " + message);
+  }
+}
