@@ -80,8 +80,7 @@ public final class AppendSession implements AutoCloseable {
   /**
    * Waits until all earlier records are acknowledged.
    *
-   * @throws AppendException if any record of the session has failed; it describes the last record, and the future of
-   *         each record has that record's own outcome
+   * @throws AppendException if any record of the session has failed; it describes the first such record
    */
   public void flush() {
     client.await(session.flush());

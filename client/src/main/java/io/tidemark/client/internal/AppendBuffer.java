@@ -34,7 +34,7 @@ final class AppendBuffer {
   /** Includes the batches that were taken and not yet released. */
   private long bufferedBytes;
   private @Nullable AppendException rejection;
-  private CompletableFuture<Long> lastFuture = CompletableFuture.completedFuture(-1L);
+  private CompletableFuture<Response> lastCompletion = CompletableFuture.completedFuture(Response.DONE);
 
   /** {@code sendTask} is queued on the event loop once for each new batch. */
   AppendBuffer(ClientContext context, Response.SessionOpened opened, Runnable sendTask) {
@@ -64,9 +64,9 @@ final class AppendBuffer {
     }
     PendingBatch batch = selectBatch((int) contentBytes + RECORD_FRAMING_BYTES);
     int previousSize = batch.getSize();
-    lastFuture = batch.addRecord(number, timestampMillis, key, value, headers);
+    CompletableFuture<Long> future = batch.addRecord(number, timestampMillis, key, value, headers);
     bufferedBytes += batch.getSize() - previousSize + RECORD_FUTURE_BYTES;
-    return lastFuture;
+    return future;
   }
 
   /** Removes the first batch. With {@code onlyIfFull}, a batch that is still accepting records stays. */
@@ -99,9 +99,9 @@ final class AppendBuffer {
     return rejection;
   }
 
-  /** Returns the future of the last accepted record, which completes after those of all others. */
-  synchronized CompletableFuture<Long> getLastFuture() {
-    return lastFuture;
+  /** Returns a future that completes after all accepted records, or fails like the first of them that fails. */
+  synchronized CompletableFuture<Response> getLastCompletion() {
+    return lastCompletion;
   }
 
   synchronized boolean isFull() {
@@ -124,6 +124,7 @@ final class AppendBuffer {
     ByteBuf buffer = context.allocator.ioBuffer(Math.max(expectedBytes, RecordBatches.HEADER_BYTES + recordBytes));
     PendingBatch batch = new PendingBatch(nextSequence++, context.loop.getNanoTime(), buffer);
     batches.addLast(batch);
+    lastCompletion = batch.completion;
     bufferedBytes += batch.getSize();
     context.loop.execute(sendTask);
     return batch;

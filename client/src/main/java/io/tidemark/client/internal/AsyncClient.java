@@ -100,12 +100,15 @@ public final class AsyncClient implements AutoCloseable {
 
   /** Opens an anonymous session if {@code name} is empty, and otherwise fences the name's previous holder. */
   public CompletableFuture<AsyncSession> openSession(Response.LogLocation location, String name, Duration timeout) {
-    return commitCommand(location, new Command.OpenSession(name), timeout).thenApply(response -> {
+    LeaderCall call = createCommandCall(location, new Command.OpenSession(name), timeout);
+    CompletableFuture<AsyncSession> result = call.getResult().thenApply(response -> {
       AsyncSession session = new AsyncSession(this, location,
           Failures.castResponse(response, Response.SessionOpened.class));
       session.submit();
       return session;
     });
+    call.submit();
+    return result;
   }
 
   /** Starts a subscription, which moves between the replicas until it ends or is closed. */

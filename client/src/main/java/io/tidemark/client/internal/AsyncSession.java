@@ -72,10 +72,10 @@ public final class AsyncSession {
     buffer.awaitCapacity();
   }
 
-  /** Completes when all earlier records have completed, and fails if any record of the session has. */
-  public CompletableFuture<Long> flush() {
+  /** Completes after all earlier records, or fails like the first record of the session that failed. */
+  public CompletableFuture<Response> flush() {
     AppendException rejection = buffer.getRejection();
-    CompletableFuture<Long> last = buffer.getLastFuture();
+    CompletableFuture<Response> last = buffer.getLastCompletion();
     return rejection == null || rejection.getCode() == ErrorCode.CLOSED
         ? last.copy()
         : last.thenCompose(unused -> CompletableFuture.failedFuture(rejection));
@@ -87,8 +87,8 @@ public final class AsyncSession {
    */
   public CompletableFuture<Response> close() {
     buffer.rejectLaterRecords(new AppendException(ErrorCode.CLOSED, "the session is closed; open a new one"));
-    CompletableFuture<Long> last = buffer.getLastFuture();
-    CompletableFuture<Long> drained = last.isDone() ? CompletableFuture.completedFuture(0L) : last;
+    CompletableFuture<Response> last = buffer.getLastCompletion();
+    CompletableFuture<Response> drained = last.isDone() ? CompletableFuture.completedFuture(Response.DONE) : last;
     return drained.thenCompose(unused -> {
       client.getEventLoop().execute(sender::abort);
       return client.commitCommand(location, new Command.CloseSession(opened.sessionId()), CLOSE_TIMEOUT)

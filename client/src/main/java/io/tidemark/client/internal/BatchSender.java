@@ -39,6 +39,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private final Alarm timeoutAlarm;
   private @Nullable NodeInfo target;
   private @Nullable Failure failure;
+  private @Nullable AppendException firstException;
   private long failedSequence = Long.MAX_VALUE;
   private long progressFrameCount;
   private volatile long lastNumber;
@@ -186,7 +187,9 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       lastNumber = Math.max(lastNumber, batch.getLastNumber());
       batch.completeFutures();
     } else {
-      batch.failFutures(createException(Objects.requireNonNull(failure), batch.mayBeStored));
+      AppendException exception = createException(Objects.requireNonNull(failure), batch.mayBeStored);
+      firstException = Objects.requireNonNullElse(firstException, exception);
+      batch.failFutures(exception, firstException);
     }
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.client.internal;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.AppendException;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.Header;
 import io.tidemark.protocol.record.RecordBatchBuilder;
 import java.util.ArrayList;
@@ -16,6 +17,8 @@ final class PendingBatch {
 
   final long sequence;
   final long creationNanos;
+  /** Completes after the futures of the records, which belong to the application and may be cancelled by it. */
+  final CompletableFuture<Response> completion = new CompletableFuture<>();
 
   // The state of sending, which only the event loop uses.
   @Nullable
@@ -91,10 +94,12 @@ final class PendingBatch {
     for (int index = 0; index < futures.size(); index++) {
       futures.get(index).complete(baseOffset + index);
     }
+    completion.complete(Response.DONE);
   }
 
-  void failFutures(AppendException exception) {
+  void failFutures(AppendException exception, AppendException firstOfSession) {
     buffer.release();
     futures.forEach(future -> future.completeExceptionally(exception));
+    completion.completeExceptionally(firstOfSession);
   }
 }

@@ -51,6 +51,11 @@ abstract class RetryingCall implements Operation {
   /** Called once, before the result completes. */
   abstract void onEnded(boolean answered);
 
+  /** A stage that is added before {@link #submit} is sure to run on the event loop, unless the client is closed. */
+  final CompletableFuture<Response> getResult() {
+    return result;
+  }
+
   /** Callable from any thread. */
   final CompletableFuture<Response> submit() {
     if (!context.submit(this)) {

@@ -53,7 +53,7 @@ public final class SnapshotUpload {
     backoff = new Backoff(client.getContext().random);
   }
 
-  /** Starts the upload and returns the future of the committed manifest. Call it once. */
+  /** Starts the upload and returns the future of the committed manifest. Cancelling it aborts the upload. */
   public CompletableFuture<SnapshotInfo> start() {
     beginAttempt();
     return result;
@@ -63,11 +63,18 @@ public final class SnapshotUpload {
     LeaderCall call = client.createCommandCall(location, command, timeout);
     call.submit().exceptionally(Failures::unwrapFailure).thenAccept(response -> {
       if (response instanceof Response.UploadOpened opened) {
-        loop.execute(new Attempt(call.getTarget(), opened.snapshotId())::sendChunks);
+        loop.execute(new Attempt(call.getTarget(), opened.snapshotId())::start);
       } else {
-        result.completeExceptionally(TidemarkException.of(Failures.toFailure(response)));
+        failUnpublished(Failures.toFailure(response));
       }
     });
+  }
+
+  /** Before its last step an upload has no effect, whatever happened to its requests. */
+  private void failUnpublished(Failure failure) {
+    boolean isTimeout = Failures.isTransient(failure) && failure.code() != ErrorCode.UNREACHABLE;
+    result.completeExceptionally(TidemarkException.of(new Failure(isTimeout ? ErrorCode.NO_QUORUM : failure.code(),
+        "the snapshot was not published: " + failure.message(), 0, failure.missingRange())));
   }
 
   private boolean shouldRetry(Failure failure) {
@@ -91,7 +98,16 @@ public final class SnapshotUpload {
       this.snapshotId = snapshotId;
     }
 
-    void sendChunks() {
+    void start() {
+      result.whenComplete((unused, ignored) -> {
+        if (result.isCancelled()) {
+          loop.execute(() -> abandon(() -> {}));
+        }
+      });
+      sendChunks();
+    }
+
+    private void sendChunks() {
       while (!ended && pendingChunkCount < SnapshotChunks.WINDOW_CHUNKS && nextPosition < command.sizeBytes()) {
         long position = nextPosition;
         nextPosition += SnapshotChunks.getChunkLength(position, command.sizeBytes());
@@ -146,9 +162,7 @@ public final class SnapshotUpload {
         // A new upload needs the space of the old one, so the abort has the full timeout.
         loop.schedule(backoff.nextDelayNanos(), () -> abortUpload(timeout, SnapshotUpload.this::beginAttempt));
       } else {
-        ErrorCode code = Failures.isTransient(failure) ? ErrorCode.NO_QUORUM : failure.code();
-        abandon(() -> result.completeExceptionally(TidemarkException.of(new Failure(code,
-            "the snapshot was not published: " + failure.message(), 0, failure.missingRange()))));
+        abandon(() -> failUnpublished(failure));
       }
     }
 

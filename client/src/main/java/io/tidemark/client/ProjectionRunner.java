@@ -1,0 +1,240 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a {@link Projection} current: registers its consumer, restores the newest snapshot of its kind, applies
+ * records, publishes snapshots and checkpoints. It waits through outages of the cluster.
+ *
+ * <p>
+ * The checkpoint is never beyond what a restart can recover from: the last snapshot, or the projection's
+ * {@linkplain Projection#getDurableOffset() own storage}. A snapshot of another kind is never restored.
+ */
+public final class ProjectionRunner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProjectionRunner.class);
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
+  private static final Set<ErrorCode> RETRIED_CODES = Set.of(ErrorCode.NO_QUORUM, ErrorCode.UNREACHABLE,
+      ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNKNOWN_SNAPSHOT);
+
+  private final TidemarkClient client;
+  private final TidemarkAdmin admin;
+  private final ProjectionOptions options;
+  private final Projection projection;
+  private final ProjectionSnapshots snapshots;
+  private final CountDownLatch stopSignal = new CountDownLatch(1);
+  /** The projection reflects exactly the records below this offset. */
+  private volatile long nextOffset;
+  /** The offset of the newest snapshot that a restart could restore, or 0. */
+  private long snapshotOffset;
+  private long snapshotNanos = System.nanoTime();
+  private OptionalLong logId = OptionalLong.empty();
+  /** Whether the projection is inside {@code applyRecord}, so that its own failures are not taken for the runner's. */
+  private boolean applying;
+
+  /** Creates a runner that starts at the projection's durable offset. */
+  public ProjectionRunner(TidemarkClient client, ProjectionOptions options, Projection projection) {
+    this.client = client;
+    this.options = options;
+    this.projection = projection;
+    admin = client.getAdmin();
+    snapshots = new ProjectionSnapshots(client.getSnapshots(), options, projection);
+    nextOffset = projection.getDurableOffset();
+  }
+
+  /**
+   * Follows the log on the calling thread until {@link #stop()}. Fails with the code CONSUMER_FENCED if another
+   * instance takes over.
+   *
+   * @throws BelowFloorException if records that the projection needs are deleted, and no snapshot of its kind covers
+   *         them
+   * @throws ConsumerEvictedException if an operator evicts the protected consumer; running again registers it again
+   */
+  public void run() {
+    runWithRecovery(true);
+  }
+
+  /** Like {@link #run()}, but applies the records up to the current end, publishes a snapshot, and returns. */
+  public void runToEnd() {
+    runWithRecovery(false);
+  }
+
+  /** Makes the runner return after its current step, for good. Callable from any thread. */
+  public void stop() {
+    stopSignal.countDown();
+  }
+
+  /** Returns the offset of the first record that the projection does not reflect. Callable from any thread. */
+  public long getNextOffset() {
+    return nextOffset;
+  }
+
+  private void runWithRecovery(boolean follow) {
+    try {
+      do {
+        try (LogConsumer consumer = openConsumer(follow)) {
+          consumeRecords(consumer);
+          return;
+        } catch (TidemarkException e) {
+          if (applying || !isRecoverable(e)) {
+            throw e;
+          }
+          LOGGER.warn("Projection {} is recovering from {}: {}", options.consumerName(), e.getCode(), e.getMessage());
+        }
+      } while (!stopSignal.await(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS));
+    } catch (InterruptedException e) {
+      throw BlockingClient.restoreInterrupt(e);
+    }
+  }
+
+  private boolean isRecoverable(TidemarkException exception) {
+    if (exception instanceof BelowFloorException belowFloor) {
+      return belowFloor.getSnapshot().filter(snapshots::isRestorable).isPresent();
+    }
+    return exception instanceof ConsumerEvictedException
+        ? options.evictable()
+        : RETRIED_CODES.contains(exception.getCode());
+  }
+
+  /** Returns the consumer at a checkpoint that holds what a restart needs, with the projection at or beyond it. */
+  private LogConsumer openConsumer(boolean follow) {
+    checkLogIdentity();
+    Optional<SnapshotInfo> snapshot = snapshots.findNewest();
+    snapshotOffset = snapshot.map(SnapshotInfo::offset).orElse(0L);
+    // After an eviction the state in memory may be all that is left; the next snapshot makes it recoverable again.
+    long checkpointOffset = getRecoverableOffset() >= admin.getOffsets(options.logName()).floorOffset()
+        ? getRecoverableOffset()
+        : Math.max(nextOffset, snapshotOffset);
+    LogConsumer consumer = openConsumerAt(checkpointOffset, follow);
+    try {
+      if (snapshot.isPresent() && snapshotOffset > nextOffset) {
+        LOGGER.info("Projection {} restores snapshot {} at offset {}", options.consumerName(),
+            snapshot.get().snapshotId(), snapshotOffset);
+        snapshots.restore(snapshot.get());
+        nextOffset = snapshotOffset;
+      }
+      return consumer;
+    } catch (RuntimeException e) {
+      consumer.close();
+      throw e;
+    }
+  }
+
+  private LogConsumer openConsumerAt(long checkpointOffset, boolean follow) {
+    String logName = options.logName();
+    String name = options.consumerName();
+    try {
+      admin.registerConsumer(logName,
+          new ConsumerRegistration(name, checkpointOffset, options.evictable(), options.snapshotKind(),
+              options.owner()));
+    } catch (TidemarkException e) {
+      if (e.getCode() != ErrorCode.CONSUMER_EXISTS) {
+        throw e;
+      }
+    }
+    while (true) {
+      // Opening comes first because it fences an earlier instance, which could still move the checkpoint.
+      LogConsumer consumer = client.openConsumer(logName, ReadOptions.fromCheckpoint(name).follow(follow));
+      if (consumer.getCheckpointOffset() == checkpointOffset) {
+        return consumer;
+      }
+      consumer.close();
+      if (consumer.getCheckpointOffset() > checkpointOffset) {
+        admin.rewindConsumer(logName, name, checkpointOffset);
+      } else {
+        admin.checkpointConsumer(logName, name, checkpointOffset);
+      }
+    }
+  }
+
+  private void consumeRecords(LogConsumer consumer) {
+    long checkpointNanos = System.nanoTime();
+    while (stopSignal.getCount() > 0 && !consumer.isAtEnd()) {
+      applyRecords(consumer.poll(POLL_TIMEOUT));
+      boolean isSnapshotDue = hasElapsed(snapshotNanos, options.snapshotInterval());
+      if (isSnapshotDue) {
+        publishPeriodicSnapshot();
+      }
+      if (isSnapshotDue || hasElapsed(checkpointNanos, CHECKPOINT_INTERVAL)) {
+        checkpointNanos = System.nanoTime();
+        moveCheckpoint(consumer);
+      }
+    }
+    if (consumer.isAtEnd()) {
+      publishSnapshot();
+    }
+    moveCheckpoint(consumer);
+  }
+
+  private void applyRecords(RecordBatch batch) {
+    for (LogRecord record : batch) {
+      if (record.offset() == nextOffset) {
+        applying = true;
+        projection.applyRecord(record);
+        applying = false;
+        nextOffset = record.offset() + 1;
+      }
+    }
+  }
+
+  private void publishPeriodicSnapshot() {
+    try {
+      publishSnapshot();
+    } catch (TidemarkException e) {
+      // The checkpoint stays behind, so nothing is lost; the projection keeps serving until the next attempt.
+      LOGGER.warn("Projection {} could not publish a snapshot: {}", options.consumerName(), e.getMessage());
+    }
+    snapshotNanos = System.nanoTime();
+  }
+
+  private void publishSnapshot() {
+    if (nextOffset > snapshotOffset) {
+      checkLogIdentity();
+      snapshots.publish(nextOffset);
+      snapshotOffset = nextOffset;
+    }
+  }
+
+  /** Does not wait through an outage by reopening, which would fence an instance that has taken over meanwhile. */
+  private void moveCheckpoint(LogConsumer consumer) {
+    long offset = Math.min(getRecoverableOffset(), consumer.getNextOffset());
+    try {
+      if (offset > consumer.getCheckpointOffset()) {
+        consumer.checkpoint(offset);
+      }
+    } catch (TidemarkException e) {
+      if (!RETRIED_CODES.contains(e.getCode())) {
+        throw e;
+      }
+      LOGGER.warn("Projection {} could not checkpoint: {}", options.consumerName(), e.getMessage());
+    }
+  }
+
+  private long getRecoverableOffset() {
+    return Math.max(snapshotOffset, Math.min(projection.getDurableOffset(), nextOffset));
+  }
+
+  private void checkLogIdentity() {
+    long currentId = admin.resolveLog(options.logName()).logId();
+    if (logId.isPresent() && logId.getAsLong() != currentId) {
+      throw TidemarkException.of(ErrorCode.UNKNOWN_LOG, "log " + Names.quote(options.logName())
+          + " was deleted and created again; start the projection with an empty state");
+    }
+    logId = OptionalLong.of(currentId);
+  }
+
+  private static boolean hasElapsed(long startNanos, Duration duration) {
+    return System.nanoTime() - startNanos >= TimeUnit.NANOSECONDS.convert(duration);
+  }
+}
