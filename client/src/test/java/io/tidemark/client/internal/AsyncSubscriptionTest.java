@@ -1,0 +1,174 @@
+package io.tidemark.client.internal;
+
+import static io.tidemark.client.TestBatches.encodeBatch;
+import static io.tidemark.client.internal.ScriptedCluster.LOCATION;
+import static io.tidemark.client.internal.ScriptedCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.client.BelowFloorException;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.client.internal.ScriptedCluster.Request;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StreamControl;
+import io.tidemark.protocol.model.MissingRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class AsyncSubscriptionTest implements SubscriptionListener {
+  private static final int WINDOW_BYTES = 4000;
+  private static final Response RECORDS = new Response.Records(100);
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final AsyncClient client = cluster
+      .connectClient(ClientOptions.builder().readWindowBytes(WINDOW_BYTES).build());
+  private final List<String> events = new ArrayList<>();
+  private AsyncSubscription subscription;
+  private TidemarkException failure;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Override
+  public void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset) {
+    events.add(fromOffset + ".." + toOffset);
+  }
+
+  @Override
+  public void onCompleted() {
+    events.add("completed");
+  }
+
+  @Override
+  public void onFailure(TidemarkException exception) {
+    failure = exception;
+  }
+
+  @Test
+  void spreadsReadersOverTheFollowers() {
+    IntStream.range(0, 40).forEach(unused -> client.subscribe(LOCATION, SubscriptionSpec.followFrom(0), this));
+    assertThat(cluster.takeRequests(0).stream().map(Request::getNodeId).distinct()).containsOnly(2, 3, 4, 5);
+  }
+
+  @Test
+  void prefersAFollowerInItsOwnRack() {
+    AsyncClient rackClient = cluster.connectClient(ClientOptions.builder().rack("rack-1").build());
+    IntStream.range(0, 10).forEach(unused -> rackClient.subscribe(LOCATION, SubscriptionSpec.followFrom(0), this));
+    assertThat(cluster.takeRequests(0)).extracting(Request::getNodeId).containsOnly(2);
+  }
+
+  @Test
+  void deliversOnlyTheRangeFromItsStartToTheEndAtOpening() {
+    Request request = subscribe(new SubscriptionSpec(3, false, false, 0, "", TIMEOUT), 3, 8);
+    request.answer(RECORDS, encodeBatch(0, 5));
+    request.answer(RECORDS, encodeBatch(5, 12));
+
+    assertThat(events).containsExactly("3..5", "5..8", "completed");
+    assertThat(cluster.takeRequest(0).message()).isEqualTo(new StreamControl.Unsubscribe());
+  }
+
+  @Test
+  void resumesAtTheExactOffsetAfterItsReplicaIsKilled() {
+    Request first = subscribe(SubscriptionSpec.followFrom(LogRequest.FROM_END), 20, 20);
+    cluster.killNode(first.getNodeId());
+    Request second = takeResubscription(0, 20);
+    second.answer(RECORDS, encodeBatch(20, 25));
+    second.refuse(ErrorCode.REPLICA_UNAVAILABLE);
+    takeResubscription(0, 25).answer(RECORDS, encodeBatch(25, 30));
+
+    assertThat(events).containsExactly("20..25", "25..30");
+  }
+
+  @Test
+  void movesAfterItsReplicaIsSilentFor750Millis() {
+    Request first = subscribe(SubscriptionSpec.followFrom(0), 0, 0);
+    cluster.pauseNode(first.getNodeId());
+    assertThat(cluster.takeRequests(749)).isEmpty();
+    assertThat(takeResubscription(1, 0).getNodeId()).isNotEqualTo(first.getNodeId());
+  }
+
+  @Test
+  void staysOnAnIdleReplicaThatAnswersPings() {
+    subscribe(SubscriptionSpec.followFrom(0), 0, 0);
+    assertThat(cluster.takeRequests(60_000)).isEmpty();
+  }
+
+  @Test
+  void neverDeliversACorruptBatchAGapOrARepetition() {
+    byte[] corrupt = encodeBatch(5, 9);
+    corrupt[corrupt.length - 10] ^= 1;
+    Request request = subscribe(SubscriptionSpec.followFrom(0), 0, 0);
+    request.answer(RECORDS, encodeBatch(0, 5));
+
+    for (byte[] payload : List.of(corrupt, encodeBatch(6, 9), encodeBatch(4, 9), new byte[0])) {
+      request.answer(RECORDS, payload);
+      request = takeResubscription(0, 5);
+    }
+    request.answer(RECORDS, encodeBatch(5, 9));
+
+    assertThat(events).containsExactly("0..5", "5..9");
+  }
+
+  @Test
+  void grantsCreditInLargeStepsAndOnlyForReturnedBytes() {
+    Request request = subscribe(SubscriptionSpec.followFrom(0), 0, 0);
+    byte[] batch = encodeBatch(0, 100);
+    request.answer(RECORDS, batch);
+    subscription.returnCredit(WINDOW_BYTES / 4 - 1);
+    assertThat(cluster.takeRequests(0)).isEmpty();
+
+    subscription.returnCredit(1);
+    assertThat(cluster.takeRequest(0).message()).isEqualTo(new StreamControl.AddCredit(WINDOW_BYTES / 4));
+
+    cluster.killNode(request.getNodeId());
+    assertThat(((LogRequest.Subscribe) cluster.takeRequest(0).message()).creditBytes())
+        .isEqualTo(WINDOW_BYTES - batch.length + WINDOW_BYTES / 4);
+  }
+
+  @Test
+  void endsWithATypedExceptionBelowTheFloor() {
+    MissingRange range = new MissingRange(0, 50, Optional.empty(), true, 0);
+    subscribe(SubscriptionSpec.followFrom(0), 0, 0)
+        .answer(new Failure(ErrorCode.BELOW_FLOOR, "below the floor", 0, Optional.of(range)));
+
+    assertThat(failure).isInstanceOfSatisfying(BelowFloorException.class,
+        exception -> assertThat(exception.getFloorOffset()).isEqualTo(50));
+    assertThat(cluster.takeRequests(5000)).isEmpty();
+  }
+
+  @Test
+  void aPinnedReaderUsesNoOtherNodeAndTimesOut() {
+    Request request = subscribe(new SubscriptionSpec(0, false, true, 4, "", TIMEOUT), 0, 10);
+    assertThat(request.getNodeId()).isEqualTo(4);
+    cluster.killNode(4);
+
+    assertThat(cluster.takeLogRequests(TIMEOUT.toMillis())).isEmpty();
+    assertThat(failure).isNotNull();
+  }
+
+  private Request subscribe(SubscriptionSpec spec, long startOffset, long endOffset) {
+    subscription = client.subscribe(LOCATION, spec, this);
+    Request request = cluster.takeRequest(0);
+    request.answer(new Response.Subscribed(startOffset, endOffset));
+    return request;
+  }
+
+  private Request takeResubscription(long millis, long expectedOffset) {
+    List<Request> requests = cluster.takeRequests(millis).stream()
+        .filter(request -> request.message() instanceof LogRequest.Subscribe).toList();
+    assertThat(requests).extracting(request -> ((LogRequest.Subscribe) request.message()).fromOffset())
+        .containsExactly(expectedOffset);
+    requests.get(0).answer(new Response.Subscribed(expectedOffset, expectedOffset));
+    return requests.get(0);
+  }
+}
