@@ -1,0 +1,130 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.DecisionChain;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Commands that end before they send a request. */
+class MainTest {
+  private final ByteArrayOutputStream standardOutput = new ByteArrayOutputStream();
+  private final ByteArrayOutputStream standardError = new ByteArrayOutputStream();
+
+  @TempDir
+  Path directory;
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+      --json log creat orders                            | USAGE            | create
+      log --json create ../orders                        | USAGE            | '../orders' is invalid
+      read orders --from -2 --json                       | USAGE            | '-2' is not a non-negative integer
+      read orders --from-time 2030-01-31T08:00 --json    | USAGE            | with a zone
+      read orders --node 0 --json                        | USAGE            | '0' is not a node id
+      log list --timeout 5 --json                        | USAGE            | '5' is not a duration
+      --cluster x log list --bootstrap localhost:1 --json | USAGE            | both set
+      log list --bootstrap localhost --json              | INVALID_ARGUMENT | HOST:PORT
+      """)
+  void reportsUsageErrorsAsJson(String commandLine, String expectedCode, String expectedMessage) {
+    assertThat(executeCommand(commandLine.split(" "))).isEqualTo(2);
+
+    assertThat(parseOutput().get("error").asString()).isEqualTo(expectedCode);
+    assertThat(parseOutput().get("message").asString()).contains(expectedMessage);
+    assertThat(standardError.size()).isZero();
+  }
+
+  @Test
+  void reportsAFailureAsOneLineOnStandardError() {
+    assertThat(executeCommand("cluster", "status", "--directory", directory.toString())).isEqualTo(1);
+
+    assertThat(standardOutput.size()).isZero();
+    assertThat(standardError.toString(UTF_8)).hasLineCount(1).contains(directory + " holds no local cluster");
+  }
+
+  @Test
+  void invalidNodeSettingLeavesNoClusterBehind() {
+    assertThat(executeCommand("cluster", "start", "--directory", directory.toString(), "--set", "event-loops=none"))
+        .isEqualTo(2);
+
+    assertThat(standardError.toString(UTF_8)).contains("event-loops='none'");
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void verifiesAnExportedChain() throws IOException {
+    assertThat(verifyExport(exportChain())).isZero();
+
+    assertThat(parseOutput().get("last_decision_id").asLong()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', textBlock = """
+      "floor_offset":20   | "floor_offset":21                | decision 2 does not match its hash
+      "floor_offset":20   | "floor_offset":20.5              | record 2 is not a decision record
+      "floor_offset":20   | "floor_offset":20,"note":"x"     | record 2 is not a decision record
+      "actor":"operator"  | "actor":null                     | record 1 is not a decision record
+      .*"decision_id":2.* | ''                               | decision 3 does not follow decision 1
+      (?s).*              | ''                               | is empty
+      """)
+  void detectsAnAlteredExport(String pattern, String replacement, String expectedMessage) throws IOException {
+    assertThat(verifyExport(exportChain().replaceFirst(pattern, replacement))).isEqualTo(1);
+
+    assertThat(parseOutput().get("message").asString()).contains(expectedMessage);
+  }
+
+  @Test
+  void detectsATruncatedExportByItsLastHash() throws IOException {
+    List<String> lines = exportChain().lines().toList();
+    String lastHash = JsonMapper.shared().readTree(lines.getLast()).get("hash").asString();
+
+    assertThat(verifyExport(lines.getFirst(), "--last-hash", lastHash)).isEqualTo(1);
+    assertThat(parseOutput().get("error").asString()).isEqualTo("CORRUPT_DATA");
+  }
+
+  private static String exportChain() {
+    var export = new ByteArrayOutputStream();
+    var output = new Output(export, System.err, true);
+    var snapshot = new SnapshotInfo(7, SnapshotInfo.Form.STORED, "ledger", 30, 5, "ab", "", 1, "builder");
+    String previousHash = "";
+    for (long id = 1; id <= 3; id++) {
+      Decision decision = DecisionChain.addHash(new Decision(id, Decision.Type.FLOOR_ADVANCE, 1_000 + id, "operator",
+          "orders", "für \"audit\"", 10 * id - 10, 10 * id, 100, Map.of("searchIndexer", 30L), List.of(snapshot),
+          List.of(4), previousHash, ""));
+      output.printJson(JsonObject.fromRecord(decision));
+      previousHash = decision.hash();
+    }
+    output.flush();
+    return export.toString(UTF_8);
+  }
+
+  private int verifyExport(String content, String... options) throws IOException {
+    Path file = Files.writeString(directory.resolve("decisions.jsonl"), content);
+    return executeCommand(Stream.concat(Stream.of("retention", "verify", "--json", file.toString()), Stream.of(options))
+        .toArray(String[]::new));
+  }
+
+  private int executeCommand(String... arguments) {
+    return Main.executeCommand(
+        new Output(standardOutput, new PrintStream(standardError, true, UTF_8), Main.hasJsonOption(arguments)),
+        arguments);
+  }
+
+  private JsonNode parseOutput() {
+    return JsonMapper.shared().readTree(standardOutput.toByteArray());
+  }
+}
