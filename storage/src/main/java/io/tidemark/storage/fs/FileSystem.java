@@ -3,6 +3,7 @@ package io.tidemark.storage.fs;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +26,10 @@ public interface FileSystem {
     WRITE,
     /** Creates the file if it is missing, and keeps its content otherwise. Implies {@link #WRITE}. */
     CREATE,
-    /** Bypasses the page cache where possible. Positions and lengths must be multiples of {@link #BLOCK_BYTES}. */
+    /**
+     * Bypasses the page cache where possible. Positions and lengths must be multiples of {@link #BLOCK_BYTES}. A handle
+     * that is also writable never shows cached bytes that an earlier failed flush has lost.
+     */
     DIRECT
   }
 
@@ -36,7 +40,7 @@ public interface FileSystem {
 
   boolean exists(Path path) throws IOException;
 
-  /** Returns the names of the directory's entries in ascending order. */
+  /** Returns the names of the directory's entries in ascending order; {@link NotDirectoryException} for a file. */
   List<String> listDirectory(Path directory) throws IOException;
 
   /** Atomically moves a file or directory, replacing a file at {@code target}. Open handles stay valid. */

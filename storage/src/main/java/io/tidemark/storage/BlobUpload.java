@@ -1,0 +1,77 @@
+package io.tidemark.storage;
+
+import io.tidemark.storage.fs.DiskFullException;
+import io.tidemark.storage.fs.FileSystem;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.jspecify.annotations.Nullable;
+
+/** The temporary file of a streamed blob. A full disk fails only the upload. Used on the streaming queue. */
+final class BlobUpload implements Closeable {
+  private final FileSystem fileSystem;
+  private final Path path;
+  private final MessageDigest digest;
+  private @Nullable BlobFile file;
+  private boolean diskFull;
+
+  BlobUpload(FileSystem fileSystem, Path path) {
+    this.fileSystem = fileSystem;
+    this.path = path;
+    try {
+      this.digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java platform has SHA-256", e);
+    }
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  void appendContent(ByteBuffer content) throws IOException {
+    digest.update(content.duplicate());
+    writeUnlessFull(() -> openFile().appendContent(content));
+  }
+
+  /** Makes the file durable if the result is {@code COMMITTED}, and deletes it otherwise. */
+  BlobStore.CommitResult finishUpload(byte[] expectedSha256) throws IOException {
+    if (!MessageDigest.isEqual(digest.digest(), expectedSha256)) {
+      close();
+      return BlobStore.CommitResult.DIGEST_MISMATCH;
+    }
+    writeUnlessFull(() -> openFile().finishFile());
+    return diskFull ? BlobStore.CommitResult.DISK_FULL : BlobStore.CommitResult.COMMITTED;
+  }
+
+  /** Deletes the temporary file. */
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      file.close();
+      file = null;
+      fileSystem.delete(path);
+    }
+  }
+
+  private void writeUnlessFull(TaskScope.IoTask write) throws IOException {
+    try {
+      if (!diskFull) {
+        write.run();
+      }
+    } catch (DiskFullException e) {
+      diskFull = true;
+      close();
+    }
+  }
+
+  private BlobFile openFile() throws IOException {
+    if (file == null) {
+      file = new BlobFile(fileSystem, path);
+    }
+    return file;
+  }
+}

@@ -1,0 +1,176 @@
+package io.tidemark.storage;
+
+import io.tidemark.core.log.HardState;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.Names;
+import io.tidemark.storage.fs.FileSystem;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's directory, locked against other processes. All methods block. Calls for different logs may run concurrently;
+ * a replica must be closed before it is opened again or deleted.
+ */
+public final class DataDirectory implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+  private static final FileFormat<Identity> IDENTITY_FORMAT = new FileFormat<>("TMID", Identity.class);
+  private static final String IDENTITY_NAME = "identity";
+  private static final String LOCK_NAME = "lock";
+  /** What a new volume, or a crash while the identity is created, leaves in a directory that counts as empty. */
+  private static final Set<String> IGNORED_NAMES = Set.of("lost+found", LOCK_NAME,
+      IDENTITY_NAME + FileOperations.TEMPORARY_SUFFIX);
+
+  /** The node that a directory belongs to. */
+  record Identity(String clusterId, int nodeId) {}
+
+  private final StorageContext context;
+  private final Path logsPath;
+  private final Closeable lock;
+  private final boolean wasEmpty;
+  private final boolean reuseSegments;
+  private final long capacityBytes;
+  private final IndexCache indexCache = new IndexCache();
+
+  private DataDirectory(StorageContext context, Path root, Identity identity, Closeable lock, boolean reuseSegments)
+      throws IOException {
+    FileSystem fileSystem = context.fileSystem();
+    this.context = context;
+    this.logsPath = root.resolve("logs");
+    this.lock = lock;
+    this.reuseSegments = reuseSegments;
+    this.wasEmpty = !fileSystem.exists(root.resolve(IDENTITY_NAME));
+    if (wasEmpty) {
+      Path temporary = FileOperations.getTemporaryPath(root.resolve(IDENTITY_NAME));
+      new MirroredFile<>(fileSystem, temporary, IDENTITY_FORMAT).writeValue(identity);
+      fileSystem.rename(temporary, root.resolve(IDENTITY_NAME));
+    } else {
+      checkIdentity(fileSystem, root, identity);
+    }
+    fileSystem.flushDirectory(root);
+    FileOperations.createDirectories(fileSystem, logsPath);
+    FileOperations.recoverDirectory(fileSystem, logsPath);
+    this.capacityBytes = fileSystem.getCapacityBytes(root);
+  }
+
+  /**
+   * Opens the directory, and creates its identity if it is missing or empty.
+   *
+   * @throws IOException if another process uses it, or it belongs to another cluster, node, release or program
+   */
+  public static DataDirectory open(StorageContext context, Path root, String clusterId, int nodeId) throws IOException {
+    return open(context, root, clusterId, nodeId, true);
+  }
+
+  /** Like the other {@code open}; without {@code reuseSegments}, every segment gets a newly allocated file. */
+  public static DataDirectory open(StorageContext context, Path root, String clusterId, int nodeId,
+      boolean reuseSegments) throws IOException {
+    FileSystem fileSystem = context.fileSystem();
+    Path absoluteRoot = root.toAbsolutePath();
+    FileOperations.createDirectories(fileSystem, absoluteRoot);
+    List<String> names = fileSystem.listDirectory(absoluteRoot);
+    Optional<String> foreignName = names.stream().filter(name -> !IGNORED_NAMES.contains(name)).findFirst();
+    if (foreignName.isPresent() && !names.contains(IDENTITY_NAME)) {
+      throw new IOException("data directory " + absoluteRoot + " has no identity file but contains "
+          + Names.quote(foreignName.get()) + "; use an empty directory");
+    }
+    Closeable lock = fileSystem.tryLock(absoluteRoot.resolve(LOCK_NAME)).orElseThrow(() -> new IOException(
+        "data directory " + absoluteRoot + " is in use by another process; stop it or use another directory"));
+    try {
+      return new DataDirectory(context, absoluteRoot, new Identity(clusterId, nodeId), lock, reuseSegments);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  /** Returns whether the identity was created when the directory was opened. */
+  public boolean wasEmpty() {
+    return wasEmpty;
+  }
+
+  /** Returns the total size of the file system that holds the directory. */
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  /** Returns the descriptors of the stored replicas by ascending log id, without those that are unreadable. */
+  public List<LogDescriptor> listReplicas() throws IOException {
+    List<LogDescriptor> descriptors = new ArrayList<>();
+    for (String name : context.fileSystem().listDirectory(logsPath)) {
+      if (name.matches("-?\\d+")) {
+        new ReplicaDirectory(context, logsPath.resolve(name)).readDescriptor()
+            .filter(descriptor -> name.equals(Long.toString(descriptor.logId()))).ifPresentOrElse(descriptors::add,
+                () -> LOGGER.warn("Skipping {}, whose descriptor is unreadable", logsPath.resolve(name)));
+      }
+    }
+    descriptors.sort(Comparator.comparingLong(LogDescriptor::logId));
+    return descriptors;
+  }
+
+  /**
+   * Atomically and durably creates a replica with an empty log.
+   *
+   * @throws FileAlreadyExistsException if the log has a replica here, which stays unchanged
+   */
+  public void createReplica(LogDescriptor descriptor, HardState hardState) throws IOException {
+    ReplicaDirectory replica = getReplicaDirectory(descriptor.logId());
+    if (context.fileSystem().exists(replica.path())) {
+      throw new FileAlreadyExistsException(replica.path().toString(), null, "the log already has a replica here");
+    }
+    replica.createFiles(descriptor, hardState);
+  }
+
+  /**
+   * Recovers a replica. One that is missing, or has no readable hard state or no usable checkpoint, durably gets
+   * {@link HardState#LOST} and keeps whatever log is intact.
+   */
+  public ReplicaStore openReplica(LogDescriptor descriptor, Executor eventLoop, StorageListener listener)
+      throws IOException {
+    ReplicaDirectory replica = getReplicaDirectory(descriptor.logId());
+    if (!context.fileSystem().exists(replica.path())) {
+      replica.createFiles(descriptor, HardState.LOST);
+    }
+    RecoveredReplica recovered = replica.recoverFiles(descriptor);
+    // The context's random generator need not be thread-safe.
+    synchronized (this) {
+      return new ReplicaStore(replica, recovered, indexCache, reuseSegments, eventLoop, listener);
+    }
+  }
+
+  /** Atomically and durably removes a replica. Does nothing if it is missing. */
+  public void deleteReplica(long logId) throws IOException {
+    getReplicaDirectory(logId).deleteFiles();
+  }
+
+  /** Releases the lock. The caller closes the replicas first. */
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private ReplicaDirectory getReplicaDirectory(long logId) {
+    return new ReplicaDirectory(context, logsPath.resolve(Long.toString(logId)));
+  }
+
+  private static void checkIdentity(FileSystem fileSystem, Path root, Identity expected) throws IOException {
+    Path file = root.resolve(IDENTITY_NAME);
+    Identity actual = new MirroredFile<>(fileSystem, file, IDENTITY_FORMAT).recoverValue()
+        .orElseThrow(() -> new IOException(file + " is damaged or belongs to another program; "
+            + "start the node with an empty data directory, which it fills from its peers"));
+    if (!actual.equals(expected)) {
+      throw new IOException("data directory " + root + " belongs to node " + actual.nodeId() + " of cluster "
+          + Names.quote(actual.clusterId()) + ", not to node " + expected.nodeId() + " of cluster "
+          + Names.quote(expected.clusterId()) + "; correct the configuration or use another directory");
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package io.tidemark.storage;
+
+import static io.tidemark.core.Invariants.checkInvariant;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.Names;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps each blob in one file. Content is streamed on a queue of its own. Files get and lose their final names on the
+ * maintenance queue, which orders all changes to one name.
+ */
+final class FileBlobStore implements BlobStore, Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileBlobStore.class);
+  private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9._-]{1,128}");
+  private static final String SUFFIX = ".blob";
+  private static final int VERIFY_STEP_BYTES = 1 << 20;
+
+  private final StorageContext context;
+  private final TaskScope scope;
+  private final Executor maintenanceQueue;
+  private final Executor streamingQueue;
+  private final Path directory;
+  private final Set<String> names = new TreeSet<>();
+  /** The names whose files a queued task will replace, once per task. */
+  private final List<String> publishingNames = new ArrayList<>();
+  private final Set<BlobUpload> openUploads = new LinkedHashSet<>();
+  private long nextTemporaryNumber;
+
+  /** Blocks to recover the directory. */
+  FileBlobStore(StorageContext context, TaskScope scope, Executor maintenanceQueue, Path directory) throws IOException {
+    this.context = context;
+    this.scope = scope;
+    this.maintenanceQueue = maintenanceQueue;
+    this.streamingQueue = new SerialExecutor(context.maintenanceExecutor());
+    this.directory = directory;
+    for (String fileName : FileOperations.recoverDirectory(context.fileSystem(), directory)) {
+      if (fileName.endsWith(SUFFIX)) {
+        names.add(fileName.substring(0, fileName.length() - SUFFIX.length()));
+      }
+    }
+  }
+
+  @Override
+  public Writer createWriter(String name) {
+    return new StreamingWriter(checkName(name));
+  }
+
+  @Override
+  public void putBlob(String name, byte[] content, Runnable onDurable) {
+    checkName(name);
+    Path temporary = createTemporaryPath();
+    scope.submitTask(maintenanceQueue, () -> {
+      try (BlobFile file = new BlobFile(context.fileSystem(), temporary)) {
+        file.appendContent(ByteBuffer.wrap(content));
+        file.finishFile();
+      }
+    });
+    publishFile(temporary, name, onDurable);
+  }
+
+  @Override
+  public void readBlob(String name, long position, int maxBytes, Consumer<Optional<ByteBuf>> onRead) {
+    if (position < 0 || maxBytes < 0) {
+      throw new IllegalArgumentException(
+          "position=" + position + " and maxBytes=" + maxBytes + " must not be negative");
+    }
+    if (!names.contains(name)) {
+      scope.postCallback(() -> onRead.accept(Optional.empty()));
+      return;
+    }
+    scope.submitTask(context.readExecutor(), () -> {
+      Optional<ByteBuf> content = readRange(name, position, maxBytes);
+      scope.postCallback(() -> onRead.accept(content), () -> content.ifPresent(ByteBuf::release));
+    });
+  }
+
+  @Override
+  public void verifyBlob(String name, Consumer<Boolean> onVerified) {
+    verifyFrom(name, 0, onVerified);
+  }
+
+  @Override
+  public boolean containsBlob(String name) {
+    return names.contains(name);
+  }
+
+  @Override
+  public List<String> listBlobs() {
+    return List.copyOf(names);
+  }
+
+  @Override
+  public void deleteBlob(String name) {
+    // With a replacement queued, the deletion takes effect before it, and the rename removes the old file.
+    if (names.remove(name) && !publishingNames.contains(name)) {
+      scope.submitTask(maintenanceQueue, () -> context.fileSystem().delete(getPath(name)));
+    }
+  }
+
+  /** Discards the unfinished uploads, after the scope has stopped and its tasks have ended. */
+  @Override
+  public void close() throws IOException {
+    for (BlobUpload upload : List.copyOf(openUploads)) {
+      upload.close();
+    }
+  }
+
+  private void publishFile(Path temporary, String name, Runnable onDurable) {
+    publishingNames.add(name);
+    scope.submitTask(maintenanceQueue, () -> {
+      FileOperations.renameDurably(context.fileSystem(), temporary, getPath(name));
+      scope.postCallback(() -> {
+        publishingNames.remove(name);
+        names.add(name);
+        onDurable.run();
+      });
+    });
+  }
+
+  private void verifyFrom(String name, long position, Consumer<Boolean> onVerified) {
+    readBlob(name, position, VERIFY_STEP_BYTES, content -> {
+      if (content.isPresent() && content.get().readableBytes() == VERIFY_STEP_BYTES) {
+        verifyFrom(name, position + VERIFY_STEP_BYTES, onVerified);
+      } else {
+        onVerified.accept(content.isPresent());
+      }
+    });
+  }
+
+  private Optional<ByteBuf> readRange(String name, long position, int maxBytes) {
+    try {
+      return BlobFile.readRange(context, getPath(name), position, maxBytes);
+    } catch (IOException e) {
+      LOGGER.warn("Cannot read {}: {}", getPath(name), e.toString());
+      return Optional.empty();
+    }
+  }
+
+  private Path getPath(String name) {
+    return directory.resolve(name + SUFFIX);
+  }
+
+  private Path createTemporaryPath() {
+    return directory.resolve(nextTemporaryNumber++ + FileOperations.TEMPORARY_SUFFIX);
+  }
+
+  private static String checkName(String name) {
+    if (!VALID_NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException("blob name " + Names.quote(name) + " does not match " + VALID_NAME);
+    }
+    return name;
+  }
+
+  private final class StreamingWriter implements Writer {
+    private final String name;
+    private final BlobUpload upload = new BlobUpload(context.fileSystem(), createTemporaryPath());
+    private boolean ended;
+
+    StreamingWriter(String name) {
+      this.name = name;
+      if (!scope.isStopped()) {
+        openUploads.add(upload);
+      }
+    }
+
+    @Override
+    public void appendChunk(ByteBuf chunk, Runnable onWritten) {
+      checkOpen("append");
+      ByteBuf content = chunk.retainedSlice();
+      scope.submitTask(streamingQueue, () -> {
+        upload.appendContent(content.nioBuffer());
+        scope.postCallback(onWritten);
+      }, content::release);
+    }
+
+    @Override
+    public void commit(byte[] expectedSha256, Consumer<CommitResult> onResult) {
+      checkOpen("commit");
+      ended = true;
+      scope.submitTask(streamingQueue, () -> {
+        CommitResult result = upload.finishUpload(expectedSha256);
+        scope.postCallback(() -> {
+          openUploads.remove(upload);
+          if (result == CommitResult.COMMITTED) {
+            publishFile(upload.getPath(), name, () -> onResult.accept(result));
+          } else {
+            onResult.accept(result);
+          }
+        });
+      });
+    }
+
+    @Override
+    public void abort() {
+      if (!ended) {
+        ended = true;
+        scope.submitTask(streamingQueue, () -> {
+          upload.close();
+          scope.postCallback(() -> openUploads.remove(upload));
+        });
+      }
+    }
+
+    private void checkOpen(String operation) {
+      checkInvariant(!ended, "%s follows the commit or abort of blob %s", operation, name);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.tidemark.storage;
+
+import io.tidemark.storage.fs.FileHandle;
+import io.tidemark.storage.fs.FileSystem;
+import io.tidemark.storage.fs.FileSystem.OpenOption;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Sequences of file operations that several parts of storage need. */
+final class FileOperations {
+  /** Marks a file or directory that is incomplete or being removed. Recovery deletes it. */
+  static final String TEMPORARY_SUFFIX = ".tmp";
+
+  private FileOperations() {}
+
+  static Path getTemporaryPath(Path path) {
+    return path.resolveSibling(path.getFileName() + TEMPORARY_SUFFIX);
+  }
+
+  /** Atomically and durably gives {@code file} the content. */
+  static void replaceFile(FileSystem fileSystem, Path file, byte[] content) throws IOException {
+    Path temporary = getTemporaryPath(file);
+    fileSystem.delete(temporary);
+    try (FileHandle handle = fileSystem.openFile(temporary, OpenOption.CREATE)) {
+      handle.write(ByteBuffer.wrap(content), 0);
+      handle.flush();
+    }
+    renameDurably(fileSystem, temporary, file);
+  }
+
+  /** Renames within one directory. */
+  static void renameDurably(FileSystem fileSystem, Path source, Path target) throws IOException {
+    fileSystem.rename(source, target);
+    fileSystem.flushDirectory(Objects.requireNonNull(target.getParent()));
+  }
+
+  /** Durably creates the directory, whose path is absolute, and its missing ancestors. */
+  static void createDirectories(FileSystem fileSystem, Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !fileSystem.exists(directory)) {
+      createDirectories(fileSystem, parent);
+      fileSystem.createDirectory(directory);
+      fileSystem.flushDirectory(parent);
+    }
+  }
+
+  static void deleteRecursively(FileSystem fileSystem, Path path) throws IOException {
+    for (String name : listChildren(fileSystem, path)) {
+      deleteRecursively(fileSystem, path.resolve(name));
+    }
+    fileSystem.delete(path);
+  }
+
+  /** Deletes the directory's temporary entries, makes the other entries durable and returns their names. */
+  static List<String> recoverDirectory(FileSystem fileSystem, Path directory) throws IOException {
+    // A killed process may have left a rename that is visible but not durable. It must be durable before the
+    // renamed directory is emptied.
+    fileSystem.flushDirectory(directory);
+    List<String> names = new ArrayList<>();
+    for (String name : fileSystem.listDirectory(directory)) {
+      if (name.endsWith(TEMPORARY_SUFFIX)) {
+        deleteRecursively(fileSystem, directory.resolve(name));
+      } else {
+        names.add(name);
+      }
+    }
+    return names;
+  }
+
+  private static List<String> listChildren(FileSystem fileSystem, Path path) throws IOException {
+    try {
+      return fileSystem.listDirectory(path);
+    } catch (NotDirectoryException | NoSuchFileException e) {
+      return List.of();
+    }
+  }
+}

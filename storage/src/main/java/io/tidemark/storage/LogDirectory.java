@@ -1,0 +1,206 @@
+package io.tidemark.storage;
+
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.ReadTarget;
+import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.storage.fs.FileHandle;
+import io.tidemark.storage.fs.FileSystem;
+import io.tidemark.storage.fs.FileSystem.OpenOption;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One generation of a replica's segments, indexes and checkpoints, and the table of its segments, which all threads
+ * share. Installing a checkpoint starts a new generation, so that one rename replaces everything.
+ *
+ * <p>
+ * The name of an empty marker file holds the <em>start index</em>: files before it are deleted or about to be. The
+ * marker tells a partly durable deletion from a lost segment.
+ */
+final class LogDirectory {
+  static final String GENERATION_SUFFIX = ".generation";
+  static final String CHECKPOINT_SUFFIX = ".checkpoint";
+  static final String INDEX_SUFFIX = ".index";
+  static final String START_SUFFIX = ".start";
+  static final String SPARE_SUFFIX = ".spare";
+
+  private static final FileFormat<StateCheckpoint> CHECKPOINT_FORMAT = new FileFormat<>("TMCP", StateCheckpoint.class);
+  private static final int INDEX_DIGITS = 19;
+
+  private final FileSystem fileSystem;
+  private final Path replicaPath;
+  private final long generation;
+  private final Path path;
+  private final List<Segment> segments = new ArrayList<>();
+  private long startIndex;
+
+  LogDirectory(FileSystem fileSystem, Path replicaPath, long generation, long startIndex) {
+    this.fileSystem = fileSystem;
+    this.replicaPath = replicaPath;
+    this.generation = generation;
+    this.path = getGenerationPath(replicaPath, generation);
+    this.startIndex = startIndex;
+  }
+
+  static Path getGenerationPath(Path replicaPath, long generation) {
+    return replicaPath.resolve(formatIndex(generation) + GENERATION_SUFFIX);
+  }
+
+  /** Pads with zeros, so that names sort in numeric order. */
+  static String formatIndex(long index) {
+    String digits = Long.toString(index);
+    return "0".repeat(INDEX_DIGITS - digits.length()) + digits;
+  }
+
+  /** Returns the numbers of those names that consist of a formatted index and {@code suffix}. */
+  static TreeSet<Long> parseIndexes(List<String> names, String suffix) {
+    Pattern pattern = Pattern.compile("\\d{" + INDEX_DIGITS + "}" + Pattern.quote(suffix));
+    return names.stream().filter(pattern.asMatchPredicate()).map(name -> Long.parseLong(name, 0, INDEX_DIGITS, 10))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Returns the next generation, whose files {@link #createFiles} has yet to create. */
+  LogDirectory createSuccessor(long successorStartIndex) {
+    return new LogDirectory(fileSystem, replicaPath, generation + 1, successorStartIndex);
+  }
+
+  /** Atomically and durably creates the directory, holding only the checkpoint at the start index. */
+  void createFiles(StateCheckpoint checkpoint) throws IOException {
+    Path temporary = FileOperations.getTemporaryPath(path);
+    String stem = formatIndex(checkpoint.tail().getIndex());
+    fileSystem.createDirectory(temporary);
+    fileSystem.openFile(temporary.resolve(stem + START_SUFFIX), OpenOption.CREATE).close();
+    if (checkpoint.tail().getIndex() > 0) {
+      CHECKPOINT_FORMAT.writeFile(fileSystem, temporary.resolve(stem + CHECKPOINT_SUFFIX), checkpoint);
+    }
+    fileSystem.flushDirectory(temporary);
+    FileOperations.renameDurably(fileSystem, temporary, path);
+  }
+
+  /** Removes a generation whose successor is durable. */
+  void deleteFiles() throws IOException {
+    removeSegmentsBefore(Long.MAX_VALUE);
+    FileOperations.deleteRecursively(fileSystem, path);
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  Path getPath(long index, String suffix) {
+    return path.resolve(formatIndex(index) + suffix);
+  }
+
+  Path getPath(Segment segment) {
+    return path.resolve(segment.getFileName());
+  }
+
+  /** Returns the checkpoint unless it is missing or damaged. That of the empty log needs no file. */
+  Optional<StateCheckpoint> readCheckpoint(long index) throws IOException {
+    return index == 0
+        ? Optional.of(StateCheckpoint.INITIAL)
+        : CHECKPOINT_FORMAT.readFile(fileSystem, getPath(index, CHECKPOINT_SUFFIX))
+            .filter(checkpoint -> checkpoint.tail().getIndex() == index);
+  }
+
+  void writeCheckpoint(StateCheckpoint checkpoint) throws IOException {
+    if (checkpoint.tail().getIndex() > 0) {
+      CHECKPOINT_FORMAT.writeFile(fileSystem, getPath(checkpoint.tail().getIndex(), CHECKPOINT_SUFFIX), checkpoint);
+    }
+  }
+
+  /**
+   * Durably removes all bytes after {@code tail}, which no sealed segment extends beyond. The first change leaves a gap
+   * at the tail, where recovery would cut too, so the removal is atomic.
+   */
+  void cutAfter(LogTail tail) throws IOException {
+    List<Segment> removed = removeSegmentsFrom(tail.getIndex());
+    if (!removed.isEmpty() && removed.getFirst().getStartIndex() == tail.getIndex()) {
+      fileSystem.delete(getPath(removed.removeFirst()));
+      fileSystem.flushDirectory(path);
+    }
+    Segment last = findSegment(tail.getIndex());
+    SparseIndex index = last == null ? null : last.getUnsealedIndex();
+    if (last != null && index != null) {
+      index.truncateAfter(tail);
+      try (FileHandle file = fileSystem.openFile(getPath(last), OpenOption.WRITE)) {
+        file.truncate(Math.min(file.getSize(), last.getFilePosition(tail)));
+        file.flush();
+      }
+    }
+    if (!removed.isEmpty()) {
+      for (Segment segment : removed) {
+        fileSystem.delete(getPath(segment));
+      }
+      fileSystem.flushDirectory(path);
+    }
+  }
+
+  synchronized long getStartIndex() {
+    return startIndex;
+  }
+
+  /** Returns the segments that start at or after {@code firstIndex} and before {@code endIndex}. */
+  synchronized List<Segment> getSegments(long firstIndex, long endIndex) {
+    return new ArrayList<>(segments.subList(countSegmentsBefore(firstIndex), countSegmentsBefore(endIndex)));
+  }
+
+  /** Returns the last segment that starts before the entry at {@code index}. */
+  @Nullable
+  Segment findSegment(long index) {
+    return findSegment(new ReadTarget(ReadTarget.Key.INDEX, index));
+  }
+
+  /** Returns the last segment that starts before the entries that {@code target} selects. */
+  synchronized @Nullable Segment findSegment(ReadTarget target) {
+    int count = SparseIndex.countPreceding(segments, Segment::getStart, target);
+    return count == 0 ? null : segments.get(count - 1);
+  }
+
+  /** Returns the first segment that starts at or after {@code index}. */
+  synchronized @Nullable Segment findSegmentFrom(long index) {
+    int count = countSegmentsBefore(index);
+    return count == segments.size() ? null : segments.get(count);
+  }
+
+  /** Returns the segment whose first entry follows the one at {@code index}. */
+  @Nullable
+  Segment getSegmentStartingAt(long index) {
+    Segment segment = findSegmentFrom(index);
+    return segment != null && segment.getStartIndex() == index ? segment : null;
+  }
+
+  /** Adds the segment unless one has the same start index or it is before the log's start index. */
+  synchronized boolean addSegment(Segment segment) {
+    if (segment.getStartIndex() < startIndex || getSegmentStartingAt(segment.getStartIndex()) != null) {
+      return false;
+    }
+    segments.add(countSegmentsBefore(segment.getStartIndex()), segment);
+    return true;
+  }
+
+  /** Advances the start index in memory and returns the segments before it. */
+  synchronized List<Segment> removeSegmentsBefore(long index) {
+    List<Segment> removed = getSegments(0, index);
+    segments.subList(0, removed.size()).clear();
+    startIndex = index;
+    return removed;
+  }
+
+  private synchronized List<Segment> removeSegmentsFrom(long index) {
+    List<Segment> removed = getSegments(index, Long.MAX_VALUE);
+    segments.subList(segments.size() - removed.size(), segments.size()).clear();
+    return removed;
+  }
+
+  private int countSegmentsBefore(long index) {
+    return SparseIndex.countPreceding(segments, Segment::getStart, new ReadTarget(ReadTarget.Key.INDEX, index));
+  }
+}

@@ -1,0 +1,176 @@
+package io.tidemark.storage;
+
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.HardState;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.RecoveredLog;
+import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.storage.fs.FileHandle;
+import io.tidemark.storage.fs.FileSystem;
+import io.tidemark.storage.fs.FileSystem.OpenOption;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Recovers one generation: chooses a checkpoint, verifies the entries after it and cuts the rest. It needs no free
+ * space, and reads no file of the segments before the checkpoint. A crash during recovery changes no later outcome.
+ */
+final class LogRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+
+  private final StorageContext context;
+  private final FileSystem fileSystem;
+  private final LogDirectory directory;
+  private final List<String> names;
+  private final TreeSet<Long> checkpointIndexes;
+  private final TreeMap<Long, Long> termStarts = new TreeMap<>();
+
+  LogRecovery(StorageContext context, Path replicaPath, long generation) throws IOException {
+    this.context = context;
+    this.fileSystem = context.fileSystem();
+    this.names = FileOperations.recoverDirectory(fileSystem, LogDirectory.getGenerationPath(replicaPath, generation));
+    this.checkpointIndexes = LogDirectory.parseIndexes(names, LogDirectory.CHECKPOINT_SUFFIX);
+    this.directory = new LogDirectory(fileSystem, replicaPath, generation, findStartIndex());
+  }
+
+  LogDirectory getDirectory() {
+    return directory;
+  }
+
+  /** Returns the log, or nothing if the generation has no usable checkpoint. */
+  Optional<RecoveredLog> recoverLog(HardState hardState) throws IOException {
+    loadSegments();
+    Optional<StateCheckpoint> checkpoint = findCheckpoint();
+    if (checkpoint.isEmpty()) {
+      return Optional.empty();
+    }
+    LogTail checkpointTail = checkpoint.get().tail();
+    deleteObsoleteFiles(checkpointTail.getIndex());
+    addMissingSegments(checkpointTail.getIndex());
+    LogTail tail = verifyEntries(checkpointTail);
+    directory.cutAfter(tail);
+    List<LogTail> starts = Stream.concat(
+        directory.getSegments(0, checkpointTail.getIndex()).stream().map(Segment::getStart), Stream.of(checkpointTail))
+        .toList();
+    return Optional.of(new RecoveredLog(hardState, starts, checkpoint.get(), termStarts, tail));
+  }
+
+  /** Without a marker, the log starts at its lowest file. */
+  private long findStartIndex() {
+    TreeSet<Long> markers = LogDirectory.parseIndexes(names, LogDirectory.START_SUFFIX);
+    if (!markers.isEmpty()) {
+      return markers.last();
+    }
+    Stream<Long> segmentIndexes = names.stream().flatMap(name -> Segment.parseFileName(name).stream())
+        .map(LogTail::getIndex);
+    return Stream.concat(checkpointIndexes.stream(), segmentIndexes).min(Long::compare).orElse(0L);
+  }
+
+  private void loadSegments() throws IOException {
+    for (String name : names) {
+      Optional<LogTail> start = Segment.parseFileName(name);
+      if (start.isPresent() && !directory.addSegment(new Segment(start.get()))) {
+        fileSystem.delete(directory.getPath().resolve(name));
+      }
+    }
+    // The rename of a spare to a segment is not flushed, so a spare may hold entries that were reported as durable.
+    for (long number : LogDirectory.parseIndexes(names, LogDirectory.SPARE_SUFFIX)) {
+      Path spare = directory.getPath(number, LogDirectory.SPARE_SUFFIX);
+      Optional<Segment> segment;
+      try (FileHandle file = fileSystem.openFile(spare, OpenOption.WRITE, OpenOption.DIRECT)) {
+        segment = Segment.HEADER_FORMAT.readBlock(file, 0, spare).map(header -> new Segment(header.start()));
+      }
+      if (segment.isPresent() && directory.addSegment(segment.get())) {
+        fileSystem.rename(spare, directory.getPath(segment.get()));
+      } else {
+        fileSystem.delete(spare);
+      }
+    }
+  }
+
+  /** Returns the newest intact checkpoint that the log starts at or continues from. */
+  private Optional<StateCheckpoint> findCheckpoint() throws IOException {
+    for (long index : checkpointIndexes.tailSet(directory.getStartIndex(), false).descendingSet()) {
+      Optional<StateCheckpoint> checkpoint = directory.readCheckpoint(index);
+      if (checkpoint.isPresent() && directory.getSegmentStartingAt(index) != null) {
+        return checkpoint;
+      }
+      LOGGER.warn("Ignoring checkpoint {} in {}: it is damaged or its segment is missing", index, directory.getPath());
+    }
+    return directory.readCheckpoint(directory.getStartIndex());
+  }
+
+  /** Files after the checkpoint are written again when their entries are applied again. */
+  private void deleteObsoleteFiles(long checkpointIndex) throws IOException {
+    for (long index : checkpointIndexes) {
+      if (index < directory.getStartIndex() || index > checkpointIndex) {
+        fileSystem.delete(directory.getPath(index, LogDirectory.CHECKPOINT_SUFFIX));
+      }
+    }
+    for (long index : LogDirectory.parseIndexes(names, LogDirectory.INDEX_SUFFIX)) {
+      if (index < directory.getStartIndex() || index >= checkpointIndex) {
+        fileSystem.delete(directory.getPath(index, LogDirectory.INDEX_SUFFIX));
+      }
+    }
+    Path marker = directory.getPath(directory.getStartIndex(), LogDirectory.START_SUFFIX);
+    if (!fileSystem.exists(marker)) {
+      fileSystem.openFile(marker, OpenOption.CREATE).close();
+    }
+    fileSystem.flushDirectory(directory.getPath());
+  }
+
+  /** A checkpoint reveals the start of a lost segment, so that reads report it and repair can restore it. */
+  private void addMissingSegments(long checkpointIndex) throws IOException {
+    TreeSet<Long> startIndexes = new TreeSet<>(checkpointIndexes);
+    startIndexes.add(directory.getStartIndex());
+    for (long index : startIndexes.subSet(directory.getStartIndex(), checkpointIndex)) {
+      if (directory.getSegmentStartingAt(index) == null) {
+        directory.readCheckpoint(index).ifPresent(checkpoint -> directory.addSegment(new Segment(checkpoint.tail())));
+      }
+    }
+  }
+
+  private LogTail verifyEntries(LogTail checkpointTail) throws IOException {
+    LogTail tail = checkpointTail;
+    for (Segment segment : directory.getSegments(tail.getIndex(), Long.MAX_VALUE)) {
+      if (!segment.getStart().position().equals(tail.position())
+          || segment.getStart().bytePosition() != tail.bytePosition()) {
+        LOGGER.warn("Cutting {} after entry {}, which {} does not follow", directory.getPath(), tail.getIndex(),
+            segment.getFileName());
+        break;
+      }
+      tail = verifySegment(segment, tail);
+    }
+    return tail;
+  }
+
+  private LogTail verifySegment(Segment segment, LogTail start) throws IOException {
+    Path path = directory.getPath(segment);
+    SparseIndex index = segment.unseal();
+    try (FileHandle file = fileSystem.openFile(path, OpenOption.WRITE, OpenOption.DIRECT)) {
+      // A killed process may have left writes that are visible but not durable.
+      file.flush();
+      Optional<Integer> salt = segment.readSalt(file, path);
+      if (salt.isEmpty()) {
+        return start;
+      }
+      try (SegmentScanner scanner = new SegmentScanner(file, context.allocator(), segment, salt.get(), start,
+          Blocks.MAX_TRANSFER_BYTES)) {
+        for (Entry entry = scanner.readEntry(); entry != null; entry = scanner.readEntry()) {
+          index.addEntry(entry.header());
+          if (termStarts.isEmpty() || entry.header().term() != entry.header().previousTerm()) {
+            termStarts.put(entry.getIndex(), entry.header().term());
+          }
+        }
+        return scanner.getTail();
+      }
+    }
+  }
+}

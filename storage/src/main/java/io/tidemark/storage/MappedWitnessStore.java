@@ -1,0 +1,197 @@
+package io.tidemark.storage;
+
+import io.tidemark.core.log.Witness;
+import io.tidemark.core.log.WitnessStore;
+import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.storage.fs.RealFileSystem;
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.net.URLEncoder;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a witness in a memory-mapped file. A write fills the slot that is not in use and then selects it with one
+ * atomic store; clearing is one store too. A kill at any instruction therefore leaves the previous or the new value.
+ */
+public final class MappedWitnessStore implements WitnessStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MappedWitnessStore.class);
+  private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final VarHandle SELECTOR = MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final AtomicBoolean WARNED = new AtomicBoolean();
+  private static final int VERSION = 1;
+  private static final int NO_SLOT = 0;
+  /** Slots 1 and 2 start at their number times this size; the selector is at position 0. */
+  private static final int SLOT_STRIDE = 128;
+  private static final int SLOT_BYTES = 84;
+  private static final int FILE_BYTES = 3 * SLOT_STRIDE;
+
+  private final ByteBuffer memory;
+  private final UUID bootId;
+  private final ByteBuffer slot = ByteBuffer.allocate(SLOT_BYTES);
+  private final CRC32C crc = new CRC32C();
+
+  MappedWitnessStore(ByteBuffer memory, UUID bootId) {
+    this.memory = memory;
+    this.bootId = bootId;
+  }
+
+  /** Returns this user's directory in shared memory, which {@link #open} creates with mode 0700. */
+  public static Path getDefaultDirectory() {
+    return Path.of("/dev/shm", "tidemark-" + escapeName(System.getProperty("user.name")));
+  }
+
+  /** Opens a replica's witness. If that is impossible, logs one warning per process and returns an always empty one. */
+  public static WitnessStore open(Path witnessDirectory, String clusterId, int nodeId, long logId) {
+    try {
+      UUID bootId = UUID.fromString(Files.readString(BOOT_ID_PATH).strip());
+      createPrivateDirectory(witnessDirectory);
+      createPrivateDirectory(getClusterPath(witnessDirectory, clusterId));
+      return new MappedWitnessStore(mapFile(getLogPath(witnessDirectory, clusterId, nodeId, logId)), bootId);
+    } catch (IOException e) {
+      if (!WARNED.getAndSet(true)) {
+        LOGGER.warn("Cannot keep witnesses in {}, so a restarted replica needs a majority of its peers to rejoin: {}",
+            witnessDirectory, e.toString());
+      }
+      // The replica now makes promises that an existing file does not record; a later start must not trust it.
+      Path stale = getLogPath(witnessDirectory, clusterId, nodeId, logId);
+      if (!stale.toFile().delete() && Files.exists(stale)) {
+        LOGGER.error("Cannot delete the outdated witness {}; delete it before this node restarts", stale);
+      }
+      return new EmptyWitnessStore();
+    }
+  }
+
+  /** Deletes the witness of a replica that is closed. */
+  public static void deleteLog(Path witnessDirectory, String clusterId, int nodeId, long logId) throws IOException {
+    Files.deleteIfExists(getLogPath(witnessDirectory, clusterId, nodeId, logId));
+  }
+
+  /** Deletes the witnesses of all nodes of a cluster that is stopped. */
+  public static void deleteCluster(Path witnessDirectory, String clusterId) throws IOException {
+    Path directory = getClusterPath(witnessDirectory, clusterId);
+    if (Files.exists(directory)) {
+      checkPrivateDirectory(witnessDirectory);
+      FileOperations.deleteRecursively(new RealFileSystem(), directory);
+    }
+  }
+
+  @Override
+  public Optional<Witness> readWitness() {
+    int selected = (int) SELECTOR.getVolatile(memory, 0);
+    if (selected != 1 && selected != 2) {
+      return Optional.empty();
+    }
+    memory.get(selected * SLOT_STRIDE, slot.clear().array());
+    if (slot.getInt() != computeCrc() || slot.getShort() != VERSION
+        || !new UUID(slot.getLong(), slot.getLong()).equals(bootId)) {
+      return Optional.empty();
+    }
+    boolean voted = slot.getShort() != 0;
+    long term = slot.getLong();
+    LogPosition durable = readPosition();
+    return Optional.of(new Witness(term, voted, durable, readPosition()));
+  }
+
+  @Override
+  public void writeWitness(Witness witness) {
+    slot.clear().putInt(0).putShort((short) VERSION);
+    slot.putLong(bootId.getMostSignificantBits()).putLong(bootId.getLeastSignificantBits());
+    slot.putShort((short) (witness.voted() ? 1 : 0)).putLong(witness.term());
+    writePosition(witness.durable());
+    writePosition(witness.commit());
+    slot.putInt(0, computeCrc());
+    int unused = memory.getInt(0) == 1 ? 2 : 1;
+    memory.put(unused * SLOT_STRIDE, slot.array());
+    SELECTOR.setVolatile(memory, 0, unused);
+  }
+
+  @Override
+  public void clearWitness() {
+    SELECTOR.setVolatile(memory, 0, NO_SLOT);
+  }
+
+  private LogPosition readPosition() {
+    return new LogPosition(slot.getLong(), slot.getLong(), slot.getLong());
+  }
+
+  private void writePosition(LogPosition position) {
+    slot.putLong(position.index()).putLong(position.term()).putLong(position.endOffset());
+  }
+
+  private int computeCrc() {
+    crc.reset();
+    crc.update(slot.array(), Integer.BYTES, SLOT_BYTES - Integer.BYTES);
+    return (int) crc.getValue();
+  }
+
+  private static ByteBuffer mapFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ,
+        StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
+      // Writing allocates the page now; a full tmpfs would otherwise raise SIGBUS at the first store.
+      if (channel.size() < FILE_BYTES) {
+        channel.write(ByteBuffer.allocate(FILE_BYTES), 0);
+      }
+      return channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
+    }
+  }
+
+  private static void createPrivateDirectory(Path directory) throws IOException {
+    Files.createDirectories(directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    checkPrivateDirectory(directory);
+  }
+
+  /** Another user who could write to the directory could forge a witness. */
+  private static void checkPrivateDirectory(Path directory) throws IOException {
+    PosixFileAttributes attributes = Files.readAttributes(directory, PosixFileAttributes.class,
+        LinkOption.NOFOLLOW_LINKS);
+    if (!attributes.isDirectory() || !attributes.owner().equals(Files.getOwner(Path.of("/proc/self")))
+        || attributes.permissions().contains(PosixFilePermission.GROUP_WRITE)
+        || attributes.permissions().contains(PosixFilePermission.OTHERS_WRITE)) {
+      throw new IOException(directory + " must be a directory that this user owns and no other user can write to");
+    }
+  }
+
+  private static Path getClusterPath(Path witnessDirectory, String clusterId) {
+    return witnessDirectory.resolve("cluster-" + escapeName(clusterId));
+  }
+
+  private static Path getLogPath(Path witnessDirectory, String clusterId, int nodeId, long logId) {
+    return getClusterPath(witnessDirectory, clusterId).resolve("node-" + nodeId + "-log-" + logId);
+  }
+
+  private static String escapeName(String name) {
+    return URLEncoder.encode(name, StandardCharsets.UTF_8);
+  }
+
+  /** Records nothing, so that its replica always recovers from its peers. */
+  private static final class EmptyWitnessStore implements WitnessStore {
+    @Override
+    public Optional<Witness> readWitness() {
+      return Optional.empty();
+    }
+
+    @Override
+    public void writeWitness(Witness witness) {}
+
+    @Override
+    public void clearWitness() {}
+  }
+}

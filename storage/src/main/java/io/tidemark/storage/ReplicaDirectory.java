@@ -1,0 +1,98 @@
+package io.tidemark.storage;
+
+import io.tidemark.core.log.HardState;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.storage.fs.FileSystem;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates and recovers the files of one replica. */
+record ReplicaDirectory(StorageContext context, Path path) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaDirectory.class);
+  private static final FileFormat<LogDescriptor> DESCRIPTOR_FORMAT = new FileFormat<>("TMLD", LogDescriptor.class);
+  private static final FileFormat<HardState> HARD_STATE_FORMAT = new FileFormat<>("TMHS", HardState.class);
+
+  Path getBlobPath() {
+    return path.resolve("blobs");
+  }
+
+  Optional<LogDescriptor> readDescriptor() throws IOException {
+    return DESCRIPTOR_FORMAT.readFile(context.fileSystem(), getDescriptorPath());
+  }
+
+  /** Atomically and durably creates the directory of a replica with an empty log. */
+  void createFiles(LogDescriptor descriptor, HardState hardState) throws IOException {
+    FileSystem fileSystem = context.fileSystem();
+    ReplicaDirectory temporary = new ReplicaDirectory(context, FileOperations.getTemporaryPath(path));
+    FileOperations.deleteRecursively(fileSystem, temporary.path);
+    fileSystem.createDirectory(temporary.path);
+    fileSystem.createDirectory(temporary.getBlobPath());
+    temporary.getHardStateFile().writeValue(hardState);
+    new LogDirectory(fileSystem, temporary.path, 0, 0).createFiles(StateCheckpoint.INITIAL);
+    DESCRIPTOR_FORMAT.writeFile(fileSystem, temporary.getDescriptorPath(), descriptor);
+    FileOperations.renameDurably(fileSystem, temporary.path, path);
+  }
+
+  /** Atomically and durably removes the replica, then frees its space. */
+  void deleteFiles() throws IOException {
+    Path temporary = FileOperations.getTemporaryPath(path);
+    FileOperations.deleteRecursively(context.fileSystem(), temporary);
+    if (context.fileSystem().exists(path)) {
+      FileOperations.renameDurably(context.fileSystem(), path, temporary);
+      FileOperations.deleteRecursively(context.fileSystem(), temporary);
+    }
+  }
+
+  RecoveredReplica recoverFiles(LogDescriptor descriptor) throws IOException {
+    FileSystem fileSystem = context.fileSystem();
+    TreeSet<Long> generations = LogDirectory.parseIndexes(FileOperations.recoverDirectory(fileSystem, path),
+        LogDirectory.GENERATION_SUFFIX);
+    if (!readDescriptor().equals(Optional.of(descriptor))) {
+      DESCRIPTOR_FORMAT.writeFile(fileSystem, getDescriptorPath(), descriptor);
+    }
+    FileOperations.createDirectories(fileSystem, getBlobPath());
+    Optional<HardState> stored = getHardStateFile().recoverValue();
+    HardState hardState = stored.isPresent() ? stored.get() : markLost("its hard state is unreadable");
+    long generation = generations.isEmpty() ? 0 : generations.last();
+    Optional<RecoveredReplica> replica = generations.isEmpty()
+        ? Optional.empty()
+        : recoverGeneration(generation, hardState);
+    if (replica.isEmpty()) {
+      // The flag is durable before the log is emptied, so a crash in between cannot hide the loss.
+      hardState = markLost("it has no usable checkpoint");
+      generation++;
+      new LogDirectory(fileSystem, path, generation, 0).createFiles(StateCheckpoint.INITIAL);
+      replica = recoverGeneration(generation, hardState);
+    }
+    for (long replaced : generations.headSet(generation)) {
+      FileOperations.deleteRecursively(fileSystem, LogDirectory.getGenerationPath(path, replaced));
+    }
+    return replica.orElseThrow();
+  }
+
+  private Optional<RecoveredReplica> recoverGeneration(long generation, HardState hardState) throws IOException {
+    LogRecovery recovery = new LogRecovery(context, path, generation);
+    return recovery.recoverLog(hardState)
+        .map(log -> new RecoveredReplica(getHardStateFile(), recovery.getDirectory(), log));
+  }
+
+  private HardState markLost(String reason) throws IOException {
+    LOGGER.warn("The replica in {} has lost its state, because {}; it will recover from its peers", path, reason);
+    getHardStateFile().writeValue(HardState.LOST);
+    context.fileSystem().flushDirectory(path);
+    return HardState.LOST;
+  }
+
+  private Path getDescriptorPath() {
+    return path.resolve("descriptor");
+  }
+
+  private MirroredFile<HardState> getHardStateFile() {
+    return new MirroredFile<>(context.fileSystem(), path.resolve("hard-state"), HARD_STATE_FORMAT);
+  }
+}

@@ -1,0 +1,165 @@
+package io.tidemark.storage;
+
+import static io.tidemark.core.Invariants.checkInvariant;
+
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.HardState;
+import io.tidemark.core.log.LogStorage;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.ReadTarget;
+import io.tidemark.core.log.RecoveredLog;
+import io.tidemark.core.log.StateCheckpoint;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** One replica's open storage. Every method is called on the replica's event loop, and none blocks. */
+public final class ReplicaStore implements LogStorage {
+  private final StorageContext context;
+  private final RecoveredLog recoveredLog;
+  private final TaskScope scope;
+  private final SparePool spares;
+  private final LogMaintenance maintenance;
+  private final WriteQueue writeQueue;
+  private final LogReader reader;
+  private final FileBlobStore blobStore;
+  /** The end of the log once all queued operations are done. */
+  private LogTail queuedTail;
+
+  ReplicaStore(ReplicaDirectory directory, RecoveredReplica replica, IndexCache indexCache, boolean reuseSegments,
+      Executor eventLoop, StorageListener listener) throws IOException {
+    context = directory.context();
+    recoveredLog = replica.log();
+    queuedTail = recoveredLog.tail();
+    scope = new TaskScope(eventLoop, listener);
+    Executor maintenanceQueue = new SerialExecutor(context.maintenanceExecutor());
+    spares = new SparePool(context.fileSystem(), reuseSegments);
+    maintenance = new LogMaintenance(context.fileSystem(), scope, maintenanceQueue, spares);
+    writeQueue = new WriteQueue(scope, context.writeExecutor(),
+        new LogWriter(context, scope, maintenance, spares, replica));
+    reader = new LogReader(context, scope, listener, indexCache, maintenance, replica);
+    blobStore = new FileBlobStore(context, scope, maintenanceQueue, directory.getBlobPath());
+  }
+
+  /** Returns what the disk held when the replica was opened. */
+  public RecoveredLog getRecoveredLog() {
+    return recoveredLog;
+  }
+
+  public BlobStore getBlobStore() {
+    return blobStore;
+  }
+
+  @Override
+  public void appendEntry(Entry entry) {
+    checkInvariant(entry.header().follows(queuedTail), "%s does not follow %s", entry.header(), queuedTail);
+    queuedTail = entry.header().getTailAfter();
+    writeQueue.addOperation(new WriteOperation.Append(entry.retain()));
+  }
+
+  @Override
+  public void truncateAfter(LogTail tail) {
+    checkInvariant(tail.getIndex() >= reader.getLastCheckpointIndex(), "truncation to %s is before checkpoint %s", tail,
+        reader.getLastCheckpointIndex());
+    checkInvariant(tail.getIndex() <= queuedTail.getIndex(), "truncation to %s is beyond %s", tail, queuedTail);
+    queuedTail = tail;
+    reader.handleTruncation(tail.getIndex());
+    writeQueue.addOperation(new WriteOperation.Truncate(tail));
+  }
+
+  @Override
+  public void saveHardState(HardState hardState) {
+    writeQueue.addOperation(new WriteOperation.SaveHardState(hardState));
+  }
+
+  @Override
+  public void installCheckpoint(StateCheckpoint checkpoint) {
+    checkInvariant(checkpoint.tail().getIndex() > reader.getLastCheckpointIndex(),
+        "the installed checkpoint %s is not after checkpoint %s", checkpoint.tail(), reader.getLastCheckpointIndex());
+    LogDirectory successor = reader.getDirectory().createSuccessor(checkpoint.tail().getIndex());
+    queuedTail = checkpoint.tail();
+    reader.handleInstallation(successor);
+    writeQueue.addOperation(new WriteOperation.Install(successor, checkpoint));
+    writeQueue.addOperation(new WriteOperation.Flush(reader.registerUnwrittenCheckpoint(checkpoint)));
+  }
+
+  @Override
+  public void flush(Runnable onDurable) {
+    writeQueue.flush(onDurable);
+  }
+
+  @Override
+  public void saveCheckpoint(StateCheckpoint checkpoint) {
+    maintenance.saveCheckpoint(reader.getDirectory(), checkpoint, reader.registerUnwrittenCheckpoint(checkpoint));
+  }
+
+  @Override
+  public void deleteSegmentsBefore(LogTail start) {
+    checkInvariant(start.getIndex() <= reader.getLastCheckpointIndex(), "the new start %s is after checkpoint %s",
+        start, reader.getLastCheckpointIndex());
+    reader.handleDeletion(start.getIndex());
+    maintenance.deleteSegmentsBefore(reader.getDirectory(), start.getIndex());
+  }
+
+  @Override
+  public void setSegmentBytes(long segmentBytes) {
+    spares.setSegmentBytes(segmentBytes);
+  }
+
+  @Override
+  public void readEntries(ReadTarget target, long maxIndex, int maxBytes, Consumer<List<Entry>> onRead) {
+    reader.readEntries(target, maxIndex, maxBytes, onRead);
+  }
+
+  @Override
+  public void readCheckpoint(long index, Consumer<Optional<StateCheckpoint>> onRead) {
+    reader.readCheckpoint(index, onRead);
+  }
+
+  /**
+   * Durably rewrites consecutive entries from a peer, which are committed and match this replica's log. Entries outside
+   * the stored log are ignored. The storage retains the entries as long as it needs.
+   */
+  public void repairEntries(List<Entry> entries, Runnable onDone) {
+    for (int i = 1; i < entries.size(); i++) {
+      LogTail previous = entries.get(i - 1).header().getTailAfter();
+      checkInvariant(entries.get(i).header().follows(previous), "%s does not follow %s", entries.get(i).header(),
+          previous);
+    }
+    entries.forEach(Entry::retain);
+    writeQueue
+        .startOperations(List.of(new WriteOperation.Repair(List.copyOf(entries)), new WriteOperation.Flush(onDone)));
+  }
+
+  /** Durably rewrites a checkpoint that was saved or installed earlier. Any other checkpoint is ignored. */
+  public void repairCheckpoint(StateCheckpoint checkpoint, Runnable onDone) {
+    if (reader.isCheckpointWritten(checkpoint.tail().getIndex())) {
+      maintenance.saveCheckpoint(reader.getDirectory(), checkpoint, onDone);
+    } else {
+      scope.postCallback(onDone);
+    }
+  }
+
+  /**
+   * Verifies about {@code maxBytes} of entries from {@code fromIndex}, or from the first stored entry if that is later,
+   * up to {@code maxIndex}, which is durable. At a segment's start it also verifies the header, the index and the
+   * checkpoint. Damage goes to the listener, except that an index is rebuilt.
+   *
+   * @param onNextIndex receives the {@code fromIndex} of the next step, which always advances; the pass is complete
+   *        when it exceeds {@code maxIndex}
+   */
+  public void scrub(long fromIndex, long maxIndex, int maxBytes, LongConsumer onNextIndex) {
+    reader.scrub(fromIndex, maxIndex, maxBytes, onNextIndex);
+  }
+
+  /**
+   * Stops all callbacks and discards the operations that have not begun. {@code onClosed} runs on the event loop once
+   * no task uses the files and every descriptor and buffer is released.
+   */
+  public void close(Runnable onClosed) {
+    scope.close(context.maintenanceExecutor(), List.of(writeQueue, blobStore), onClosed);
+  }
+}

@@ -1,0 +1,125 @@
+package io.tidemark.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The background tasks and callbacks of one replica. The first failure, or closing, stops the scope: from then on no
+ * task starts and no callback runs, but every cleanup action does.
+ */
+final class TaskScope {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskScope.class);
+
+  /** Blocking work whose exception is a failure of the replica's storage. */
+  interface IoTask {
+    void run() throws IOException;
+  }
+
+  private final Executor eventLoop;
+  private final StorageListener listener;
+  private final AtomicBoolean stopped = new AtomicBoolean();
+  /** The number of unfinished tasks, plus one until the scope is closed. */
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> released = new CompletableFuture<>();
+  private boolean closed;
+
+  TaskScope(Executor eventLoop, StorageListener listener) {
+    this.eventLoop = eventLoop;
+    this.listener = listener;
+  }
+
+  boolean isStopped() {
+    return stopped.get();
+  }
+
+  void submitTask(Executor executor, IoTask task) {
+    submitTask(executor, task, () -> {});
+  }
+
+  /** Called on the event loop or within a task. {@code cleanup} runs afterwards, even if the task is skipped. */
+  void submitTask(Executor executor, IoTask task, Runnable cleanup) {
+    if (isStopped()) {
+      cleanup.run();
+      return;
+    }
+    referenceCount.incrementAndGet();
+    executor.execute(() -> {
+      try {
+        if (!isStopped()) {
+          task.run();
+        }
+      } catch (IOException e) {
+        reportFailure(e);
+      } catch (RuntimeException | OutOfMemoryError e) {
+        reportFailure(new IOException("a storage task failed: " + e, e));
+      } finally {
+        cleanup.run();
+        releaseReference();
+      }
+    });
+  }
+
+  void postCallback(Runnable callback) {
+    postCallback(callback, () -> {});
+  }
+
+  /** Runs {@code callback} on the event loop. {@code cleanup} runs afterwards, even if the callback is skipped. */
+  void postCallback(Runnable callback, Runnable cleanup) {
+    eventLoop.execute(() -> {
+      try {
+        if (!isStopped()) {
+          callback.run();
+        }
+      } finally {
+        cleanup.run();
+      }
+    });
+  }
+
+  /** Once no task is left, closes {@code resources} on {@code executor}, then runs {@code onClosed} on the loop. */
+  void close(Executor executor, List<Closeable> resources, Runnable onClosed) {
+    released.thenRun(() -> eventLoop.execute(onClosed));
+    if (closed) {
+      return;
+    }
+    closed = true;
+    stopped.set(true);
+    drained.thenRun(() -> executor.execute(() -> {
+      resources.forEach(TaskScope::closeResource);
+      released.complete(true);
+    }));
+    releaseReference();
+  }
+
+  private static void closeResource(Closeable resource) {
+    try {
+      resource.close();
+    } catch (IOException e) {
+      LOGGER.warn("Cannot close a file of a stopped replica", e);
+    }
+  }
+
+  private void releaseReference() {
+    if (referenceCount.decrementAndGet() == 0) {
+      drained.complete(true);
+    }
+  }
+
+  private void reportFailure(IOException cause) {
+    if (!stopped.getAndSet(true)) {
+      eventLoop.execute(() -> {
+        if (!closed) {
+          listener.onFailure(cause);
+        }
+      });
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package io.tidemark.storage;
+
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.HardState;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.StateCheckpoint;
+import java.util.List;
+
+/** An element of a replica's write queue. It holds one reference to each of its entries. */
+sealed interface WriteOperation {
+  record Append(Entry entry) implements WriteOperation {}
+
+  record Truncate(LogTail tail) implements WriteOperation {}
+
+  record SaveHardState(HardState hardState) implements WriteOperation {}
+
+  record Install(LogDirectory successor, StateCheckpoint checkpoint) implements WriteOperation {}
+
+  record Repair(List<Entry> entries) implements WriteOperation {}
+
+  record Flush(Runnable onDurable) implements WriteOperation {}
+
+  default void releaseEntries() {
+    if (this instanceof Append(Entry entry)) {
+      entry.release();
+    } else if (this instanceof Repair(List<Entry> entries)) {
+      entries.forEach(Entry::release);
+    }
+  }
+}

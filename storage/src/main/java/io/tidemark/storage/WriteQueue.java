@@ -1,0 +1,78 @@
+package io.tidemark.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** Hands operations from the event loop to the writer, which takes all that arrived during its previous batch. */
+final class WriteQueue implements Closeable {
+  private final TaskScope scope;
+  private final Executor executor;
+  private final LogWriter writer;
+  /** Operations that no flush has started yet; used only on the event loop. */
+  private final List<WriteOperation> unstarted = new ArrayList<>();
+  private List<WriteOperation> started = new ArrayList<>();
+
+  WriteQueue(TaskScope scope, Executor writeExecutor, LogWriter writer) {
+    this.scope = scope;
+    this.executor = new SerialExecutor(writeExecutor);
+    this.writer = writer;
+  }
+
+  void addOperation(WriteOperation operation) {
+    if (scope.isStopped()) {
+      operation.releaseEntries();
+    } else {
+      unstarted.add(operation);
+    }
+  }
+
+  /** Starts the queued operations, followed by a flush. */
+  void flush(Runnable onDurable) {
+    if (!scope.isStopped()) {
+      unstarted.add(new WriteOperation.Flush(onDurable));
+      startOperations(unstarted);
+      unstarted.clear();
+    }
+  }
+
+  /** Starts {@code operations} ahead of those that wait for a flush. */
+  void startOperations(List<WriteOperation> operations) {
+    if (scope.isStopped()) {
+      operations.forEach(WriteOperation::releaseEntries);
+    } else if (addStarted(operations)) {
+      scope.submitTask(executor, this::writeBatch);
+    }
+  }
+
+  /** Discards the remaining operations, after the scope has stopped and its tasks have ended. */
+  @Override
+  public void close() throws IOException {
+    unstarted.forEach(WriteOperation::releaseEntries);
+    takeStarted().forEach(WriteOperation::releaseEntries);
+    writer.close();
+  }
+
+  private void writeBatch() throws IOException {
+    List<WriteOperation> batch = takeStarted();
+    try {
+      writer.writeBatch(batch);
+    } finally {
+      batch.forEach(WriteOperation::releaseEntries);
+    }
+  }
+
+  /** Returns whether the operations begin a new batch. */
+  private synchronized boolean addStarted(List<WriteOperation> operations) {
+    started.addAll(operations);
+    return started.size() == operations.size();
+  }
+
+  private synchronized List<WriteOperation> takeStarted() {
+    List<WriteOperation> batch = started;
+    started = new ArrayList<>();
+    return batch;
+  }
+}

@@ -1,0 +1,121 @@
+package io.tidemark.storage.fs;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The file system of a Linux host on x86-64 or AArch64. */
+public final class RealFileSystem implements FileSystem {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RealFileSystem.class);
+  private static final int OWNER_ALL_GROUP_READ_SEARCH = 0b111_101_000;
+
+  private final AtomicBoolean directIo;
+
+  /** Creates a file system that uses O_DIRECT. */
+  public RealFileSystem() {
+    this(true);
+  }
+
+  /** Creates a file system that uses the page cache for all files unless {@code directIo} is set. */
+  public RealFileSystem(boolean directIo) {
+    String platform = System.getProperty("os.name") + "/" + System.getProperty("os.arch");
+    if (!Set.of("Linux/amd64", "Linux/aarch64").contains(platform)) {
+      throw new UnsupportedOperationException("a node needs Linux on amd64 or aarch64, but this is " + platform);
+    }
+    this.directIo = new AtomicBoolean(directIo);
+  }
+
+  @Override
+  public FileHandle openFile(Path file, OpenOption... options) throws IOException {
+    int flags = RealFileHandle.O_RDONLY;
+    for (OpenOption option : options) {
+      flags |= switch (option) {
+        case WRITE -> RealFileHandle.O_RDWR;
+        case CREATE -> RealFileHandle.O_RDWR | RealFileHandle.O_CREAT;
+        case DIRECT -> directIo.get() ? RealFileHandle.O_DIRECT : 0;
+      };
+    }
+    RealFileHandle handle = openHandle(file, flags);
+    if (!handle.isDirect() && (flags & RealFileHandle.O_RDWR) != 0 && List.of(options).contains(OpenOption.DIRECT)) {
+      handle.evictCachedPages();
+    }
+    return handle;
+  }
+
+  @Override
+  public void createDirectory(Path directory) throws IOException {
+    long result = Libc.MKDIR.callWithPath(directory, OWNER_ALL_GROUP_READ_SEARCH, 0);
+    if (result != -Libc.EEXIST || !Files.isDirectory(directory)) {
+      Libc.MKDIR.checkResult(result, directory);
+    }
+  }
+
+  @Override
+  public boolean exists(Path path) {
+    // A path whose status cannot be read must not pass as missing, which would be taken for lost data.
+    return !Files.notExists(path);
+  }
+
+  @Override
+  public List<String> listDirectory(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  @Override
+  public void rename(Path source, Path target) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      long targetAddress = arena.allocateFrom(target.toString()).address();
+      Libc.RENAME.checkResult(Libc.RENAME.callWithPath(source, targetAddress, 0), source);
+    }
+  }
+
+  @Override
+  public void delete(Path path) throws IOException {
+    Files.deleteIfExists(path);
+  }
+
+  @Override
+  public void flushDirectory(Path directory) throws IOException {
+    try (RealFileHandle handle = openHandle(directory, RealFileHandle.O_RDONLY)) {
+      handle.flushMetadata();
+    }
+  }
+
+  @Override
+  public Optional<Closeable> tryLock(Path file) throws IOException {
+    RealFileHandle handle = openHandle(file, RealFileHandle.O_RDWR | RealFileHandle.O_CREAT);
+    boolean locked = false;
+    try {
+      locked = handle.tryLock();
+      return locked ? Optional.of(handle) : Optional.empty();
+    } finally {
+      if (!locked) {
+        handle.close();
+      }
+    }
+  }
+
+  @Override
+  public long getCapacityBytes(Path directory) throws IOException {
+    return Files.getFileStore(directory).getTotalSpace();
+  }
+
+  private RealFileHandle openHandle(Path path, int flags) throws IOException {
+    return new RealFileHandle(path, flags, () -> {
+      if (directIo.getAndSet(false)) {
+        LOGGER.warn("The file system of {} refuses O_DIRECT; continuing with the page cache", path);
+      }
+    });
+  }
+}
