@@ -1,0 +1,83 @@
+package io.tidemark.core.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.EntryType;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import org.junit.jupiter.api.Test;
+
+class SessionTableTest {
+  private SessionTable table = new SessionTable();
+  private long nextIndex = 1;
+
+  @Test
+  void answersRetryWithOriginalOffsetAfterStateIsRestored() {
+    long sessionId = openSession("", 7).sessionId();
+    table.recordBatch(sessionId, 0, LogRequest.NO_NUMBER, 40);
+    table.recordBatch(sessionId, 1, LogRequest.NO_NUMBER, 55);
+
+    table = SessionTable.decode(table.encode());
+
+    assertThat(checkBatch(sessionId, 0)).isEqualTo(new Response.Appended(40));
+    assertThat(checkBatch(sessionId, 1)).isEqualTo(new Response.Appended(55));
+    assertThat(checkBatch(sessionId, 2)).isNull();
+    assertRefused(checkBatch(sessionId, 3), ErrorCode.SEQUENCE_GAP);
+  }
+
+  @Test
+  void fencesPreviousHolderButStillAnswersItsRetries() {
+    long firstId = openSession("outbox", 7).sessionId();
+    table.recordBatch(firstId, 0, 900, 12);
+
+    Response.SessionOpened second = openSession("outbox", 8);
+
+    assertThat(second.lastNumber()).isEqualTo(900);
+    assertThat(checkBatch(firstId, 0)).isEqualTo(new Response.Appended(12));
+    assertRefused(checkBatch(firstId, 1), ErrorCode.SESSION_FENCED);
+    assertRefused(table.checkBatch(new LogRequest.Append(1, second.sessionId(), 0, 900, 905)),
+        ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void opensOneSessionForRepeatedToken() {
+    long sessionId = openSession("outbox", 7).sessionId();
+
+    assertThat(openSession("outbox", 7).sessionId()).isEqualTo(sessionId);
+    assertThat(checkBatch(sessionId, 0)).isNull();
+  }
+
+  @Test
+  void expiresLeastRecentlyUsedAnonymousSessionAndNeverNamedOne() {
+    long namedId = openSession("outbox", 1).sessionId();
+    long usedId = openSession("", 2).sessionId();
+    long idleId = openSession("", 3).sessionId();
+    table.recordBatch(usedId, 0, LogRequest.NO_NUMBER, 5);
+
+    for (int count = 1; count < SessionTable.MAX_EXPIRABLE_SESSIONS; count++) {
+      openSession("", 100 + count);
+    }
+
+    assertRefused(checkBatch(idleId, 0), ErrorCode.SESSION_EXPIRED);
+    assertThat(checkBatch(usedId, 1)).isNull();
+    assertThat(checkBatch(namedId, 0)).isNull();
+  }
+
+  private Response.SessionOpened openSession(String name, long token) {
+    EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0);
+    return (Response.SessionOpened) table.applyCommand(entry, token, new Command.OpenSession(name), 1024);
+  }
+
+  private Response checkBatch(long sessionId, long sequence) {
+    return table.checkBatch(new LogRequest.Append(1, sessionId, sequence, LogRequest.NO_NUMBER, LogRequest.NO_NUMBER));
+  }
+
+  private static void assertRefused(Response response, ErrorCode expectedCode) {
+    assertThat(response).isInstanceOfSatisfying(Failure.class,
+        failure -> assertThat(failure.code()).isEqualTo(expectedCode));
+  }
+}
