@@ -1,0 +1,108 @@
+package io.tidemark.server;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.core.replica.Proposal;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StreamControl;
+import io.tidemark.protocol.record.RecordBatches;
+import io.tidemark.server.metadata.MetadataService;
+import io.tidemark.server.read.Subscription;
+import io.tidemark.server.replica.LogReplica;
+import io.tidemark.server.replica.ReplicaManager;
+import io.tidemark.server.replica.Responder;
+import io.tidemark.transport.Connection;
+import io.tidemark.transport.ConnectionListener;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The requests of one client. Checks what needs no replica state here, off the replica's event loop. */
+final class ClientConnection implements ConnectionListener {
+  private static final int MAX_SUBSCRIPTIONS = 16_384;
+  /** A client with this much unread data is not reading its responses. */
+  private static final long MAX_QUEUED_BYTES = 256 << 20;
+
+  private final ReplicaManager replicas;
+  private final MetadataService metadata;
+  private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
+
+  ClientConnection(ReplicaManager replicas, MetadataService metadata) {
+    this.replicas = replicas;
+    this.metadata = metadata;
+  }
+
+  @Override
+  public void onMessage(Connection connection, long requestId, Message message, ByteBuf payload) {
+    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      connection.close();
+      return;
+    }
+    Responder responder = (response, responsePayload) -> connection.send(requestId, response, responsePayload);
+    switch (message) {
+      case NodeRequest.Ping _ -> responder.respond(Response.DONE);
+      case NodeRequest request -> metadata.submitRequest(request, responder);
+      case LogRequest request -> {
+        LogReplica replica = replicas.findReplica(request.logId());
+        if (replica == null) {
+          metadata.explainMissingReplica(request.logId(), responder);
+        } else if (request instanceof LogRequest.Append append) {
+          submitAppend(replica, append, payload, responder);
+        } else if (request instanceof LogRequest.Subscribe subscribe) {
+          openSubscription(replica, connection, requestId, subscribe);
+        } else {
+          replica.submitRequest(request, payload.retain(), responder);
+        }
+      }
+      case StreamControl control -> controlSubscription(requestId, control);
+      case Response _,PeerMessage _ -> responder.respond(
+          Failure.of(ErrorCode.MALFORMED_REQUEST, message.getClass().getSimpleName() + " is not a client request"));
+    }
+  }
+
+  @Override
+  public void onClosed(Connection connection, String reason) {
+    List.copyOf(subscriptions.values()).forEach(Subscription::close);
+  }
+
+  private static void submitAppend(LogReplica replica, LogRequest.Append append, ByteBuf batch, Responder responder) {
+    int largestRecordBytes;
+    try {
+      largestRecordBytes = RecordBatches.validateBatch(batch);
+    } catch (MalformedDataException e) {
+      responder.respond(Failure.of(ErrorCode.MALFORMED_REQUEST, Objects.requireNonNull(e.getMessage())));
+      return;
+    }
+    replica.submitBatch(new Proposal.Batch(append, batch.retain(), largestRecordBytes, responder::respond));
+  }
+
+  private void openSubscription(LogReplica replica, Connection connection, long requestId,
+      LogRequest.Subscribe request) {
+    if (subscriptions.size() >= MAX_SUBSCRIPTIONS || subscriptions.containsKey(requestId)) {
+      connection.send(requestId, Failure.of(ErrorCode.LIMIT_EXCEEDED, "request id " + requestId
+          + " is in use, or the connection has " + MAX_SUBSCRIPTIONS + " subscriptions; close some"));
+      return;
+    }
+    Subscription subscription = new Subscription(connection, requestId, request, () -> subscriptions.remove(requestId));
+    subscriptions.put(requestId, subscription);
+    replica.submitSubscription(subscription);
+  }
+
+  private void controlSubscription(long requestId, StreamControl control) {
+    Subscription subscription = subscriptions.get(requestId);
+    if (subscription == null) {
+      return;
+    }
+    switch (control) {
+      case StreamControl.AddCredit credit -> subscription.addCredit(credit.creditBytes());
+      case StreamControl.Unsubscribe _ -> subscription.close();
+    }
+  }
+}

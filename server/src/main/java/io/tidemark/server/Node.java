@@ -1,0 +1,103 @@
+package io.tidemark.server;
+
+import io.tidemark.core.log.HardState;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.metadata.MetadataService;
+import io.tidemark.server.replica.LogReplica;
+import io.tidemark.server.replica.ReplicaManager;
+import io.tidemark.server.shard.Shard;
+import io.tidemark.storage.DataDirectory;
+import io.tidemark.storage.StorageContext;
+import io.tidemark.transport.EventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node of a cluster: its data directory, its replicas, its copy of the catalog, and its listener. */
+public final class Node {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+  private final DataDirectory dataDirectory;
+  private final List<Shard> shards = new ArrayList<>();
+  private final ReplicaManager replicas;
+  private final MetadataService metadata;
+
+  private Node(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory) throws IOException {
+    this.dataDirectory = dataDirectory;
+    for (EventLoop loop : environment.network().getEventLoops()) {
+      shards.add(Shard.create(config, environment, shards.size(), loop));
+    }
+    List<LogDescriptor> storedLogs = dataDirectory.listReplicas();
+    replicas = new ReplicaManager(config, environment, dataDirectory, shards);
+    long capacityBytes = config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes();
+    var description = new Response.ClusterDescription(config.clusterId(), config.nodeId(), config.nodes(),
+        environment.random().nextLong() | 1, capacityBytes);
+    metadata = new MetadataService(description, replicas, storedLogs);
+    RequestRouter router = new RequestRouter(config, replicas, metadata);
+    environment.network().listen(config.listenAddress(), router::acceptConnection);
+    storedLogs.forEach(descriptor -> replicas.startReplica(descriptor, false));
+    metadata.start();
+  }
+
+  /**
+   * Prepares an empty data directory as a founding member of a new cluster. A node that starts on an empty directory
+   * without this step takes itself to have lost its data.
+   */
+  public static void format(NodeConfig config, StorageContext storage) throws IOException {
+    try (DataDirectory directory = openDataDirectory(config, storage)) {
+      if (!directory.wasEmpty()) {
+        throw new IOException("data directory " + config.dataDirectory() + " is already in use by node "
+            + config.nodeId() + "; a cluster is formatted once. Start the node with 'tidemark server'");
+      }
+      LogDescriptor metadataLog = MetadataService.describeMetadataLog(config.nodes());
+      if (metadataLog.voters().contains(config.nodeId())) {
+        directory.createReplica(metadataLog, HardState.FOUNDING);
+      }
+    }
+  }
+
+  /** Opens the data directory and listens. Replicas recover in the background. */
+  public static Node start(NodeConfig config, NodeEnvironment environment) throws IOException {
+    DataDirectory directory = openDataDirectory(config, environment.storage());
+    try {
+      Node node = new Node(config, environment, directory);
+      LOGGER.info("node {} of cluster {} listens on {}", config.nodeId(), config.clusterId(), config.listenAddress());
+      if (directory.wasEmpty()) {
+        LOGGER.warn("data directory {} was empty, so this node recovers from its peers. To found a new cluster"
+            + " instead, empty it and run 'tidemark format' on every node", config.dataDirectory());
+      }
+      return node;
+    } catch (IOException | RuntimeException e) {
+      directory.close();
+      throw e;
+    }
+  }
+
+  public Optional<LogReplica> getReplica(long logId) {
+    return Optional.ofNullable(replicas.findReplica(logId));
+  }
+
+  /** Stops the replicas and releases the data directory. The caller closes the network afterwards. */
+  public CompletableFuture<Void> stop() {
+    metadata.close();
+    return replicas.stopAll().thenRun(() -> {
+      shards.forEach(Shard::close);
+      try {
+        dataDirectory.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    });
+  }
+
+  private static DataDirectory openDataDirectory(NodeConfig config, StorageContext storage) throws IOException {
+    return DataDirectory.open(storage, config.dataDirectory(), config.clusterId(), config.nodeId());
+  }
+}

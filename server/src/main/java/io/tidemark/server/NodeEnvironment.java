@@ -1,0 +1,25 @@
+package io.tidemark.server;
+
+import io.tidemark.core.consensus.ReplicaEvent;
+import io.tidemark.core.log.WitnessStore;
+import io.tidemark.storage.StorageContext;
+import io.tidemark.transport.Network;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything through which a node reaches the outside. The simulator supplies its own.
+ *
+ * @param witnessStores opens the witness of a log, by log id
+ * @param random used only during {@link Node#start}, to seed other generators
+ * @param onFatalError stops the process; called after a failed flush or a violated invariant
+ */
+public record NodeEnvironment(Network network, StorageContext storage, LongFunction<WitnessStore> witnessStores,
+    RandomGenerator random, Consumer<Throwable> onFatalError, Consumer<ReplicaEvent> onReplicaEvent) {
+  /** Creates an environment in which replica events are only logged. */
+  public NodeEnvironment(Network network, StorageContext storage, LongFunction<WitnessStore> witnessStores,
+      RandomGenerator random, Consumer<Throwable> onFatalError) {
+    this(network, storage, witnessStores, random, onFatalError, _ -> {});
+  }
+}

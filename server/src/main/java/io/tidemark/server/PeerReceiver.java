@@ -1,0 +1,72 @@
+package io.tidemark.server;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.core.log.Entry;
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.server.replica.LogReplica;
+import io.tidemark.server.replica.ReplicaManager;
+import io.tidemark.server.shard.PeerLink;
+import io.tidemark.transport.Connection;
+import io.tidemark.transport.ConnectionListener;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies the messages of one connection from another node, and passes them to their replicas. */
+final class PeerReceiver implements ConnectionListener {
+  /** Smaller payloads are copied, because a cached entry would keep the whole read buffer allocated. */
+  private static final int MIN_SHARED_PAYLOAD_BYTES = 128 << 10;
+
+  private final PeerMessage.Hello hello;
+  private final ReplicaManager replicas;
+  private final Set<Long> logIds = new LinkedHashSet<>();
+  private @Nullable Long lastReceiptNanos;
+
+  PeerReceiver(PeerMessage.Hello hello, ReplicaManager replicas) {
+    this.hello = hello;
+    this.replicas = replicas;
+  }
+
+  PeerMessage.Hello getHello() {
+    return hello;
+  }
+
+  @Override
+  public void onMessage(Connection connection, long requestId, Message message, ByteBuf payload) {
+    if (!(message instanceof PeerMessage.Consensus envelope)) {
+      throw new MalformedDataException("node " + hello.senderId() + " sent " + message.getClass().getSimpleName());
+    }
+    long now = connection.getEventLoop().getNanoTime();
+    if (lastReceiptNanos == null || now - lastReceiptNanos >= PeerLink.RECEIPT_INTERVAL_NANOS) {
+      lastReceiptNanos = now;
+      connection.send(0, Response.DONE);
+    }
+    LogReplica replica = replicas.findReplica(envelope.logId());
+    if (replica == null) {
+      return;
+    }
+    logIds.add(envelope.logId());
+    int size = payload.readableBytes();
+    ByteBuf frames = size == 0 || size >= MIN_SHARED_PAYLOAD_BYTES ? payload.retain() : payload.copy();
+    try {
+      List<Entry> entries = Entry.readAll(frames);
+      replica.submitPeerMessage(hello.senderId(), envelope, entries, frames.retain());
+    } finally {
+      frames.release();
+    }
+  }
+
+  @Override
+  public void onClosed(Connection connection, String reason) {
+    for (long logId : logIds) {
+      LogReplica replica = replicas.findReplica(logId);
+      if (replica != null) {
+        replica.submitPeerDisconnection(hello.senderId());
+      }
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.tidemark.server.metadata;
+
+import io.tidemark.client.TidemarkException;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.placement.RackAwarePlacement;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.replica.LogReplica;
+import io.tidemark.server.replica.ReplicaManager;
+import io.tidemark.server.replica.Responder;
+import io.tidemark.server.shard.Shard;
+import io.tidemark.transport.EventLoop;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+
+/** Keeps the node's replicas in line with the catalog, and answers requests about logs. Runs on one event loop. */
+public final class MetadataService {
+  static final String METADATA_LOG_NAME = "tidemark.metadata";
+
+  private static final long METADATA_BUDGET_BYTES = 256 << 20;
+  private static final Duration BARRIER_TIMEOUT = Duration.ofMillis(500);
+
+  private final Response.ClusterDescription description;
+  private final ReplicaManager replicas;
+  private final EventLoop eventLoop;
+  private final LogDescriptor metadataDescriptor;
+  private final List<LogDescriptor> storedLogs;
+  private final MetadataLog metadataLog;
+  private final LogAdministration administration;
+
+  /** {@code storedLogs} are the replicas that the node found on its disk. */
+  public MetadataService(Response.ClusterDescription description, ReplicaManager replicas,
+      List<LogDescriptor> storedLogs) {
+    this.description = description;
+    this.replicas = replicas;
+    this.storedLogs = storedLogs;
+    Shard shard = replicas.getShard(LogDescriptor.METADATA_LOG_ID);
+    eventLoop = shard.eventLoop();
+    metadataDescriptor = storedLogs.stream().filter(log -> log.logId() == LogDescriptor.METADATA_LOG_ID).findFirst()
+        .orElseGet(() -> describeMetadataLog(description.nodes()));
+    metadataLog = new MetadataLog(shard.client(), replicas.locateForNode(metadataDescriptor), this::reconcileReplica);
+    administration = new LogAdministration(replicas, shard.client(), metadataLog);
+  }
+
+  /** Returns the metadata log of a cluster with these nodes. Every node computes the same. */
+  public static LogDescriptor describeMetadataLog(List<NodeInfo> nodes) {
+    return new LogDescriptor(LogDescriptor.METADATA_LOG_ID, METADATA_LOG_NAME,
+        RackAwarePlacement.chooseVoters(nodes, _ -> 0),
+        LogSettings.DEFAULTS.withChanges(Map.of("segment-bytes", "1MiB")),
+        METADATA_BUDGET_BYTES);
+  }
+
+  public void start() {
+    if (metadataDescriptor.voters().contains(description.nodeId())) {
+      replicas.startReplica(metadataDescriptor, false);
+    }
+    eventLoop.execute(metadataLog::subscribe);
+  }
+
+  public void close() {
+    eventLoop.execute(metadataLog::close);
+  }
+
+  /** May be called from any thread. */
+  public void submitRequest(NodeRequest request, Responder responder) {
+    CompletableFuture.completedFuture(request).thenComposeAsync(this::handleRequest, eventLoop)
+        .whenComplete((response, error) -> responder.respond(error == null ? response : convertToFailure(error)));
+  }
+
+  /** Answers a request for a log of which this node has no replica. May be called from any thread. */
+  public void explainMissingReplica(long logId, Responder responder) {
+    eventLoop.execute(() -> responder.respond(metadataLog.getCatalog().isAbsent(logId)
+        ? Failure.of(ErrorCode.UNKNOWN_LOG, "the log with id " + logId + " was deleted")
+        : Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
+            "node " + description.nodeId() + " has no replica of the log with id " + logId)));
+  }
+
+  private CompletableFuture<Response> handleRequest(NodeRequest request) {
+    return switch (request) {
+      case NodeRequest.Ping _ -> CompletableFuture.completedFuture(Response.DONE);
+      case NodeRequest.DescribeCluster _ -> CompletableFuture.completedFuture(description);
+      case NodeRequest.ResolveLog resolve -> resolveLog(Names.requireValidName("log name", resolve.name()));
+      case NodeRequest.ListLogs _ -> metadataLog.readCurrentCatalog(BARRIER_TIMEOUT).thenApply(
+          catalog -> new Response.LogList(
+              catalog.getItems().stream().map(item -> locateLog(item.descriptor())).toList()));
+      case NodeRequest.CreateLog create -> administration.createLog(create).thenApply(this::locateLog);
+      case NodeRequest.DeleteLog delete -> administration.deleteLog(delete).thenApply(_ -> Response.DONE);
+    };
+  }
+
+  /** Existing logs stay usable without the metadata log; only the claim that a log does not exist needs it. */
+  private CompletableFuture<Response> resolveLog(String name) {
+    if (name.equals(METADATA_LOG_NAME)) {
+      return CompletableFuture.completedFuture(locateLog(metadataDescriptor));
+    }
+    return metadataLog.readCurrentCatalog(BARRIER_TIMEOUT).handle((_, error) -> {
+      Catalog catalog = metadataLog.getCatalog();
+      Optional<LogDescriptor> descriptor = Stream
+          .concat(catalog.findByName(name).map(Catalog.Item::descriptor).stream(),
+              storedLogs.stream().filter(log -> log.name().equals(name) && !catalog.isAbsent(log.logId())))
+          .max(Comparator.comparingLong(LogDescriptor::logId));
+      if (descriptor.isPresent()) {
+        return locateLog(descriptor.get());
+      }
+      return error != null
+          ? convertToFailure(error)
+          : Failure.of(ErrorCode.UNKNOWN_LOG,
+              "log '" + name + "' does not exist; see 'log list', or create it with 'log create " + name + "'");
+    });
+  }
+
+  private Response.LogLocation locateLog(LogDescriptor descriptor) {
+    LogReplica replica = replicas.findReplica(descriptor.logId());
+    return new Response.LogLocation(descriptor.logId(), descriptor.name(),
+        description.nodes().stream().filter(node -> descriptor.voters().contains(node.nodeId())).toList(),
+        replica == null ? 0 : replica.getLeaderId());
+  }
+
+  private void reconcileReplica(long logId) {
+    Optional<Catalog.Item> item = metadataLog.getCatalog().findById(logId);
+    if (item.isEmpty()) {
+      replicas.deleteReplica(logId);
+    } else if (item.get().descriptor().voters().contains(description.nodeId())) {
+      replicas.startReplica(item.get().descriptor(),
+          item.get().creation().foundingNonces().contains(description.processNonce()));
+    }
+  }
+
+  /** Creating and deleting are idempotent, so a step that found no majority is reported as retriable. */
+  private static Failure convertToFailure(Throwable error) {
+    Throwable cause = error instanceof CompletionException ? Objects.requireNonNull(error.getCause()) : error;
+    return switch (cause) {
+      case IllegalArgumentException e -> Failure.of(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+      case TidemarkException e -> switch (e.getCode()) {
+        case OUTCOME_UNKNOWN -> Failure.of(ErrorCode.NOT_LEADER, e.getFailure().message());
+        case NO_QUORUM, UNREACHABLE, CLOSED -> Failure.of(ErrorCode.REPLICA_UNAVAILABLE, e.getFailure().message());
+        default -> e.getFailure();
+      };
+      default -> Failure.of(ErrorCode.INTERNAL_ERROR, cause.toString());
+    };
+  }
+}

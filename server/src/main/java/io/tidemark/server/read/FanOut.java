@@ -1,0 +1,139 @@
+package io.tidemark.server.read;
+
+import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryType;
+import io.tidemark.core.log.ReadTarget;
+import io.tidemark.core.replica.Replica;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.server.replica.ReplicaContext;
+import io.tidemark.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The replica's side of its subscriptions. It hands new records once to each event loop that has subscribers, and reads
+ * for those that are behind. Used on the replica's event loop, except where noted.
+ */
+public final class FanOut {
+  private static final int READ_BYTES = 1 << 20;
+
+  private final ReplicaContext context;
+  private final Replica replica;
+  private final RaftReplica raft;
+  private final Map<EventLoop, SubscriberGroup> groups = new LinkedHashMap<>();
+  private List<RecordChunk> unpublished = new ArrayList<>();
+  private long publishedOffset;
+
+  public FanOut(ReplicaContext context) {
+    this.context = context;
+    replica = context.replica();
+    raft = replica.getRaft();
+  }
+
+  public void openSubscription(Subscription subscription) {
+    if (subscription.getRequest().local()) {
+      startSubscription(subscription, raft.canServeReads());
+    } else {
+      raft.addReadBarrier(passed -> startSubscription(subscription, passed));
+    }
+  }
+
+  public void onEntryApplied(Entry entry) {
+    if (entry.header().type() == EntryType.DATA && !groups.isEmpty()) {
+      unpublished.add(RecordChunk.retainFrom(entry, 0));
+    }
+  }
+
+  /** Hands over the records that became visible since the last call. */
+  public void publishRecords() {
+    long visibleOffset = raft.getWatermarks().getVisible().getOffset();
+    if (visibleOffset == publishedOffset) {
+      return;
+    }
+    publishedOffset = visibleOffset;
+    List<RecordChunk> chunks = unpublished;
+    unpublished = new ArrayList<>();
+    for (SubscriberGroup group : groups.values()) {
+      group.publish(chunks, visibleOffset);
+    }
+    RecordChunk.releaseAll(chunks);
+  }
+
+  /** Sends readers elsewhere when this replica can no longer tell whether it is current. */
+  public void onTick() {
+    if (raft.getLeaderSilenceNanos() > 2 * context.config().electionTimeout().toNanos()) {
+      Failure failure = replica.createUnavailableFailure();
+      groups.values().forEach(group -> group.failSubscriptions(failure, false));
+    }
+  }
+
+  public void close() {
+    Failure failure = replica.createUnavailableFailure();
+    groups.values().forEach(group -> group.failSubscriptions(failure, true));
+    groups.clear();
+    RecordChunk.releaseAll(unpublished);
+    unpublished.clear();
+  }
+
+  /** Reads for a subscriber that is behind. May be called from any thread. */
+  void submitRead(Subscription subscription, long fromOffset) {
+    context.guardedExecutor().execute(() -> {
+      if (!checkOffset(subscription, fromOffset)) {
+        return;
+      }
+      raft.readVisibleEntries(new ReadTarget(ReadTarget.Key.OFFSET, fromOffset), READ_BYTES, entries -> {
+        List<RecordChunk> chunks = entries.stream().filter(entry -> entry.header().type() == EntryType.DATA)
+            .map(entry -> RecordChunk.retainFrom(entry, fromOffset)).toList();
+        long visibleOffset = raft.getWatermarks().getVisible().getOffset();
+        if (!chunks.isEmpty()) {
+          subscription.getEventLoop().execute(() -> subscription.onReadCompleted(chunks, visibleOffset));
+        } else if (checkOffset(subscription, fromOffset)) {
+          // The record exists but is damaged or not stored here, so another replica must serve it.
+          subscription.fail(replica.createUnavailableFailure());
+        }
+      });
+    });
+  }
+
+  /** May be called from any thread. */
+  void submitRemoval(SubscriberGroup group) {
+    context.guardedExecutor().execute(() -> {
+      if (group.countRemoval() == 0) {
+        groups.remove(group.getEventLoop());
+      }
+    });
+  }
+
+  private void startSubscription(Subscription subscription, boolean canServe) {
+    if (!canServe) {
+      subscription.fail(replica.createUnavailableFailure());
+      return;
+    }
+    LogRequest.Subscribe request = subscription.getRequest();
+    long endOffset = raft.getWatermarks().getVisible().getOffset();
+    long startOffset = request.fromOffset() == LogRequest.FROM_END ? endOffset : request.fromOffset();
+    if (startOffset == LogRequest.FROM_FLOOR) {
+      startOffset = raft.getWatermarks().getFloor().offset();
+    }
+    if (startOffset < 0 || (startOffset > endOffset && !request.local())) {
+      subscription.fail(Failure.of(ErrorCode.OFFSET_OUT_OF_RANGE, "offset " + startOffset + " is outside log "
+          + context.descriptor().name() + "; read from an offset between " + raft.getWatermarks().getFloor().offset()
+          + " and " + endOffset));
+    } else if (checkOffset(subscription, startOffset)) {
+      groups.computeIfAbsent(subscription.getEventLoop(), loop -> new SubscriberGroup(this, loop))
+          .addSubscription(subscription, startOffset, endOffset);
+    }
+  }
+
+  private boolean checkOffset(Subscription subscription, long offset) {
+    Optional<Failure> failure = replica.getRetention().checkRead(offset, subscription.getRequest().consumerName());
+    failure.ifPresent(subscription::fail);
+    return failure.isEmpty();
+  }
+}

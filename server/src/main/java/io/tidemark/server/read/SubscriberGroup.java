@@ -1,0 +1,64 @@
+package io.tidemark.server.read;
+
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.transport.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The subscriptions to one replica whose connections share an event loop. */
+final class SubscriberGroup {
+  private final FanOut fanOut;
+  private final EventLoop eventLoop;
+  /** Owned by {@code eventLoop}. */
+  private final Set<Subscription> subscriptions = new LinkedHashSet<>();
+  /** Owned by the replica's event loop, which calls the other methods unless noted. */
+  private int memberCount;
+
+  SubscriberGroup(FanOut fanOut, EventLoop eventLoop) {
+    this.fanOut = fanOut;
+    this.eventLoop = eventLoop;
+  }
+
+  FanOut getFanOut() {
+    return fanOut;
+  }
+
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  void addSubscription(Subscription subscription, long startOffset, long endOffset) {
+    memberCount++;
+    eventLoop.execute(() -> {
+      subscriptions.add(subscription);
+      subscription.start(this, startOffset, endOffset);
+    });
+  }
+
+  /** Called on this group's event loop. */
+  void removeSubscription(Subscription subscription) {
+    subscriptions.remove(subscription);
+    fanOut.submitRemoval(this);
+  }
+
+  int countRemoval() {
+    return --memberCount;
+  }
+
+  void publish(List<RecordChunk> chunks, long visibleOffset) {
+    chunks.forEach(chunk -> chunk.batches().retain());
+    eventLoop.execute(() -> {
+      for (Subscription subscription : subscriptions) {
+        subscription.offerRecords(chunks, visibleOffset);
+      }
+      RecordChunk.releaseAll(chunks);
+    });
+  }
+
+  void failSubscriptions(Failure failure, boolean includeLocal) {
+    eventLoop.execute(() -> subscriptions.stream()
+        .filter(subscription -> includeLocal || !subscription.getRequest().local())
+        .forEach(subscription -> subscription.fail(failure)));
+  }
+}

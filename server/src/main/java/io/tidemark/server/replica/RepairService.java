@@ -1,0 +1,183 @@
+package io.tidemark.server.replica;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.ReadTarget;
+import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeInfo;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Scrubs a replica's segments, and replaces damaged entries and state checkpoints with a peer's identical copy. */
+final class RepairService implements ReplicaService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RepairService.class);
+  private static final int FETCH_BYTES = 4 << 20;
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
+  private static final long SCRUB_PASS_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final int TICKS_PER_SECOND = 10;
+
+  private final ReplicaContext context;
+  private final RaftReplica raft;
+  private final Consumer<String> restartReplica;
+  private final List<NodeInfo> peers;
+  private final Set<LogRequest> pendingFetches = new LinkedHashSet<>();
+
+  private boolean closed;
+  private boolean repairing;
+  private int failedFetchCount;
+  private boolean scrubbing;
+  private long nextScrubIndex;
+  private long nextScrubNanos;
+
+  RepairService(ReplicaContext context, Consumer<String> restartReplica) {
+    this.context = context;
+    this.restartReplica = restartReplica;
+    raft = context.replica().getRaft();
+    peers = context.location().replicas().stream().filter(node -> node.nodeId() != context.config().nodeId()).toList();
+    nextScrubNanos = context.eventLoop().getNanoTime();
+  }
+
+  void addDamagedEntry(long index) {
+    if (index > raft.getCommittedPrefix().index()) {
+      // A peer may hold a different entry at this index. Recovery cuts the log here instead.
+      restartReplica.accept("uncommitted entry " + index + " is damaged");
+    } else if (pendingFetches.add(new LogRequest.FetchEntries(context.descriptor().logId(), index))) {
+      LOGGER.error("log {}: entry {} is damaged; fetching it from a peer", context.descriptor().name(), index);
+    }
+  }
+
+  void addDamagedCheckpoint(long index) {
+    if (pendingFetches.add(new LogRequest.FetchCheckpoint(context.descriptor().logId(), index))) {
+      LOGGER.error("log {}: state checkpoint {} is damaged; fetching it from a peer", context.descriptor().name(),
+          index);
+    }
+  }
+
+  @Override
+  public boolean handleRequest(LogRequest request, ByteBuf payload, Responder responder) {
+    switch (request) {
+      case LogRequest.FetchEntries fetch -> raft.readVisibleEntries(
+          new ReadTarget(ReadTarget.Key.INDEX, fetch.fromIndex()), FETCH_BYTES,
+          entries -> respondWith(entries.stream().map(Entry::retainFrame).toList(), responder));
+      case LogRequest.FetchCheckpoint fetch -> context.store().readCheckpoint(fetch.index(), checkpoint -> respondWith(
+          checkpoint.stream().map(StateCheckpoint.CODEC::encode).map(Unpooled::wrappedBuffer).toList(), responder));
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void onTick() {
+    startRepair();
+    continueScrub();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void respondWith(List<ByteBuf> payload, Responder responder) {
+    responder.respond(payload.isEmpty() ? context.replica().createUnavailableFailure() : Response.DONE, payload);
+  }
+
+  private void startRepair() {
+    pendingFetches.removeIf(this::isObsolete);
+    if (repairing || pendingFetches.isEmpty() || peers.isEmpty()) {
+      return;
+    }
+    repairing = true;
+    LogRequest fetch = pendingFetches.iterator().next();
+    NodeInfo peer = peers.get(Math.floorMod(failedFetchCount, peers.size()));
+    context.client().callNode(peer, fetch, List.of(), FETCH_TIMEOUT, (response, payload) -> {
+      if (closed) {
+        return;
+      }
+      try {
+        if (response instanceof Response.Done && !isObsolete(fetch)) {
+          writeRepair(fetch, payload);
+          return;
+        }
+      } catch (MalformedDataException e) {
+        LOGGER.warn("log {}: node {} sent a damaged repair: {}", context.descriptor().name(), peer.nodeId(),
+            e.toString());
+      }
+      onFetchFailed(fetch);
+    });
+  }
+
+  private void writeRepair(LogRequest fetch, ByteBuf payload) {
+    Runnable onDone = () -> {
+      LOGGER.info("log {}: repaired {}", context.descriptor().name(), fetch);
+      repairing = false;
+      pendingFetches.remove(fetch);
+      startRepair();
+    };
+    if (fetch instanceof LogRequest.FetchEntries(long _, long fromIndex)) {
+      long maxIndex = getLastSealedIndex();
+      List<Entry> entries = Entry.readAll(payload).stream().filter(entry -> entry.getIndex() <= maxIndex).toList();
+      context.store().repairEntries(entries, onDone);
+      // Damage often extends further.
+      nextScrubIndex = Math.min(nextScrubIndex, fromIndex);
+      nextScrubNanos = context.eventLoop().getNanoTime();
+    } else {
+      context.store().repairCheckpoint(StateCheckpoint.CODEC.decode(payload), onDone);
+    }
+  }
+
+  private void onFetchFailed(LogRequest fetch) {
+    repairing = false;
+    if (++failedFetchCount % peers.size() != 0 || !pendingFetches.remove(fetch)) {
+      return;
+    }
+    pendingFetches.add(fetch);
+    if (fetch instanceof LogRequest.FetchEntries(long _, long index)
+        && index > raft.getWatermarks().getVisible().getIndex() && raft.getLeaderId() != 0) {
+      // The peers may have deleted the entry. Without it this replica cannot advance; with a cut log it is sent a
+      // state checkpoint.
+      restartReplica.accept("entry " + index + " is damaged and no peer supplies it");
+    }
+  }
+
+  private boolean isObsolete(LogRequest fetch) {
+    long startIndex = raft.getSegments().getFirstStart().getIndex();
+    return (fetch instanceof LogRequest.FetchEntries entries && entries.fromIndex() <= startIndex)
+        || (fetch instanceof LogRequest.FetchCheckpoint checkpoint && checkpoint.index() < startIndex);
+  }
+
+  private void continueScrub() {
+    long bytesPerTick = Math.min(context.config().scrubBytesPerSecond() / TICKS_PER_SECOND, Integer.MAX_VALUE);
+    long fromIndex = Math.max(nextScrubIndex, raft.getSegments().getFirstStart().getIndex() + 1);
+    long maxIndex = getLastSealedIndex();
+    if (scrubbing || bytesPerTick == 0 || fromIndex > maxIndex
+        || context.eventLoop().getNanoTime() - nextScrubNanos < 0) {
+      return;
+    }
+    scrubbing = true;
+    context.store().scrub(fromIndex, maxIndex, (int) bytesPerTick, nextIndex -> {
+      scrubbing = false;
+      nextScrubIndex = nextIndex;
+      if (nextIndex > maxIndex) {
+        nextScrubIndex = 0;
+        nextScrubNanos = context.eventLoop().getNanoTime() + SCRUB_PASS_INTERVAL_NANOS;
+      }
+    });
+  }
+
+  /** Returns the last entry that is on this disk and can never be replaced. */
+  private long getLastSealedIndex() {
+    return Math.min(raft.getCommittedPrefix().index(), raft.getWatermarks().getDurable().getIndex());
+  }
+}

@@ -1,0 +1,23 @@
+package io.tidemark.server.replica;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.client.internal.AsyncClient;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.replica.Replica;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.storage.ReplicaStore;
+import io.tidemark.transport.EventLoop;
+import java.util.concurrent.Executor;
+
+/**
+ * What a {@link ReplicaService} may use, on {@code eventLoop} only.
+ *
+ * @param client the node's embedded client, which runs on {@code eventLoop}
+ * @param location the log's replicas, for {@code client}
+ * @param guardedExecutor runs a task on {@code eventLoop} unless the replica has stopped; use it to continue after a
+ *        call of {@code client} or a timer
+ */
+public record ReplicaContext(NodeConfig config, LogDescriptor descriptor, Response.LogLocation location,
+    Replica replica, ReplicaStore store, EventLoop eventLoop, Executor guardedExecutor, ByteBufAllocator allocator,
+    AsyncClient client) {}

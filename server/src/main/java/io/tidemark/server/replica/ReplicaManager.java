@@ -1,0 +1,79 @@
+package io.tidemark.server.replica;
+
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.NodeEnvironment;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.shard.Shard;
+import io.tidemark.storage.DataDirectory;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas of a node, by log id. Thread-safe. */
+public final class ReplicaManager {
+  private final NodeConfig config;
+  private final NodeEnvironment environment;
+  private final DataDirectory dataDirectory;
+  private final List<Shard> shards;
+  private final Map<Long, LogReplica> replicas = new ConcurrentHashMap<>();
+  private boolean stopped;
+
+  public ReplicaManager(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory,
+      List<Shard> shards) {
+    this.config = config;
+    this.environment = environment;
+    this.dataDirectory = dataDirectory;
+    this.shards = shards;
+  }
+
+  public NodeConfig getConfig() {
+    return config;
+  }
+
+  /** Returns the shard that owns the log's replica. */
+  public Shard getShard(long logId) {
+    return shards.get((int) (logId % shards.size()));
+  }
+
+  public @Nullable LogReplica findReplica(long logId) {
+    return replicas.get(logId);
+  }
+
+  /** Returns the log's replicas under the addresses at which this node reaches them. */
+  public Response.LogLocation locateForNode(LogDescriptor descriptor) {
+    List<NodeInfo> nodes = config.nodes().stream().filter(node -> descriptor.voters().contains(node.nodeId()))
+        .map(node -> new NodeInfo(node.nodeId(), node.rack(), config.getDialAddress(node))).toList();
+    return new Response.LogLocation(descriptor.logId(), descriptor.name(), nodes, 0);
+  }
+
+  /**
+   * Starts a replica unless it exists.
+   *
+   * @param founding whether the log was created for this process, so that an empty replica has lost nothing
+   */
+  public synchronized void startReplica(LogDescriptor descriptor, boolean founding) {
+    if (!stopped && !replicas.containsKey(descriptor.logId())) {
+      LogReplica replica = new LogReplica(config, environment, dataDirectory, getShard(descriptor.logId()), descriptor,
+          locateForNode(descriptor));
+      replicas.put(descriptor.logId(), replica);
+      replica.start(founding);
+    }
+  }
+
+  /** Stops the replica of a deleted log, if there is one, and removes its files. */
+  public synchronized void deleteReplica(long logId) {
+    LogReplica replica = stopped ? null : replicas.remove(logId);
+    if (replica != null) {
+      replica.delete();
+    }
+  }
+
+  public synchronized CompletableFuture<Void> stopAll() {
+    stopped = true;
+    return CompletableFuture.allOf(replicas.values().stream().map(LogReplica::stop).toArray(CompletableFuture[]::new));
+  }
+}

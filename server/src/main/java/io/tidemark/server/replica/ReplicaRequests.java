@@ -1,0 +1,172 @@
+package io.tidemark.server.replica;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidemark.core.consensus.Leader;
+import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.ReadTarget;
+import io.tidemark.core.replica.Proposal;
+import io.tidemark.core.replica.Replica;
+import io.tidemark.core.watermark.Watermarks;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.server.shard.Shard;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/** Answers the requests to a running replica, other than appends and subscriptions. */
+final class ReplicaRequests {
+  private static final int MAX_COMMAND_BYTES = 64 << 10;
+  private static final int MAX_OPEN_REQUESTS = 65_536;
+
+  /** A request that is answered at the latest when the run ends. */
+  private final class OpenRequest implements Responder {
+    private final Responder target;
+
+    OpenRequest(Responder target) {
+      this.target = target;
+    }
+
+    @Override
+    public void respond(Response response, List<ByteBuf> payload) {
+      context.eventLoop().dispatch(() -> {
+        if (openRequests.remove(this)) {
+          target.respond(response, payload);
+        } else {
+          payload.forEach(ByteBuf::release);
+        }
+      });
+    }
+  }
+
+  private final ReplicaContext context;
+  private final Replica replica;
+  private final RaftReplica raft;
+  private final List<ReplicaService> services;
+  private final Set<OpenRequest> openRequests = new LinkedHashSet<>();
+
+  ReplicaRequests(ReplicaContext context, List<ReplicaService> services) {
+    this.context = context;
+    this.services = services;
+    replica = context.replica();
+    raft = replica.getRaft();
+  }
+
+  void handleRequest(LogRequest request, ByteBuf payload, Responder target) {
+    if (openRequests.size() >= MAX_OPEN_REQUESTS) {
+      target.respond(Failure.of(ErrorCode.OVERLOADED, MAX_OPEN_REQUESTS + " requests are open; retry later"));
+      return;
+    }
+    OpenRequest responder = new OpenRequest(target);
+    openRequests.add(responder);
+    switch (request) {
+      case LogRequest.DescribeReplica _ -> responder.respond(new Response.ReplicaReport(replica.getStatus()));
+      case LogRequest.Control control -> handleControl(control, responder);
+      case LogRequest.TransferLeadership transfer -> responder.respond(transferLeadership(transfer.nodeId()));
+      case LogRequest.Inspect inspect -> raft.addReadBarrier(passed -> {
+        if (passed) {
+          answerQuery(inspect, responder);
+        } else {
+          responder.respond(replica.createUnavailableFailure());
+        }
+      });
+      default -> delegateRequest(request, payload, responder);
+    }
+  }
+
+  /** Fails the open requests with the one code that leaves open whether they took effect. */
+  void close() {
+    List.copyOf(openRequests).forEach(request -> request.respond(replica.createNotLeaderFailure()));
+  }
+
+  private void handleControl(LogRequest.Control control, Responder responder) {
+    Proposal.Control proposal = Proposal.Control.ofRequest(control, responder::respond);
+    try {
+      validateControl(control, proposal.getSize());
+    } catch (IllegalArgumentException e) {
+      responder.respond(Failure.of(ErrorCode.INVALID_ARGUMENT, Objects.requireNonNull(e.getMessage())));
+      return;
+    }
+    if (!offerToServices(control, Unpooled.EMPTY_BUFFER, responder)) {
+      replica.propose(proposal);
+    }
+  }
+
+  private void validateControl(LogRequest.Control control, int encodedBytes) {
+    Names.requireValidText("actor", control.actor());
+    if (encodedBytes > MAX_COMMAND_BYTES) {
+      throw new IllegalArgumentException("a command of " + encodedBytes + " bytes exceeds " + MAX_COMMAND_BYTES);
+    }
+    if (control.command() instanceof Command.OpenSession(String name) && !name.isEmpty()) {
+      Names.requireValidName("session name", name);
+    }
+    if (control.logId() == LogDescriptor.METADATA_LOG_ID && !control.actor().startsWith(Shard.NODE_ACTOR_PREFIX)
+        && !(control.command() instanceof Command.RecordTrustedDisk)) {
+      throw new IllegalArgumentException("only nodes write to log " + context.descriptor().name());
+    }
+  }
+
+  private Response transferLeadership(int nodeId) {
+    Leader leader = raft.getLeader();
+    if (leader == null) {
+      return replica.createNotLeaderFailure();
+    }
+    if (nodeId == context.config().nodeId() || leader.startTransfer(nodeId, "an operator asked for it")) {
+      return Response.DONE;
+    }
+    return Failure.of(ErrorCode.INVALID_ARGUMENT, (nodeId == 0 ? "no node is" : "node " + nodeId + " is not")
+        + " an active, reachable follower of log " + context.descriptor().name() + "; see 'log status'");
+  }
+
+  private void answerQuery(LogRequest.Inspect inspect, Responder responder) {
+    Watermarks watermarks = raft.getWatermarks();
+    switch (inspect.query()) {
+      case Query.GetOffsets _ ->
+          responder.respond(new Response.Offsets(watermarks.getFloor().offset(), watermarks.getVisible().getOffset()));
+      case Query.FindOffset find -> findOffset(find.timeMillis(), responder);
+      case Query.RetentionQuery _ -> delegateRequest(inspect, Unpooled.EMPTY_BUFFER, responder);
+    }
+  }
+
+  private void findOffset(long timeMillis, Responder responder) {
+    LogTail visible = raft.getWatermarks().getVisible().tail();
+    if (timeMillis > visible.timeMillis()) {
+      responder.respond(new Response.OffsetFound(visible.getEndOffset()));
+      return;
+    }
+    raft.readVisibleEntries(new ReadTarget(ReadTarget.Key.TIME, timeMillis), 0, entries -> {
+      if (entries.isEmpty()) {
+        responder.respond(replica.createUnavailableFailure());
+        return;
+      }
+      EntryHeader first = entries.getFirst().header();
+      // If no stored entry is older, deleted records may be as recent as the requested time.
+      boolean oldestStored = first.index() <= raft.getSegments().getFirstStart().getIndex() + 1;
+      long neededOffset = oldestStored ? Math.max(0, first.firstOffset() - 1) : first.firstOffset();
+      Optional<Failure> failure = replica.getRetention().checkRead(neededOffset, "");
+      responder.respond(failure.isPresent() ? failure.get() : new Response.OffsetFound(first.firstOffset()));
+    });
+  }
+
+  private void delegateRequest(LogRequest request, ByteBuf payload, Responder responder) {
+    if (!offerToServices(request, payload, responder)) {
+      responder.respond(
+          Failure.of(ErrorCode.MALFORMED_REQUEST, request.getClass().getSimpleName() + " is not supported"));
+    }
+  }
+
+  private boolean offerToServices(LogRequest request, ByteBuf payload, Responder responder) {
+    return services.stream().anyMatch(service -> service.handleRequest(request, payload, responder));
+  }
+}
