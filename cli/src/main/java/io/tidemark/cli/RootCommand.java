@@ -7,6 +7,8 @@ import io.tidemark.cli.admin.SnapshotCommands;
 import io.tidemark.cli.bench.BenchCommand;
 import io.tidemark.cli.bench.DemoCommand;
 import io.tidemark.cli.cluster.ClusterCommands;
+import io.tidemark.cli.cluster.FormatCommand;
+import io.tidemark.cli.cluster.ServerCommand;
 import io.tidemark.cli.stream.AppendCommand;
 import io.tidemark.cli.stream.ReadCommand;
 import java.nio.file.Path;
@@ -27,6 +29,8 @@ import picocli.CommandLine.ScopeType;
 final class RootCommand {
   private static final List<Class<?>> SUBCOMMANDS = List.of(
       ClusterCommands.class,
+      FormatCommand.class,
+      ServerCommand.class,
       LogCommands.class,
       AppendCommand.class,
       ReadCommand.class,

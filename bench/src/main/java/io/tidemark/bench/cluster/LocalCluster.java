@@ -5,6 +5,7 @@ import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSetting;
+import io.tidemark.server.process.NodeProcess;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -139,6 +140,7 @@ public final class LocalCluster {
       node.kill();
     }
     for (LocalNode node : nodes) {
+      NodeProcess.deleteWitnesses(node.loadConfig());
       deleteRecursively(getNodeDirectory(directory, node.getNodeId()));
     }
     Files.delete(directory.resolve(CLUSTER_FILE));

@@ -1,0 +1,35 @@
+package io.tidemark.cli.cluster;
+
+import io.tidemark.cli.JsonObject;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.process.NodeProcess;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code tidemark server}. */
+@Command(name = "server", description = "Run a node until it receives SIGTERM. It logs to standard error.")
+public final class ServerCommand extends ConfiguredCommand {
+  @Option(names = "--insecure", description = "Allow a non-loopback address, although connections are neither "
+      + "encrypted nor authenticated.")
+  private boolean insecure;
+
+  @Option(names = "--check", description = "Validate the configuration, print the effective settings and exit.")
+  private boolean checkOnly;
+
+  @Override
+  protected void run() throws IOException, InterruptedException {
+    NodeConfig config = loadConfig(insecure);
+    if (checkOnly) {
+      getOutput().printJson(JsonObject.fromRecord(config));
+      return;
+    }
+    try (NodeProcess process = NodeProcess.start(config)) {
+      if (getOutput().isJson()) {
+        getOutput().printJson(describeNode(config));
+        getOutput().flush();
+      }
+      process.awaitTermination();
+    }
+  }
+}

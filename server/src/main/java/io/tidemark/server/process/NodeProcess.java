@@ -1,0 +1,124 @@
+package io.tidemark.server.process;
+
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.tidemark.server.Node;
+import io.tidemark.server.NodeEnvironment;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.storage.MappedWitnessStore;
+import io.tidemark.transport.Network;
+import io.tidemark.transport.netty.NettyNetwork;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node with its threads. It closes when the JVM shuts down, and halts the JVM after a fatal error. */
+public final class NodeProcess implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
+  /** A stalled disk must not keep the process alive; an unfinished stop is as safe as a crash. */
+  private static final long STOP_TIMEOUT_SECONDS = 10;
+
+  private final int nodeId;
+  private final Node node;
+  private final Network network;
+  private final StoragePools pools;
+  private final Thread shutdownHook = new Thread(this::stopNode, "tidemark-shutdown");
+  private final CountDownLatch terminated = new CountDownLatch(1);
+
+  private NodeProcess(int nodeId, Node node, Network network, StoragePools pools) {
+    this.nodeId = nodeId;
+    this.node = node;
+    this.network = network;
+    this.pools = pools;
+  }
+
+  /** Prepares the empty data directory of a founding node; see {@link Node#format}. */
+  public static void format(NodeConfig config) throws IOException {
+    try (var pools = new StoragePools("tidemark-format", failure -> haltProcess(config, failure))) {
+      Node.format(config, pools.createContext(config, UnpooledByteBufAllocator.DEFAULT, createRandom()));
+    }
+  }
+
+  /** Opens the data directory, and returns once the node listens. */
+  public static NodeProcess start(NodeConfig config) throws IOException {
+    String threadNamePrefix = "node-" + config.nodeId();
+    Consumer<Throwable> onFatalError = failure -> haltProcess(config, failure);
+    Network network = NettyNetwork.create(threadNamePrefix, config.eventLoopCount());
+    var pools = new StoragePools(threadNamePrefix, onFatalError);
+    try {
+      var environment = new NodeEnvironment(network,
+          pools.createContext(config, network.getAllocator(), createRandom()),
+          logId -> MappedWitnessStore.open(getWitnessDirectory(config), config.clusterId(), config.nodeId(), logId),
+          createRandom(), onFatalError);
+      var process = new NodeProcess(config.nodeId(), Node.start(config, environment), network, pools);
+      Runtime.getRuntime().addShutdownHook(process.shutdownHook);
+      return process;
+    } catch (IOException | RuntimeException e) {
+      network.close();
+      pools.close();
+      throw e;
+    }
+  }
+
+  /** Deletes this host's witnesses of a cluster whose nodes are all stopped. */
+  public static void deleteWitnesses(NodeConfig config) throws IOException {
+    MappedWitnessStore.deleteCluster(getWitnessDirectory(config), config.clusterId());
+  }
+
+  /** Blocks until the node has stopped. */
+  public void awaitTermination() throws InterruptedException {
+    terminated.await();
+  }
+
+  /** Stops the node, and releases its port and its data directory. */
+  @Override
+  public void close() {
+    stopNode();
+    try {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    } catch (IllegalStateException e) {
+      LOGGER.debug("The JVM is already shutting down", e);
+    }
+  }
+
+  private synchronized void stopNode() {
+    if (terminated.getCount() == 0) {
+      return;
+    }
+    try {
+      node.stop().orTimeout(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+      LOGGER.info("node {} stopped", nodeId);
+    } catch (CompletionException e) {
+      LOGGER.warn("node {} did not stop cleanly within {}s: {}", nodeId, STOP_TIMEOUT_SECONDS,
+          String.valueOf(e.getCause()));
+    } finally {
+      network.close();
+      pools.close();
+      terminated.countDown();
+    }
+  }
+
+  private static Path getWitnessDirectory(NodeConfig config) {
+    return config.witnessDirectory().orElseGet(MappedWitnessStore::getDefaultDirectory);
+  }
+
+  private static RandomGenerator createRandom() {
+    return new SplittableRandom(new SecureRandom().nextLong());
+  }
+
+  /** Skips the shutdown hooks: after a failed flush or a violated invariant, nothing more may be written or sent. */
+  private static void haltProcess(NodeConfig config, Throwable failure) {
+    try {
+      LOGGER.error("node {} halts after a fatal error; remove the cause and start it again", config.nodeId(), failure);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.tidemark.server.process;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.storage.StorageContext;
+import io.tidemark.storage.fs.RealFileSystem;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** The threads on which storage blocks. None is interrupted during a task, since that would close its file. */
+final class StoragePools implements AutoCloseable {
+  /** Each replica has at most one write in progress, so this many logs flush at the same time. */
+  private static final int MAX_WRITE_THREADS = 64;
+  private static final int MAX_MAINTENANCE_THREADS = 4;
+  private static final int MAX_READ_THREADS = 4;
+  private static final long IDLE_SECONDS = 30;
+
+  private final ExecutorService writePool;
+  private final ExecutorService maintenancePool;
+  private final ExecutorService readPool;
+
+  StoragePools(String threadNamePrefix, Consumer<Throwable> onUncaughtException) {
+    writePool = createPool(threadNamePrefix + "-write-", MAX_WRITE_THREADS, onUncaughtException);
+    maintenancePool = createPool(threadNamePrefix + "-maintenance-", MAX_MAINTENANCE_THREADS, onUncaughtException);
+    readPool = createPool(threadNamePrefix + "-read-", MAX_READ_THREADS, onUncaughtException);
+  }
+
+  StorageContext createContext(NodeConfig config, ByteBufAllocator allocator, RandomGenerator random) {
+    return new StorageContext(new RealFileSystem(config.directIo()), writePool, maintenancePool, readPool, allocator,
+        random);
+  }
+
+  /** Lets the queued tasks finish, and drops later ones. */
+  @Override
+  public void close() {
+    writePool.shutdown();
+    maintenancePool.shutdown();
+    readPool.shutdown();
+  }
+
+  /** Creates a pool that uses an idle thread if there is one, then grows to its maximum, and only then queues. */
+  static ExecutorService createPool(String threadNamePrefix, int maxThreads, Consumer<Throwable> onUncaughtException) {
+    // ThreadPoolExecutor grows only when its queue refuses a task.
+    var queue = new LinkedTransferQueue<Runnable>() {
+      @Override
+      public boolean offer(Runnable task) {
+        return tryTransfer(task);
+      }
+    };
+    ThreadFactory threadFactory = Thread.ofPlatform().daemon().name(threadNamePrefix, 0)
+        .uncaughtExceptionHandler((_, failure) -> onUncaughtException.accept(failure)).factory();
+    // The one core thread never exits, so a queued task always finds a thread.
+    return new ThreadPoolExecutor(1, maxThreads, IDLE_SECONDS, TimeUnit.SECONDS, queue, threadFactory, (task, pool) -> {
+      if (!pool.isShutdown()) {
+        queue.put(task);
+      }
+    });
+  }
+}
