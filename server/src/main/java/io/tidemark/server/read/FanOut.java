@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 
 /**
  * The replica's side of its subscriptions. It hands new records once to each event loop that has subscribers, and reads
@@ -27,13 +28,19 @@ public final class FanOut {
   private final Replica replica;
   private final RaftReplica raft;
   private final Map<EventLoop, SubscriberGroup> groups = new LinkedHashMap<>();
+  /** The start times of the reads in progress, oldest first. */
+  private final SequencedMap<Subscription, Long> readStartNanos = new LinkedHashMap<>();
   private List<RecordChunk> unpublished = new ArrayList<>();
   private long publishedOffset;
+  private long lastVisibleIndex;
+  /** When the visible point last advanced, or had nothing committed to advance to. */
+  private long lastProgressNanos;
 
   public FanOut(ReplicaContext context) {
     this.context = context;
     replica = context.replica();
     raft = replica.getRaft();
+    lastProgressNanos = context.eventLoop().getNanoTime();
   }
 
   public void openSubscription(Subscription subscription) {
@@ -65,11 +72,25 @@ public final class FanOut {
     RecordChunk.releaseAll(chunks);
   }
 
-  /** Sends readers elsewhere when this replica can no longer tell whether it is current. */
+  /**
+   * Sends readers elsewhere when this replica cannot tell whether it is current, or when a blocked disk keeps it from
+   * supplying their records. The node still answers pings then, so their clients would wait indefinitely.
+   */
   public void onTick() {
-    if (raft.getLeaderSilenceNanos() > 2 * context.config().electionTimeout().toNanos()) {
+    long now = context.eventLoop().getNanoTime();
+    long visibleIndex = raft.getWatermarks().getVisible().getIndex();
+    if (visibleIndex != lastVisibleIndex || visibleIndex == raft.getWatermarks().getCommit().getIndex()) {
+      lastVisibleIndex = visibleIndex;
+      lastProgressNanos = now;
+    }
+    long staleNanos = Math.max(raft.getLeaderSilenceNanos(), now - lastProgressNanos);
+    if (staleNanos > 2 * context.config().electionTimeout().toNanos()) {
       Failure failure = replica.createUnavailableFailure();
       groups.values().forEach(group -> group.failSubscriptions(failure, false));
+    }
+    while (!readStartNanos.isEmpty()
+        && now - readStartNanos.firstEntry().getValue() > context.config().leaderStallTimeout().toNanos()) {
+      readStartNanos.pollFirstEntry().getKey().fail(replica.createUnavailableFailure());
     }
   }
 
@@ -87,7 +108,9 @@ public final class FanOut {
       if (!checkOffset(subscription, fromOffset)) {
         return;
       }
+      readStartNanos.put(subscription, context.eventLoop().getNanoTime());
       raft.readVisibleEntries(new ReadTarget(ReadTarget.Key.OFFSET, fromOffset), READ_BYTES, entries -> {
+        readStartNanos.remove(subscription);
         List<RecordChunk> chunks = entries.stream().filter(entry -> entry.header().type() == EntryType.DATA)
             .map(entry -> RecordChunk.retainFrom(entry, fromOffset)).toList();
         long visibleOffset = raft.getWatermarks().getVisible().getOffset();
