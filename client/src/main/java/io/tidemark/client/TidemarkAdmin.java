@@ -100,7 +100,7 @@ public final class TidemarkAdmin {
 
   /**
    * Makes recovering replicas active without proof that their disks are current, and records that decision.
-   * Acknowledged records are lost if those disks are not current.
+   * Acknowledged records are lost if those disks are not current. A replica that is rejoining a leader is not trusted.
    *
    * @param nodeIds the replicas to trust; if empty, every reachable replica that is recovering with its data
    * @return the reports of the replicas that were trusted
@@ -121,7 +121,7 @@ public final class TidemarkAdmin {
             : nodeIds.contains(replica.node().nodeId()))
         .map(replica -> client.async.callNode(replica.node(), request, client.timeout)).toList();
     return calls.stream().map(call -> Failures.castResponse(client.await(call), Response.ReplicaReport.class).status())
-        .toList();
+        .filter(status -> status.state() == ReplicaStatus.State.ACTIVE).toList();
   }
 
   /**

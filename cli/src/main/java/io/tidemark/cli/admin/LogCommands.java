@@ -121,7 +121,7 @@ public final class LogCommands {
       List<ReplicaStatus> trusted = client.getAdmin().trustDisks(logName, nodeIds, reason);
       List<Integer> trustedIds = trusted.stream().map(ReplicaStatus::nodeId).toList();
       getOutput().printResult(createResult().put("trusted_node_ids", trustedIds), trusted.isEmpty()
-          ? "No reachable replica is recovering with its data; nothing was trusted."
+          ? "No reachable replica is recovering with its data and without a leader; nothing was trusted."
           : "Trusted the disks of nodes " + trustedIds + ".");
     }
   }

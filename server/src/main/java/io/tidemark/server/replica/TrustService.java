@@ -72,7 +72,9 @@ final class TrustService implements ReplicaService {
   }
 
   private void trustDisk(String actor, String reason) {
-    if (raft.getState() == ReplicaStatus.State.ACTIVE) {
+    // A replica that follows a leader is about to get its proof, and trusting a rolled-back disk can lose records.
+    boolean isRejoining = raft.getLeaderId() != 0 && !raft.isWaitingForSnapshots();
+    if (raft.getState() == ReplicaStatus.State.ACTIVE || isRejoining) {
       return;
     }
     LOGGER.warn("log {}: {} trusts this disk without proof: {}", context.descriptor().name(), actor, reason);
