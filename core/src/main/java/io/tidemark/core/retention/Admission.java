@@ -16,10 +16,11 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
 
   /**
    * Returns why an append that exceeds the refusal threshold is not accepted. It is refused for good only under a
-   * committed decision and while no cut is possible; until then the client retries.
+   * committed decision and if no safe cut makes room; until then the client retries.
    */
   Failure createAppendFailure() {
-    if (data.refusal.isEmpty() || isCutPossible()) {
+    if (data.refusal.isEmpty()
+        || data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition) <= data.budget.getRefusalBytes()) {
       return Failure.of(ErrorCode.OVERLOADED,
           "log '" + data.getLogName() + "' has used its budget and is freeing space; retry the append");
     }
@@ -62,10 +63,6 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   private Optional<ConsumerRecord> findHolder(String name) {
     return Optional.ofNullable(data.consumers.get(name)).filter(consumer -> consumer.isRegistered()
         && segments.findSegment(consumer.getCheckpointOffset()) == segments.findSegment(data.floorOffset));
-  }
-
-  private boolean isCutPossible() {
-    return segments.findSegment(data.getSafeLimit()) > segments.findSegment(data.floorOffset);
   }
 
   private Failure createDiskFull(String consequence) {

@@ -42,11 +42,11 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "budgetBytes=" + command.budgetBytes() + " is outside ["
           + Budget.MIN_BYTES + ", " + Budget.MAX_BYTES + "]");
     }
-    if (command.controllerTerm() < data.controllerTerm) {
-      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "controllerTerm=" + command.controllerTerm()
-          + " is below the term " + data.controllerTerm + " of the controller that last set the budget");
+    if (command.fencingToken() < data.fencingToken) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "fencingToken=" + command.fencingToken()
+          + " is below " + data.fencingToken + ", with which the budget was last set");
     }
-    data.controllerTerm = command.controllerTerm();
+    data.fencingToken = command.fencingToken();
     data.canGrow = command.canGrow();
     changeBudget(command.budgetBytes(), data.budget.settings());
     return new Response.Settings(data.budget.settings(), data.budget.totalBytes());

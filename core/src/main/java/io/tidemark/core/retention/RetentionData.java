@@ -22,7 +22,7 @@ final class RetentionData {
   /** A refusal of appends that is in force, with the facts at its start. */
   record Refusal(long decisionId, long headroomBytes, long bytePosition, long endOffset) {}
 
-  private record Image(long floorOffset, LogSettings settings, long budgetBytes, long controllerTerm, boolean canGrow,
+  private record Image(long floorOffset, LogSettings settings, long budgetBytes, long fencingToken, boolean canGrow,
       boolean deleted, long originTimeMillis, Optional<Refusal> refusal, List<ConsumerRecord> consumers,
       SnapshotCatalog.Image snapshots, DecisionLog.Image decisions) {}
 
@@ -32,7 +32,7 @@ final class RetentionData {
   final DecisionLog decisions;
   long floorOffset;
   Budget budget;
-  long controllerTerm;
+  long fencingToken;
   boolean canGrow;
   boolean deleted;
   /** The time of the first retention entry, or 0. */
@@ -50,7 +50,7 @@ final class RetentionData {
     decisions = new DecisionLog(image.decisions());
     floorOffset = image.floorOffset();
     budget = new Budget(image.budgetBytes(), image.settings());
-    controllerTerm = image.controllerTerm();
+    fencingToken = image.fencingToken();
     canGrow = image.canGrow();
     deleted = image.deleted();
     originTimeMillis = image.originTimeMillis();
@@ -68,7 +68,7 @@ final class RetentionData {
   }
 
   byte[] encode() {
-    return CODEC.encode(new Image(floorOffset, budget.settings(), budget.totalBytes(), controllerTerm, canGrow, deleted,
+    return CODEC.encode(new Image(floorOffset, budget.settings(), budget.totalBytes(), fencingToken, canGrow, deleted,
         originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage()));
   }
 

@@ -42,9 +42,10 @@ public final class RetentionExplainer {
     }
   }
 
-  /** Returns the use of the budget that would remain after a cut to the safe limit. */
-  public long getPinnedBytes() {
-    return getUsedBytes(data.getSafeLimit());
+  public Response.Usage describeUsage() {
+    return new Response.Usage(data.budget.totalBytes(), data.budget.settings().maxBytes(),
+        getUsedBytes(data.floorOffset), getUsedBytes(data.getSafeLimit()), appendBytesPerSecond, data.fencingToken,
+        data.canGrow);
   }
 
   public RetentionExplanation explainRetention() {

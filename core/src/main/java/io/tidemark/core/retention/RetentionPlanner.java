@@ -28,7 +28,7 @@ public final class RetentionPlanner {
   private final RetentionData data;
   private final LeaderFacts facts;
   private final LogExtent extent;
-  /** The end of the log with the waiting append, unless that is so large that no cut should make room for it. */
+  /** The end of the log with the waiting append, unless that is so large that evictions are unlikely to make room. */
   private final long demandBytePosition;
   private final long demandBytes;
 
@@ -37,8 +37,9 @@ public final class RetentionPlanner {
     this.facts = facts;
     extent = facts.extent();
     long blockedBytes = facts.blockedBytePosition() - facts.tailBytePosition();
-    demandBytePosition = facts.tailBytePosition()
-        + (blockedBytes > 0 && blockedBytes <= data.budget.getPercentage(75) ? blockedBytes : 0);
+    boolean canFit = blockedBytes <= data.budget.getPercentage(75) || data.getUsedBytes(extent.segments(),
+        data.getSafeLimit(), facts.blockedBytePosition()) <= data.budget.getRefusalBytes();
+    demandBytePosition = facts.tailBytePosition() + (canFit ? Math.max(0, blockedBytes) : 0);
     demandBytes = getUsedBytes(demandBytePosition);
   }
 
@@ -116,8 +117,7 @@ public final class RetentionPlanner {
   }
 
   private Optional<LeaderCommand> planRefusalStart() {
-    long neededBytes = getUsedBytes(Math.max(facts.tailBytePosition(), facts.blockedBytePosition()));
-    return data.refusal.isEmpty() && neededBytes > data.budget.getRefusalBytes()
+    return data.refusal.isEmpty() && exceedsRefusalThreshold()
         ? Optional.of(new LeaderCommand.StartRefusal(getHeadroomBytes(),
             describeUse() + ", and the next append exceeds the refusal threshold of 95%"))
         : Optional.empty();
@@ -126,10 +126,15 @@ public final class RetentionPlanner {
   /** A refusal ends when space was freed, or when smaller appends show that only an oversized one caused it. */
   private Optional<LeaderCommand> planRefusalEnd() {
     return data.refusal
-        .filter(refusal -> demandBytes <= data.budget.getRefusalBytes()
+        .filter(refusal -> !exceedsRefusalThreshold()
             && (getHeadroomBytes() > refusal.headroomBytes()
                 || !isUnderPressure() && extent.getEndOffset() > refusal.endOffset()))
         .map(_ -> new LeaderCommand.EndRefusal(describeUse() + ", below the refusal threshold of 95%"));
+  }
+
+  private boolean exceedsRefusalThreshold() {
+    return getUsedBytes(Math.max(facts.tailBytePosition(), facts.blockedBytePosition())) > data.budget
+        .getRefusalBytes();
   }
 
   /** Returns the lowest segment start at which a floor brings the log below the eviction threshold. */

@@ -100,12 +100,12 @@ public sealed interface Command {
   /**
    * Sets the log's byte budget, as the controller divided it. Answered with {@link Response.Settings}.
    *
-   * @param controllerTerm the metadata log's term; a log refuses a term below one that it has seen
+   * @param fencingToken rises with every command of every controller; a log refuses one below the last it applied
    * @param canGrow whether the shared space has room, so that the log waits for more before it evicts or refuses
    */
   @WireTag(34)
-  record SetBudget(long budgetBytes, long controllerTerm, boolean canGrow) implements RetentionCommand {
-    /** Creates the command of a sender that has no term. */
+  record SetBudget(long budgetBytes, long fencingToken, boolean canGrow) implements RetentionCommand {
+    /** Creates the command of a sender that has no fencing token. */
     public SetBudget(long budgetBytes) {
       this(budgetBytes, 0, false);
     }

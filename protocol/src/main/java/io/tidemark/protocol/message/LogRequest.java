@@ -1,6 +1,8 @@
 package io.tidemark.protocol.message;
 
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.codec.WireTag;
+import java.util.List;
 
 /** A request to one replica of a log. Each names its response; any may be answered with a {@link Failure}. */
 public sealed interface LogRequest extends Message {
@@ -99,4 +101,28 @@ public sealed interface LogRequest extends Message {
    */
   @WireTag(29)
   record ReadSnapshotChunk(long logId, long snapshotId, long position, int length) implements LogRequest {}
+
+  /** From the leader: the payload is the next part of an upload. Answered with {@link Response.Done}. */
+  @WireTag(40)
+  record CopySnapshotChunk(long logId, long snapshotId, long position) implements LogRequest {}
+
+  /** From the leader: verifies and flushes the copied parts. Answered with {@link Response.SnapshotFlushed}. */
+  @WireTag(41)
+  record FlushSnapshotCopy(long logId, long snapshotId, String sha256) implements LogRequest {}
+
+  /**
+   * From a replica that repairs a snapshot or decision archive. Answered with {@link Response.Done} and as payload
+   * {@link Limits#MAX_SNAPSHOT_CHUNK_BYTES} bytes, or fewer where the blob ends.
+   */
+  @WireTag(42)
+  record ReadBlobChunk(long logId, String name, long position) implements LogRequest {}
+
+  /**
+   * To the leader of the metadata log: makes room for a log that is about to be created. Answered with
+   * {@link Response.SpaceReserved}; the reservation lapses unless the log is created within seconds.
+   *
+   * @param maxBytes the new log's setting, or 0
+   */
+  @WireTag(43)
+  record ReserveSpace(long logId, String name, List<Integer> voters, long maxBytes) implements LogRequest {}
 }

@@ -46,4 +46,8 @@ public sealed interface Query {
   /** Answered with {@link Response.Explanation}. */
   @WireTag(16)
   record ExplainRetention() implements RetentionQuery {}
+
+  /** Answered with {@link Response.Usage}. */
+  @WireTag(17)
+  record GetUsage() implements RetentionQuery {}
 }

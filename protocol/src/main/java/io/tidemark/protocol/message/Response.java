@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Optional;
 
 /** A node's answer. It repeats the request id of the frame that it answers. */
-public sealed interface Response extends Message permits Failure, Response.Done, Response.ClusterDescription,
+public sealed interface Response extends Message
+    permits Failure, Response.SnapshotFlushed, Response.Usage, Response.SpaceReserved,
+    Response.Done, Response.ClusterDescription,
     Response.LogLocation, Response.LogList, Response.Appended, Response.SessionOpened, Response.Subscribed,
     Response.Records, Response.ReplicaReport, Response.Offsets, Response.OffsetFound, Response.Settings,
     Response.ConsumerResult, Response.ConsumerList, Response.Eviction, Response.UploadOpened,
@@ -112,4 +114,21 @@ public sealed interface Response extends Message permits Failure, Response.Done,
 
   @WireTag(121)
   record Explanation(RetentionExplanation explanation) implements Response {}
+
+  /** {@code nonce} identifies the run of the replica that flushed. */
+  @WireTag(150)
+  record SnapshotFlushed(long nonce) implements Response {}
+
+  /**
+   * What the controller needs to divide the shared space.
+   *
+   * @param maxBytes the setting; 0 for a log that shares space
+   * @param pinnedBytes the use that would remain after a cut to the safe limit
+   */
+  @WireTag(151)
+  record Usage(long budgetBytes, long maxBytes, long usedBytes, long pinnedBytes, long appendBytesPerSecond,
+      long fencingToken, boolean canGrow) implements Response {}
+
+  @WireTag(152)
+  record SpaceReserved(long budgetBytes) implements Response {}
 }

@@ -16,6 +16,7 @@ import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.read.FanOut;
 import io.tidemark.server.read.Subscription;
+import io.tidemark.server.retention.RetentionService;
 import io.tidemark.server.shard.PeerLink;
 import io.tidemark.server.shard.Shard;
 import io.tidemark.storage.ReplicaStore;
@@ -64,7 +65,7 @@ final class ReplicaRun implements ReplicaHost {
     ReplicaContext context = new ReplicaContext(config, descriptor, setup.location(), replica, setup.store(), eventLoop,
         task -> eventLoop.execute(() -> runGuarded(task)), getAllocator(), setup.shard().client());
     repairService = new RepairService(context, owner::restart);
-    services = List.of(repairService, new TrustService(context));
+    services = List.of(new RetentionService(context), repairService, new TrustService(context));
     fanOut = new FanOut(context);
     requests = new ReplicaRequests(context, services);
     nextTickNanos = getNanoTime();

@@ -1,0 +1,216 @@
+package io.tidemark.core.retention;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * A division of the nodes' disks between logs, as a pure function of their use.
+ *
+ * <p>
+ * Every log first keeps what it needs of the budget that it has, so that the growth of one log never pushes another
+ * toward eviction. What is left goes to logs below their {@code max-bytes}, then to sharing logs below their need, and
+ * the surplus to all sharing logs by write rate.
+ */
+public final class SpaceDivision {
+  /** A budget that is needed is one of which the pinned bytes take this much, which is below the eviction threshold. */
+  private static final double TARGET_UTILIZATION = 0.8;
+  private static final int LOOKAHEAD_SECONDS = 10;
+  /** An idle log keeps this fraction of an equal share, so that it can take a burst before the next division. */
+  private static final int IDLE_SHARE_DIVISOR = 8;
+  /** With this many logs on a node, a fifth of the surplus stays free, so that most creations shrink no other log. */
+  private static final int MIN_LOG_COUNT_FOR_POOL = 8;
+
+  /**
+   * One log, or one that is about to be created and so has the budget 0.
+   *
+   * @param maxBytes the setting; 0 for a log that shares space
+   * @param occupiedBytes what the log may take until a command changes it: at least its budget and its use
+   * @param peakPinnedBytes the highest recent value of {@code pinnedBytes}
+   */
+  public record Claim(String name, List<Integer> voters, long maxBytes, long budgetBytes, long occupiedBytes,
+      long pinnedBytes, long peakPinnedBytes, long appendBytesPerSecond) {
+    boolean isShared() {
+      return maxBytes == 0;
+    }
+  }
+
+  /**
+   * The outcome for one log.
+   *
+   * @param targetBytes the budget that the log has once all steps are done
+   * @param nextBytes the budget to set now; raising every log to it overcommits no node
+   * @param canGrow whether a later division could give it noticeably more than {@code targetBytes}
+   */
+  public record Allocation(long targetBytes, long nextBytes, boolean canGrow) {}
+
+  private final List<Claim> claims;
+  private final Map<Integer, Long> capacitiesByNodeId;
+  private final long[] neededBytes;
+  private final long[] targetBytes;
+
+  private SpaceDivision(List<Claim> claims, Map<Integer, Long> capacitiesByNodeId) {
+    this.claims = claims;
+    this.capacitiesByNodeId = capacitiesByNodeId;
+    neededBytes = new long[claims.size()];
+    targetBytes = new long[claims.size()];
+  }
+
+  /** Returns the part of a disk that budgets may take. The rest is for the metadata log, indexes and checkpoints. */
+  public static long computeUsableBytes(long diskBytes) {
+    return Math.clamp(diskBytes - diskBytes / 32 - (4 << 20), 0, Budget.MAX_BYTES);
+  }
+
+  /** Returns one allocation per claim, in order. {@code capacitiesByNodeId} has the usable bytes of every voter. */
+  public static List<Allocation> divideSpace(List<Claim> claims, Map<Integer, Long> capacitiesByNodeId) {
+    return new SpaceDivision(claims, capacitiesByNodeId).computeAllocations();
+  }
+
+  private List<Allocation> computeAllocations() {
+    Map<Integer, Long> sharedCounts = sumByNode(index -> claims.get(index).isShared() ? 1 : 0);
+    computeNeeds(sharedCounts);
+    Arrays.setAll(targetBytes, index -> Math.min(claims.get(index).budgetBytes(), neededBytes[index]));
+    fillDeficitsInOrder(false);
+    fillSharedDeficitsEvenly();
+    fillDeficitsInOrder(true);
+    Map<Integer, Long> surplus = computeRoom(index -> targetBytes[index]);
+    long[] potentialBytes = new long[claims.size()];
+    Arrays.setAll(potentialBytes, index -> targetBytes[index] + findMinimum(index, node -> getValue(surplus, node)));
+    distributeSurplus(surplus, sharedCounts);
+    long[] nextBytes = computeNextSteps();
+    return IntStream.range(0, claims.size()).mapToObj(index -> new Allocation(targetBytes[index], nextBytes[index],
+        claims.get(index).isShared() && (potentialBytes[index] > targetBytes[index] + targetBytes[index] / 32
+            || nextBytes[index] < targetBytes[index] - targetBytes[index] / 32)))
+        .toList();
+  }
+
+  private void computeNeeds(Map<Integer, Long> sharedCounts) {
+    Map<Integer, Long> sharedSpace = computeRoom(index -> claims.get(index).maxBytes());
+    for (int index = 0; index < claims.size(); index++) {
+      Claim claim = claims.get(index);
+      if (claim.isShared()) {
+        long equalShare = findMinimum(index, node -> getValue(sharedSpace, node) / getValue(sharedCounts, node));
+        long expectedBytes = addHeadroom(claim.peakPinnedBytes() + claim.appendBytesPerSecond() * LOOKAHEAD_SECONDS);
+        neededBytes[index] = Math.max(Math.max(Budget.MIN_BYTES, addHeadroom(claim.pinnedBytes())),
+            Math.clamp(expectedBytes, equalShare / IDLE_SHARE_DIVISOR, equalShare));
+      } else {
+        neededBytes[index] = claim.maxBytes();
+      }
+    }
+  }
+
+  /** Gives each fixed or each sharing log what it lacks, as far as there is room; earlier claims come first. */
+  private void fillDeficitsInOrder(boolean shared) {
+    Map<Integer, Long> room = computeRoom(index -> targetBytes[index]);
+    for (int index = 0; index < claims.size(); index++) {
+      if (claims.get(index).isShared() == shared) {
+        targetBytes[index] += takeRoom(room, index, neededBytes[index] - targetBytes[index]);
+      }
+    }
+  }
+
+  /** Gives each sharing log what it lacks, or the same fraction of it if a node has too little. */
+  private void fillSharedDeficitsEvenly() {
+    long[] deficits = new long[claims.size()];
+    Arrays.setAll(deficits, index -> claims.get(index).isShared() ? neededBytes[index] - targetBytes[index] : 0);
+    Map<Integer, Long> room = computeRoom(index -> targetBytes[index]);
+    Map<Integer, Long> totals = sumByNode(index -> deficits[index]);
+    for (int index = 0; index < claims.size(); index++) {
+      long deficit = deficits[index];
+      targetBytes[index] += Math.min(deficit,
+          findMinimum(index, node -> scale(getValue(room, node), deficit, getValue(totals, node))));
+    }
+  }
+
+  /** A quarter of the surplus is divided equally, and the rest by write rate. */
+  private void distributeSurplus(Map<Integer, Long> surplus, Map<Integer, Long> sharedCounts) {
+    long meanRate = (long) claims.stream().filter(Claim::isShared).mapToLong(Claim::appendBytesPerSecond).average()
+        .orElse(0);
+    // The constant keeps the traffic of checkpoints and budget commands from deciding between idle logs.
+    IntToLongFunction getWeight = index -> claims.get(index).isShared()
+        ? (64 << 10) + meanRate + 3 * claims.get(index).appendBytesPerSecond()
+        : 0;
+    Map<Integer, Long> totals = sumByNode(getWeight);
+    for (int index = 0; index < claims.size(); index++) {
+      long weight = getWeight.applyAsLong(index);
+      targetBytes[index] += findMinimum(index, node -> {
+        long bytes = scale(getValue(surplus, node), weight, getValue(totals, node));
+        return getValue(sharedCounts, node) >= MIN_LOG_COUNT_FOR_POOL ? bytes - bytes / 5 : bytes;
+      });
+    }
+  }
+
+  /** Grows a log only into space that is free now, and shrinks logs only on nodes that lack such space. */
+  private long[] computeNextSteps() {
+    long[] growthBytes = new long[claims.size()];
+    Arrays.setAll(growthBytes, this::computeWorthwhileGrowth);
+    Map<Integer, Long> demand = sumByNode(index -> claims.get(index).occupiedBytes() + growthBytes[index]);
+    Map<Integer, Long> free = computeRoom(index -> claims.get(index).occupiedBytes());
+    long[] nextBytes = new long[claims.size()];
+    for (int index = 0; index < claims.size(); index++) {
+      Claim claim = claims.get(index);
+      long grantedBytes = takeRoom(free, index, growthBytes[index]);
+      boolean isContended = claim.voters().stream()
+          .anyMatch(node -> getValue(demand, node) > getValue(capacitiesByNodeId, node));
+      nextBytes[index] = isContended && targetBytes[index] < claim.budgetBytes()
+          ? targetBytes[index]
+          : claim.budgetBytes() + grantedBytes;
+    }
+    return nextBytes;
+  }
+
+  /** Small gains beyond the need are skipped, since each costs commands in several logs. */
+  private long computeWorthwhileGrowth(int index) {
+    Claim claim = claims.get(index);
+    long growthBytes = targetBytes[index] - claim.budgetBytes();
+    boolean isWorthwhile = growthBytes > (claim.budgetBytes() < neededBytes[index] ? 0 : claim.budgetBytes() / 4);
+    return isWorthwhile && targetBytes[index] >= Budget.MIN_BYTES ? growthBytes : 0;
+  }
+
+  private Map<Integer, Long> sumByNode(IntToLongFunction getAmount) {
+    Map<Integer, Long> sums = new TreeMap<>();
+    for (int index = 0; index < claims.size(); index++) {
+      long amount = getAmount.applyAsLong(index);
+      claims.get(index).voters()
+          .forEach(node -> sums.merge(node, amount, (sum, next) -> Math.min(Long.MAX_VALUE / 2, sum + next)));
+    }
+    return sums;
+  }
+
+  /** Returns each node's capacity less the amounts of its logs, or 0. */
+  private Map<Integer, Long> computeRoom(IntToLongFunction getAmount) {
+    Map<Integer, Long> room = sumByNode(getAmount);
+    room.replaceAll((node, sum) -> Math.max(0, getValue(capacitiesByNodeId, node) - sum));
+    return room;
+  }
+
+  /** Subtracts up to {@code requestedBytes} from the room on each of a log's nodes, and returns how much. */
+  private long takeRoom(Map<Integer, Long> room, int index, long requestedBytes) {
+    long takenBytes = Math.min(requestedBytes, findMinimum(index, node -> getValue(room, node)));
+    claims.get(index).voters().forEach(node -> room.merge(node, -takenBytes, Long::sum));
+    return takenBytes;
+  }
+
+  private long findMinimum(int index, IntToLongFunction getByNode) {
+    return claims.get(index).voters().stream().mapToLong(getByNode::applyAsLong).min().orElse(0);
+  }
+
+  private static long getValue(Map<Integer, Long> values, int nodeId) {
+    return values.getOrDefault(nodeId, 0L);
+  }
+
+  private static long addHeadroom(long bytes) {
+    return (long) (bytes / TARGET_UTILIZATION);
+  }
+
+  /** Returns {@code amount * part / total}, rounded down, without overflow. */
+  private static long scale(long amount, long part, long total) {
+    return part == 0
+        ? 0
+        : BigInteger.valueOf(amount).multiply(BigInteger.valueOf(part)).divide(BigInteger.valueOf(total)).longValue();
+  }
+}

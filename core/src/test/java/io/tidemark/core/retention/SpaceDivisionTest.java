@@ -1,0 +1,83 @@
+package io.tidemark.core.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.retention.SpaceDivision.Allocation;
+import io.tidemark.core.retention.SpaceDivision.Claim;
+import io.tidemark.protocol.model.LogSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class SpaceDivisionTest {
+  private static final long GIB = 1L << 30;
+  private static final Map<Integer, Long> CAPACITIES = Map.of(1, 100 * GIB, 2, 100 * GIB, 3, 60 * GIB);
+
+  @Test
+  void singleLogGetsTheWholeDiskOnWhichSixHoursOfLagSurvive() {
+    long usableBytes = SpaceDivision.computeUsableBytes(4_000_000_000_000L);
+    Allocation allocation = SpaceDivision.divideSpace(List.of(createClaim(0, 0, 0)), Map.of(1, usableBytes)).getFirst();
+    assertThat(allocation).isEqualTo(new Allocation(usableBytes, usableBytes, false));
+    assertThat(new Budget(usableBytes, LogSettings.DEFAULTS).getEvictionBytes()).isGreaterThan(3_240_000_000_000L);
+  }
+
+  @Test
+  void newFixedLogGetsSpaceOnlyAfterSharingLogHasShrunk() {
+    Claim created = createClaim(40 * GIB, 0, 0);
+    assertThat(SpaceDivision.divideSpace(List.of(createClaim(0, 100 * GIB, GIB), created), CAPACITIES))
+        .extracting(Allocation::nextBytes).containsExactly(60 * GIB, 0L);
+    assertThat(SpaceDivision.divideSpace(List.of(createClaim(0, 60 * GIB, GIB), created), CAPACITIES))
+        .extracting(Allocation::nextBytes).containsExactly(60 * GIB, 40 * GIB);
+  }
+
+  @Test
+  void growingLogTakesUnneededSpaceButNotPinnedSpace() {
+    List<Allocation> allocations = SpaceDivision
+        .divideSpace(List.of(createClaim(0, 60 * GIB, 57 * GIB), createClaim(0, 40 * GIB, 24 * GIB)), CAPACITIES);
+    assertThat(allocations).extracting(Allocation::targetBytes).containsExactly(70 * GIB, 30 * GIB);
+    assertThat(allocations.getLast().canGrow()).isFalse();
+  }
+
+  @Property(tries = 3000)
+  void stepsNeverOvercommitNodeNorSqueezeLogAndThenStop(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Claim> claims = new ArrayList<>();
+    for (int round = 0; round < 12; round++) {
+      claims.replaceAll(claim -> {
+        long pinnedBytes = random.nextLong(claim.budgetBytes() * 95 / 100 + 1);
+        return new Claim("", claim.voters(), claim.maxBytes(), claim.budgetBytes(), claim.budgetBytes(), pinnedBytes,
+            pinnedBytes, random.nextLong(100 << 20));
+      });
+      List<Integer> voters = List.of(List.of(1, 2), List.of(2, 3), List.of(1, 2, 3)).get(random.nextInt(3));
+      claims.add(new Claim("", voters, random.nextInt(4) == 0 ? random.nextLong(GIB, 30 * GIB) : 0, 0, 0, 0, 0, 0));
+      for (int stepCount = 0; applyStep(claims); stepCount++) {
+        assertThat(stepCount).as("steps with claims %s", claims).isLessThan(20);
+      }
+    }
+  }
+
+  private static boolean applyStep(List<Claim> claims) {
+    List<Claim> before = List.copyOf(claims);
+    List<Allocation> allocations = SpaceDivision.divideSpace(before, CAPACITIES);
+    Map<Integer, Long> worstCaseBytes = new TreeMap<>();
+    for (int index = 0; index < before.size(); index++) {
+      Claim claim = before.get(index);
+      long nextBytes = allocations.get(index).nextBytes();
+      assertThat(nextBytes).isGreaterThanOrEqualTo(Math.min(claim.budgetBytes(), claim.pinnedBytes() * 6 / 5));
+      claim.voters().forEach(node -> worstCaseBytes.merge(node, Math.max(nextBytes, claim.budgetBytes()), Long::sum));
+      claims.set(index, new Claim("", claim.voters(), claim.maxBytes(), nextBytes, nextBytes, claim.pinnedBytes(),
+          claim.peakPinnedBytes(), claim.appendBytesPerSecond()));
+    }
+    worstCaseBytes.forEach((node, bytes) -> assertThat(bytes).isLessThanOrEqualTo(CAPACITIES.get(node)));
+    return !claims.equals(before);
+  }
+
+  private static Claim createClaim(long maxBytes, long budgetBytes, long pinnedBytes) {
+    return new Claim("", List.of(1), maxBytes, budgetBytes, budgetBytes, pinnedBytes, pinnedBytes, 0);
+  }
+}

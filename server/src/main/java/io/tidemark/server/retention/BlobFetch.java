@@ -1,0 +1,87 @@
+package io.tidemark.server.retention;
+
+import io.netty.buffer.Unpooled;
+import io.tidemark.core.retention.BlobNames;
+import io.tidemark.protocol.Checksums;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.storage.BlobStore;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * Copies one blob from the peers to this replica. All copies are identical, so after a failure it continues at the same
+ * position on the next peer, and succeeds even if each peer's copy is damaged in a different range.
+ */
+final class BlobFetch {
+  private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(5);
+
+  private final ReplicaAccess replica;
+  private final String name;
+  private final Optional<SnapshotInfo> manifest;
+  private final List<NodeInfo> peers;
+  private final Consumer<Boolean> onDone;
+  private final BlobStore.Writer writer;
+  /** An archive has no digest in the state. It is verified against the hash chain whenever it is read. */
+  private final MessageDigest archiveDigest = Checksums.createSha256();
+  private long position;
+  private int peerIndex;
+  private int consecutiveFailureCount;
+
+  /** {@code onDone} is told whether the blob is now durable here. */
+  BlobFetch(ReplicaAccess replica, String name, Consumer<Boolean> onDone) {
+    this.replica = replica;
+    this.name = name;
+    this.onDone = onDone;
+    OptionalLong snapshotId = BlobNames.parseSnapshotId(name);
+    manifest = snapshotId.isPresent()
+        ? replica.getState().getSnapshots().findSnapshot(snapshotId.getAsLong())
+        : Optional.empty();
+    // The leader is asked last, since it has the most other work.
+    int leaderId = replica.getRaft().getLeaderId();
+    peers = replica.listPeers().stream().sorted(Comparator.comparing(peer -> peer.nodeId() == leaderId)).toList();
+    writer = replica.getBlobStore().createWriter(name);
+  }
+
+  void requestChunk() {
+    if (consecutiveFailureCount >= peers.size() || replica.isBlobObsolete(name)) {
+      writer.abort();
+      onDone.accept(false);
+      return;
+    }
+    replica.callPeer(peers.get(peerIndex), new LogRequest.ReadBlobChunk(replica.getLogId(), name, position), List.of(),
+        CHUNK_TIMEOUT, this::handleResponse);
+  }
+
+  private void handleResponse(Response response, byte[] chunk) {
+    if (response instanceof Failure) {
+      consecutiveFailureCount++;
+      peerIndex = (peerIndex + 1) % peers.size();
+      requestChunk();
+      return;
+    }
+    consecutiveFailureCount = 0;
+    position += chunk.length;
+    if (manifest.isEmpty()) {
+      archiveDigest.update(chunk);
+    }
+    writer.appendChunk(Unpooled.wrappedBuffer(chunk),
+        chunk.length < Limits.MAX_SNAPSHOT_CHUNK_BYTES ? this::commitBlob : this::requestChunk);
+  }
+
+  private void commitBlob() {
+    byte[] sha256 = manifest.map(snapshot -> HexFormat.of().parseHex(snapshot.sha256()))
+        .orElseGet(archiveDigest::digest);
+    writer.commit(sha256, result -> onDone.accept(result == BlobStore.CommitResult.COMMITTED));
+  }
+}

@@ -1,0 +1,131 @@
+package io.tidemark.server.retention;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.core.retention.BlobNames;
+import io.tidemark.core.retention.DecisionLog;
+import io.tidemark.core.retention.RetentionState;
+import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.storage.BlobStore;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes a replica's blobs match its applied state: writes archives, fetches what is missing, deletes what is not. */
+final class BlobKeeper {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlobKeeper.class);
+  private static final long RECONCILE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** The parts of the state that decide which blobs are required. */
+  private record Requirements(List<SnapshotInfo> snapshots, long firstArchiveIndex, long nextArchiveIndex) {}
+
+  private final ReplicaAccess replica;
+  private final SnapshotReceiver receiver;
+  /** Required blobs that are absent or damaged, in the order in which they will be fetched. */
+  private final Set<String> fetchQueue = new LinkedHashSet<>();
+  private final Set<String> damagedNames = new TreeSet<>();
+  private final Set<String> writingArchives = new TreeSet<>();
+  private @Nullable Requirements reconciledRequirements;
+  private long nextReconcileNanos;
+  private long nextFetchNanos;
+  private boolean fetching;
+
+  BlobKeeper(ReplicaAccess replica, SnapshotReceiver receiver) {
+    this.replica = replica;
+    this.receiver = receiver;
+    nextReconcileNanos = replica.getNanoTime();
+    nextFetchNanos = nextReconcileNanos;
+  }
+
+  /**
+   * Stores the archive that the state has filled. It is durable before any later checkpoint, so a replica that applies
+   * the entry which removes those decisions from the state cannot lose them in a crash.
+   */
+  void writeDueArchive() {
+    DecisionLog decisions = replica.getState().getDecisions();
+    if (decisions.isArchiveDue()) {
+      String name = BlobNames.formatArchiveName(decisions.getNextArchiveIndex());
+      if (!replica.getBlobStore().containsBlob(name) && writingArchives.add(name)) {
+        replica.getBlobStore().putBlob(name, decisions.encodeNextArchive(), () -> writingArchives.remove(name));
+      }
+    }
+  }
+
+  boolean holdsRequiredBlobs() {
+    reconcileBlobs();
+    return fetchQueue.stream().allMatch(replica.getBlobStore()::containsBlob);
+  }
+
+  void maintainBlobs() {
+    reconcileBlobs();
+    startFetch();
+  }
+
+  /** Reads part of a blob, and schedules its repair if that part is damaged. */
+  void readBlob(String name, long position, int maxBytes, Consumer<Optional<ByteBuf>> onRead) {
+    boolean wasHeld = replica.getBlobStore().containsBlob(name);
+    replica.getBlobStore().readBlob(name, position, maxBytes, content -> {
+      if (content.isEmpty() && wasHeld) {
+        reportDamage(name);
+      }
+      onRead.accept(content);
+    });
+  }
+
+  void reportDamage(String name) {
+    if (replica.getState().getRequiredBlobNames().contains(name) && damagedNames.add(name)) {
+      fetchQueue.add(name);
+      LOGGER.warn("Blob {} of log {} is damaged; fetching it from peers", name, replica.context().descriptor().name());
+    }
+  }
+
+  private void reconcileBlobs() {
+    RetentionState state = replica.getState();
+    Requirements requirements = new Requirements(state.getSnapshots().listSnapshots(),
+        state.getDecisions().getFirstArchiveIndex(), state.getDecisions().getNextArchiveIndex());
+    if (requirements.equals(reconciledRequirements) && replica.getNanoTime() - nextReconcileNanos < 0) {
+      return;
+    }
+    reconciledRequirements = requirements;
+    nextReconcileNanos = replica.getNanoTime() + RECONCILE_INTERVAL_NANOS;
+    BlobStore store = replica.getBlobStore();
+    Set<String> requiredNames = state.getRequiredBlobNames();
+    fetchQueue.retainAll(requiredNames);
+    damagedNames.retainAll(requiredNames);
+    requiredNames.stream().filter(name -> !store.containsBlob(name)).forEach(fetchQueue::add);
+    store.listBlobs().stream().filter(name -> !requiredNames.contains(name) && replica.isBlobObsolete(name))
+        .forEach(store::deleteBlob);
+  }
+
+  private void startFetch() {
+    fetchQueue.removeIf(name -> replica.getBlobStore().containsBlob(name) && !damagedNames.contains(name));
+    if (fetching || fetchQueue.isEmpty() || replica.getNanoTime() - nextFetchNanos < 0) {
+      return;
+    }
+    fetchQueue.stream().filter(name -> !isArriving(name)).findFirst().ifPresent(name -> {
+      fetching = true;
+      new BlobFetch(replica, name, succeeded -> {
+        fetching = false;
+        if (succeeded) {
+          damagedNames.remove(name);
+        } else if (fetchQueue.remove(name)) {
+          // A blob that no peer can supply goes to the end, so that it does not block the others.
+          fetchQueue.add(name);
+          nextFetchNanos = replica.getNanoTime() + RETRY_DELAY_NANOS;
+        }
+        maintainBlobs();
+      }).requestChunk();
+    });
+  }
+
+  private boolean isArriving(String name) {
+    return writingArchives.contains(name) || BlobNames.parseSnapshotId(name).stream().anyMatch(receiver::isReceiving);
+  }
+}

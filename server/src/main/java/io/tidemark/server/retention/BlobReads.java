@@ -1,0 +1,64 @@
+package io.tidemark.server.retention;
+
+import io.tidemark.core.retention.BlobNames;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.server.replica.Responder;
+import java.util.List;
+import java.util.Locale;
+
+/** Serves the bytes of snapshots to clients, and of any blob to peers, at the pacer's rate. */
+record BlobReads(ReplicaAccess replica, BlobKeeper keeper, TransferPacer pacer) {
+  void readSnapshotChunk(LogRequest.ReadSnapshotChunk request, Responder responder) {
+    String name = BlobNames.formatSnapshotName(request.snapshotId());
+    SnapshotInfo snapshot = replica.getState().getSnapshots().findSnapshot(request.snapshotId()).orElse(null);
+    String subject = "snapshot " + request.snapshotId();
+    if (snapshot == null) {
+      responder.respond(request.snapshotId() <= 0 || replica.isBlobObsolete(name)
+          ? replica.createFailure(ErrorCode.UNKNOWN_SNAPSHOT,
+              subject + " is not retained; see 'tidemark snapshot list'")
+          : replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE, subject + " is not published here yet"));
+    } else if (snapshot.form() != SnapshotInfo.Form.STORED) {
+      responder.respond(replica.createFailure(ErrorCode.INVALID_ARGUMENT,
+          subject + " has the form " + snapshot.form().name().toLowerCase(Locale.ROOT) + " and no stored bytes"));
+    } else if (request.position() < 0 || request.position() > snapshot.sizeBytes() || request.length() < 0
+        || request.length() > Limits.MAX_SNAPSHOT_CHUNK_BYTES) {
+      responder.respond(replica.createFailure(ErrorCode.INVALID_ARGUMENT, "position=" + request.position()
+          + " must be in [0, " + snapshot.sizeBytes() + "] and length=" + request.length() + " in [0, "
+          + Limits.MAX_SNAPSHOT_CHUNK_BYTES + "] for " + subject));
+    } else {
+      sendRange(name, request.position(), request.length(), responder);
+    }
+  }
+
+  void readBlobChunk(LogRequest.ReadBlobChunk request, Responder responder) {
+    if (request.position() < 0) {
+      responder.respond(
+          replica.createFailure(ErrorCode.INVALID_ARGUMENT, "position=" + request.position() + " is negative"));
+    } else {
+      sendRange(request.name(), request.position(), Limits.MAX_SNAPSHOT_CHUNK_BYTES, responder);
+    }
+  }
+
+  private void sendRange(String name, long position, int maxBytes, Responder responder) {
+    if (!replica.getBlobStore().containsBlob(name)) {
+      responder.respond(replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE, Names.quote(name) + " is not here"));
+    } else if (pacer.isSaturated()) {
+      responder.respond(replica.createFailure(ErrorCode.OVERLOADED, "too many snapshot transfers; retry later"));
+    } else {
+      boolean isArchive = BlobNames.parseArchiveIndex(name).isPresent();
+      pacer.scheduleTransfer(isArchive ? 0 : maxBytes, () -> keeper.readBlob(name, position, maxBytes, content -> {
+        if (content.isPresent()) {
+          responder.respond(Response.DONE, List.of(content.get().retain()));
+        } else {
+          responder.respond(replica.createFailure(ErrorCode.CORRUPT_DATA,
+              name + " is damaged or removed at position " + position + "; read it from another replica"));
+        }
+      }));
+    }
+  }
+}

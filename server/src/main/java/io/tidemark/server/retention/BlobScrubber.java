@@ -1,0 +1,53 @@
+package io.tidemark.server.retention;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+
+/** Reads every blob, after each start and then periodically, so that damage is repaired before a reader needs it. */
+final class BlobScrubber {
+  private static final int STEP_BYTES = 256 << 10;
+  private static final long PASS_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  private final ReplicaAccess replica;
+  private final BlobKeeper keeper;
+  private final Deque<String> remainingNames = new ArrayDeque<>();
+  private long position;
+  private long nextStepNanos;
+  private boolean reading;
+
+  BlobScrubber(ReplicaAccess replica, BlobKeeper keeper) {
+    this.replica = replica;
+    this.keeper = keeper;
+    nextStepNanos = replica.getNanoTime();
+  }
+
+  /** Reads at most one step. It waits for a current state, by which the keeper judges whether a blob is required. */
+  void continueScrub() {
+    long bytesPerSecond = replica.context().config().scrubBytesPerSecond();
+    if (reading || bytesPerSecond == 0 || replica.getNanoTime() - nextStepNanos < 0
+        || !replica.getRaft().canServeReads()) {
+      return;
+    }
+    if (remainingNames.isEmpty()) {
+      remainingNames.addAll(replica.getBlobStore().listBlobs().reversed());
+    }
+    if (remainingNames.isEmpty()) {
+      nextStepNanos = replica.getNanoTime() + PASS_INTERVAL_NANOS;
+      return;
+    }
+    reading = true;
+    keeper.readBlob(remainingNames.getFirst(), position, STEP_BYTES, content -> {
+      reading = false;
+      int byteCount = content.map(ByteBuf::readableBytes).orElse(0);
+      position += byteCount;
+      if (byteCount < STEP_BYTES) {
+        remainingNames.removeFirst();
+        position = 0;
+      }
+      nextStepNanos = replica.getNanoTime()
+          + (remainingNames.isEmpty() ? PASS_INTERVAL_NANOS : TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond);
+    });
+  }
+}

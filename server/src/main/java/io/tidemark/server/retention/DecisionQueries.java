@@ -1,0 +1,84 @@
+package io.tidemark.server.retention;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.tidemark.core.retention.BlobNames;
+import io.tidemark.core.retention.DecisionLog;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Decision;
+import io.tidemark.server.replica.Responder;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Finds decision records in the state and in the archives. */
+record DecisionQueries(ReplicaAccess replica, BlobKeeper keeper) {
+  /** Above the size of an archive whose every text has the maximum length. */
+  private static final int MAX_ARCHIVE_BYTES = 8 << 20;
+
+  void listDecisions(long fromId, Responder responder) {
+    DecisionLog log = replica.getState().getDecisions();
+    long archiveIndex = Math.max(log.getFirstArchiveIndex(), DecisionLog.findArchiveIndex(fromId));
+    Consumer<List<Decision>> respond = decisions -> responder.respond(
+        new Response.DecisionList(decisions.stream().filter(decision -> decision.decisionId() >= fromId).toList()));
+    if (archiveIndex < log.getNextArchiveIndex()) {
+      readArchive(archiveIndex, responder, respond);
+    } else {
+      respond.accept(log.listRecent());
+    }
+  }
+
+  void findDecision(long offset, Responder responder) {
+    DecisionLog log = replica.getState().getDecisions();
+    if (offset < 0 || offset >= replica.getState().getFloor().offset()) {
+      responder.respond(new Response.DecisionList(List.of()));
+    } else if (!respondWithCut(log.listRecent(), offset, responder)) {
+      searchArchives(offset, log.getFirstArchiveIndex(), log.getNextArchiveIndex(), responder);
+    }
+  }
+
+  /** Floors rise along the chain, so this is a binary search of the archives in {@code [fromIndex, toIndex)}. */
+  private void searchArchives(long offset, long fromIndex, long toIndex, Responder responder) {
+    if (fromIndex >= toIndex) {
+      responder.respond(replica.createFailure(ErrorCode.INVALID_ARGUMENT, "offset " + offset + " is deleted, and the "
+          + "decision that deleted it has expired; search an earlier export of 'tidemark retention decisions'"));
+      return;
+    }
+    long middleIndex = (fromIndex + toIndex) >>> 1;
+    readArchive(middleIndex, responder, decisions -> {
+      if (offset < decisions.getFirst().previousFloorOffset()) {
+        searchArchives(offset, fromIndex, middleIndex, responder);
+      } else if (!respondWithCut(decisions, offset, responder)) {
+        searchArchives(offset, middleIndex + 1, toIndex, responder);
+      }
+    });
+  }
+
+  private static boolean respondWithCut(List<Decision> decisions, long offset, Responder responder) {
+    List<Decision> cuts = decisions.stream()
+        .filter(decision -> decision.previousFloorOffset() <= offset && offset < decision.floorOffset()).toList();
+    if (!cuts.isEmpty()) {
+      responder.respond(new Response.DecisionList(cuts));
+    }
+    return !cuts.isEmpty();
+  }
+
+  /** Passes a verified archive to {@code onRead}, or answers that the client should ask another replica. */
+  private void readArchive(long archiveIndex, Responder responder, Consumer<List<Decision>> onRead) {
+    String name = BlobNames.formatArchiveName(archiveIndex);
+    keeper.readBlob(name, 0, MAX_ARCHIVE_BYTES, content -> content.flatMap(bytes -> decodeArchive(archiveIndex, bytes))
+        .ifPresentOrElse(onRead, () -> responder.respond(
+            replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE, name + " is being written or repaired"))));
+  }
+
+  private Optional<List<Decision>> decodeArchive(long archiveIndex, ByteBuf bytes) {
+    try {
+      return Optional.of(DecisionLog.decodeArchive(archiveIndex, ByteBufUtil.getBytes(bytes)));
+    } catch (MalformedDataException e) {
+      keeper.reportDamage(BlobNames.formatArchiveName(archiveIndex));
+      return Optional.empty();
+    }
+  }
+}

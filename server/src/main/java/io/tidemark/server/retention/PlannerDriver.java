@@ -1,0 +1,129 @@
+package io.tidemark.server.retention;
+
+import io.tidemark.core.consensus.FollowerStatus;
+import io.tidemark.core.consensus.Leader;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.replica.Proposal;
+import io.tidemark.core.retention.LeaderCommand;
+import io.tidemark.core.retention.RetentionPlanner;
+import io.tidemark.core.retention.RetentionState;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.server.replica.Responder;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** On the leader, runs the {@link RetentionPlanner} and proposes its commands, one at a time. */
+final class PlannerDriver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PlannerDriver.class);
+  /** How long a log that shares space waits for a larger budget. The data path must not depend on the controller. */
+  private static final long BUDGET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final ReplicaAccess replica;
+  private boolean planScheduled;
+  private boolean commandPending;
+  private boolean sealPending;
+  private @Nullable Pressure pressure;
+  private long pendingUploadBytes;
+
+  /** When the log reached the eviction threshold, with the budget that it had; and its end when last seen there. */
+  private record Pressure(long startNanos, long budgetBytes, long endOffset) {}
+
+  PlannerDriver(ReplicaAccess replica) {
+    this.replica = replica;
+  }
+
+  /** Plans after the current task; repeated calls share one plan. */
+  void schedulePlan() {
+    if (!planScheduled && replica.findReadyLeader() != null) {
+      planScheduled = true;
+      replica.scheduleTask(0, () -> {
+        planScheduled = false;
+        runPlanner();
+      });
+    }
+  }
+
+  void runPlanner() {
+    Leader leader = replica.findReadyLeader();
+    RetentionState state = replica.getState();
+    if (leader == null || state.isDeleted()) {
+      pressure = null;
+      return;
+    }
+    if (!commandPending) {
+      RetentionPlanner planner = createPlanner(leader, state.takeBlockedBytePosition());
+      trackPressure(planner.isUnderPressure());
+      planner.planNextCommand().ifPresent(this::proposeCommand);
+    }
+    if (!sealPending && state.getDecisions().isArchiveDue()) {
+      sealPending = true;
+      replica.proposeCommand(new LeaderCommand.SealArchive(state.getDecisions().getNextArchiveIndex()),
+          _ -> sealPending = false);
+    }
+  }
+
+  /** Refuses a command that the budget has no room for, and adds the leader's facts to a trim. */
+  boolean interceptCommand(LogRequest.Control request, Responder responder) {
+    Leader leader = replica.findReadyLeader();
+    if (leader == null || replica.getLogId() == LogDescriptor.METADATA_LOG_ID) {
+      return false;
+    }
+    Optional<Failure> refusal = replica.getState().checkCommand(replica.getRaft().getSegments(),
+        leader.getTail().bytePosition() + pendingUploadBytes, request.command());
+    if (refusal.isPresent()) {
+      responder.respond(refusal.get());
+    } else if (request.command() instanceof Command.Trim trim) {
+      replica.proposeCommand(createPlanner(leader, 0).planTrim(request.actor(), trim.toOffset()), responder::respond);
+    } else if (request.command() instanceof Command.BeginSnapshot begin && begin.sizeBytes() > 0) {
+      // Until it is applied, the reservation is not in the state that the next upload is checked against.
+      pendingUploadBytes += begin.sizeBytes();
+      replica.context().replica().propose(Proposal.Control.ofRequest(request, response -> {
+        pendingUploadBytes -= begin.sizeBytes();
+        responder.respond(response);
+      }));
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void proposeCommand(LeaderCommand command) {
+    Level level = command instanceof LeaderCommand.AdvanceFloor ? Level.DEBUG : Level.WARN;
+    LOGGER.atLevel(level).log("Log {} proposes {}", replica.context().descriptor().name(), command);
+    commandPending = true;
+    replica.proposeCommand(command, _ -> commandPending = false);
+  }
+
+  /** A rejected batch is reported only when it is retried, so pressure ends only with progress or a new budget. */
+  private void trackPressure(boolean isUnderPressure) {
+    long budgetBytes = replica.getState().getBudgetBytes();
+    long endOffset = replica.getVisibleTail().getEndOffset();
+    if (pressure != null
+        && (budgetBytes > pressure.budgetBytes() || !isUnderPressure && endOffset > pressure.endOffset())) {
+      pressure = null;
+    }
+    if (isUnderPressure) {
+      pressure = new Pressure(pressure == null ? replica.getNanoTime() : pressure.startNanos(), budgetBytes, endOffset);
+    }
+  }
+
+  private RetentionPlanner createPlanner(Leader leader, long blockedBytePosition) {
+    Map<Integer, Long> durableOffsets = new TreeMap<>();
+    durableOffsets.put(replica.getNodeId(), replica.getRaft().getWatermarks().getDurable().position().endOffset());
+    for (FollowerStatus follower : leader.getFollowers()) {
+      durableOffsets.put(follower.nodeId(), follower.durable().position().endOffset());
+    }
+    boolean mayAwaitBudget = pressure == null || replica.getState().getBudgetBytes() > pressure.budgetBytes()
+        || replica.getNanoTime() - pressure.startNanos() < BUDGET_TIMEOUT_NANOS;
+    return new RetentionPlanner(replica.getState(), new RetentionPlanner.LeaderFacts(replica.getExtent(),
+        leader.getTail().bytePosition(), blockedBytePosition, durableOffsets, mayAwaitBudget));
+  }
+}

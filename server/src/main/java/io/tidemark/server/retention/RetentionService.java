@@ -1,0 +1,112 @@
+package io.tidemark.server.retention;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.EntryType;
+import io.tidemark.core.retention.RetentionExplainer;
+import io.tidemark.core.retention.RetentionState;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.server.replica.ReplicaContext;
+import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.server.replica.Responder;
+
+/** The retention work of one running replica. It has no thread or clock of its own. */
+public final class RetentionService implements ReplicaService {
+  private final ReplicaAccess replica;
+  private final AppendRateMeter appendRate = new AppendRateMeter();
+  private final PlannerDriver planner;
+  private final SnapshotReceiver receiver;
+  private final UploadCoordinator uploads;
+  private final BlobKeeper keeper;
+  private final BlobScrubber scrubber;
+  private final BlobReads blobReads;
+  private final DecisionQueries decisions;
+
+  public RetentionService(ReplicaContext context) {
+    replica = new ReplicaAccess(context);
+    TransferPacer pacer = new TransferPacer(replica, appendRate);
+    planner = new PlannerDriver(replica);
+    receiver = new SnapshotReceiver(replica);
+    uploads = new UploadCoordinator(replica, receiver, pacer);
+    keeper = new BlobKeeper(replica, receiver);
+    scrubber = new BlobScrubber(replica, keeper);
+    blobReads = new BlobReads(replica, keeper, pacer);
+    decisions = new DecisionQueries(replica, keeper);
+    keeper.writeDueArchive();
+  }
+
+  @Override
+  public boolean handleRequest(LogRequest request, ByteBuf payload, Responder responder) {
+    switch (request) {
+      case LogRequest.Control control -> {
+        return planner.interceptCommand(control, responder);
+      }
+      case LogRequest.Inspect inspect when inspect.query() instanceof Query.RetentionQuery query ->
+          answerQuery(query, responder);
+      case LogRequest.WriteSnapshotChunk write -> uploads.writeChunk(write, payload, responder);
+      case LogRequest.FinishSnapshot finish -> uploads.finishUpload(finish, responder);
+      case LogRequest.CopySnapshotChunk copy ->
+          receiver.writeChunk(copy.snapshotId(), copy.position(), payload, responder::respond);
+      case LogRequest.FlushSnapshotCopy flush -> receiver.flushCopy(flush.snapshotId(), flush.sha256(),
+          responder::respond);
+      case LogRequest.ReadSnapshotChunk read -> blobReads.readSnapshotChunk(read, responder);
+      case LogRequest.ReadBlobChunk read -> blobReads.readBlobChunk(read, responder);
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void onTick() {
+    if (replica.getRaft().canServeReads()) {
+      appendRate.addSample(replica.getNanoTime(), replica.getVisibleTail().bytePosition());
+    } else {
+      appendRate.clearSamples();
+    }
+    planner.runPlanner();
+    uploads.checkUploads();
+    receiver.removeAbandonedCopies();
+    keeper.writeDueArchive();
+    keeper.maintainBlobs();
+    scrubber.continueScrub();
+  }
+
+  /** Plans at every segment start and command, because a small log can pass all its thresholds between two ticks. */
+  @Override
+  public void onEntryApplied(EntryHeader header) {
+    if (header.startsSegment() || header.type() != EntryType.DATA) {
+      keeper.writeDueArchive();
+      planner.schedulePlan();
+    }
+  }
+
+  @Override
+  public boolean isComplete() {
+    return keeper.holdsRequiredBlobs();
+  }
+
+  @Override
+  public void close() {
+    uploads.cancelUploads();
+  }
+
+  private void answerQuery(Query.RetentionQuery query, Responder responder) {
+    RetentionState state = replica.getState();
+    RetentionExplainer explainer = new RetentionExplainer(state, replica.getExtent(),
+        replica.context().eventLoop().getTimeMillis(), appendRate.getBytesPerSecond());
+    switch (query) {
+      case Query.GetSettings _ -> responder.respond(new Response.Settings(state.getSettings(), state.getBudgetBytes()));
+      case Query.ListConsumers _ -> responder.respond(new Response.ConsumerList(explainer.listConsumers()));
+      case Query.ListSnapshots _ -> responder.respond(new Response.SnapshotList(state.getSnapshots().listSnapshots()));
+      case Query.PreviewEviction preview -> responder.respond(explainer.previewEviction(preview.name()));
+      case Query.ExplainRetention _ -> responder.respond(new Response.Explanation(explainer.explainRetention()));
+      case Query.GetUsage _ -> responder.respond(explainer.describeUsage());
+      case Query.ListDecisions list -> decisions.listDecisions(list.fromId(), responder);
+      case Query.FindDecision find -> decisions.findDecision(find.offset(), responder);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package io.tidemark.server.retention;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.core.consensus.Leader;
+import io.tidemark.core.retention.LeaderCommand;
+import io.tidemark.core.retention.SnapshotCatalog;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.server.replica.Responder;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one {@link UploadReplication} per open upload of the current leadership, and aborts every other upload. */
+final class UploadCoordinator {
+  private final ReplicaAccess replica;
+  private final SnapshotReceiver localReceiver;
+  private final TransferPacer pacer;
+  private final Map<Long, UploadReplication> replications = new TreeMap<>();
+  private final Set<Long> abortingIds = new TreeSet<>();
+  private @Nullable Leader leader;
+
+  UploadCoordinator(ReplicaAccess replica, SnapshotReceiver localReceiver, TransferPacer pacer) {
+    this.replica = replica;
+    this.localReceiver = localReceiver;
+    this.pacer = pacer;
+  }
+
+  void writeChunk(LogRequest.WriteSnapshotChunk request, ByteBuf chunk, Responder responder) {
+    findReplication(request.snapshotId(), responder)
+        .ifPresent(replication -> replication.writeChunk(request.position(), chunk, responder));
+  }
+
+  void finishUpload(LogRequest.FinishSnapshot request, Responder responder) {
+    Optional<SnapshotInfo> published = replica.getState().getSnapshots().findSnapshot(request.snapshotId());
+    if (published.isPresent()) {
+      responder.respond(new Response.SnapshotPublished(published.get()));
+    } else {
+      findReplication(request.snapshotId(), responder)
+          .ifPresent(replication -> replication.finishUpload(request.sha256(), responder));
+    }
+  }
+
+  void checkUploads() {
+    updateReplications();
+    if (leader == null || replica.getState().isDeleted()) {
+      return;
+    }
+    replications.values().forEach(UploadReplication::dropSlowReplicas);
+    for (SnapshotCatalog.Upload upload : replica.getState().getSnapshots().listUploads()) {
+      long snapshotId = upload.snapshotId();
+      UploadReplication replication = replications.get(snapshotId);
+      if ((replication == null || replication.isAbandoned()) && abortingIds.add(snapshotId)) {
+        replica.proposeCommand(new LeaderCommand.AbortUpload(snapshotId), _ -> abortingIds.remove(snapshotId));
+      }
+    }
+  }
+
+  void cancelUploads() {
+    replications.values().forEach(upload -> upload.cancelUpload(replica.context().replica().createNotLeaderFailure()));
+    replications.clear();
+  }
+
+  /** Returns the replication of an upload; if there is none, answers the request. */
+  private Optional<UploadReplication> findReplication(long snapshotId, Responder responder) {
+    updateReplications();
+    UploadReplication replication = replications.get(snapshotId);
+    if (replication == null) {
+      responder.respond(leader == null
+          ? replica.context().replica().createNotLeaderFailure()
+          : createUnknownUpload(snapshotId));
+    }
+    return Optional.ofNullable(replication);
+  }
+
+  private void updateReplications() {
+    Leader current = replica.findReadyLeader();
+    if (current != leader) {
+      cancelUploads();
+      leader = current;
+    }
+    if (current == null) {
+      return;
+    }
+    SnapshotCatalog catalog = replica.getState().getSnapshots();
+    for (long snapshotId : List.copyOf(replications.keySet())) {
+      if (catalog.findUpload(snapshotId).isEmpty()) {
+        Objects.requireNonNull(replications.remove(snapshotId)).cancelUpload(createUnknownUpload(snapshotId));
+      }
+    }
+    for (SnapshotCatalog.Upload upload : catalog.listUploads()) {
+      if (upload.term() == replica.getRaft().getTerm()) {
+        replications.computeIfAbsent(upload.snapshotId(),
+            _ -> new UploadReplication(replica, localReceiver, pacer, current, upload));
+      }
+    }
+  }
+
+  private Failure createUnknownUpload(long snapshotId) {
+    return replica.createFailure(ErrorCode.UNKNOWN_SNAPSHOT,
+        "the upload of snapshot " + snapshotId + " was aborted or began under another leader; publish it again");
+  }
+}

@@ -1,0 +1,5 @@
+/** Runs retention on a replica: the planner, queries, and the transfer and repair of snapshots and archives. */
+@NullMarked
+package io.tidemark.server.retention;
+
+import org.jspecify.annotations.NullMarked;
