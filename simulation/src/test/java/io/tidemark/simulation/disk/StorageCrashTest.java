@@ -1,0 +1,140 @@
+package io.tidemark.simulation.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.HardState;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.storage.DataDirectory;
+import io.tidemark.storage.fs.DiskFullException;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+/** Whatever interrupts the storage, it recovers a prefix of its write queue that includes all it reported durable. */
+class StorageCrashTest {
+  private static final int ROUND_COUNT = 4;
+  private static final int STEP_COUNT = 120;
+
+  @Property(tries = 10, shrinking = ShrinkingMode.OFF)
+  void survivesPowerLossAfterEveryFileOperation(@ForAll long seed) throws IOException {
+    boolean crashed = true;
+    for (int operationCount = 0; crashed; operationCount++) {
+      StorageFixture fixture = new StorageFixture(seed);
+      StorageWorkload workload = new StorageWorkload(fixture, seed);
+      fixture.disk.crashAfterOperations(operationCount);
+      workload.runSteps(STEP_COUNT);
+      crashed = fixture.disk.hasCrashed();
+      workload.checkRecovery(fixture.restartHost());
+    }
+  }
+
+  @Property(tries = 150, shrinking = ShrinkingMode.OFF)
+  void survivesRepeatedCrashesIncludingDuringRecovery(@ForAll long seed) throws IOException {
+    RandomGenerator random = new SplittableRandom(seed);
+    StorageFixture fixture = new StorageFixture(seed);
+    StorageWorkload workload = new StorageWorkload(fixture, seed);
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      fixture.disk.crashAfterOperations(random.nextInt(150));
+      workload.runSteps(STEP_COUNT);
+      crashRandomly(fixture, random);
+      fixture.disk.crashAfterOperations(random.nextInt(20));
+      try {
+        fixture.openReplica();
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("simulated crash");
+      }
+      crashRandomly(fixture, random);
+      workload.checkRecovery(fixture.openReplica());
+    }
+  }
+
+  @Property(tries = 150, shrinking = ShrinkingMode.OFF)
+  void recoversOnlyDurableDataAfterFailedFlush(@ForAll long seed) throws IOException {
+    StorageFixture fixture = new StorageFixture(seed);
+    StorageWorkload workload = new StorageWorkload(fixture, seed);
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      workload.runSteps(STEP_COUNT / 2);
+      fixture.disk.failNextFlush();
+      workload.runSteps(Integer.MAX_VALUE);
+      fixture.runAllTasks();
+      assertThat(fixture.failures).singleElement().asString().contains("simulated flush failure");
+      fixture.closeReplica();
+      workload.checkRecovery(fixture.restartProcess());
+      workload.checkRecovery(fixture.restartHost());
+    }
+  }
+
+  @Property(tries = 100, shrinking = ShrinkingMode.OFF)
+  void recoversOnFullDiskAndContinuesOnceSpaceIsFree(@ForAll long seed) throws IOException {
+    StorageFixture fixture = new StorageFixture(seed);
+    StorageWorkload workload = new StorageWorkload(fixture, seed);
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      workload.runSteps(STEP_COUNT / 2);
+      assertThat(fixture.failures).isEmpty();
+      fixture.disk.setCapacityBytes(0);
+      workload.runSteps(Integer.MAX_VALUE);
+      assertThat(fixture.failures).singleElement().isInstanceOf(DiskFullException.class);
+      workload.checkRecovery(round % 2 == 0 ? fixture.restartProcess() : fixture.restartHost());
+      fixture.disk.setCapacityBytes(1L << 32);
+    }
+  }
+
+  @Property(tries = 100, shrinking = ShrinkingMode.OFF)
+  void releasesEverythingWhenClosedWithOperationsInProgress(@ForAll long seed) throws IOException {
+    StorageFixture fixture = new StorageFixture(seed);
+    StorageWorkload workload = new StorageWorkload(fixture, seed);
+    workload.runSteps(STEP_COUNT);
+    Entry entry = StorageFixture.createEntry(LogTail.START, 1, true, 10);
+    fixture.store.repairEntries(List.of(entry), () -> {
+      throw new AssertionError("a callback ran after close");
+    });
+    fixture.closeReplica();
+
+    assertThat(entry.frame().refCnt()).isOne();
+    workload.checkRecovery(fixture.restartProcess());
+  }
+
+  @Test
+  void createsAndDeletesReplicasAtomically() throws IOException {
+    LogDescriptor created = new LogDescriptor(8, "payments", List.of(1), LogSettings.DEFAULTS, 1);
+    for (int run = 0; run < 400; run++) {
+      StorageFixture fixture = new StorageFixture(run);
+      List<Entry> entries = fixture.appendSegments(LogTail.START, 2, 2, 100);
+      fixture.disk.killProcess();
+      DataDirectory directory = fixture.openDirectory();
+      fixture.disk.crashAfterOperations(run % 50);
+      try {
+        directory.createReplica(created, HardState.FOUNDING);
+        directory.deleteReplica(StorageFixture.DESCRIPTOR.logId());
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("simulated crash");
+      }
+      boolean completed = !fixture.disk.hasCrashed();
+      fixture.disk.losePower();
+
+      directory = fixture.openDirectory();
+      List<LogDescriptor> listed = directory.listReplicas();
+      assertThat(!completed || listed.equals(List.of(created))).as("listed %s", listed).isTrue();
+      assertThat(directory.openReplica(created, Runnable::run, fixture).getRecoveredLog().hardState())
+          .isEqualTo(listed.contains(created) ? HardState.FOUNDING : HardState.LOST);
+      assertThat(fixture.restartProcess().tail().getIndex())
+          .isEqualTo(listed.contains(StorageFixture.DESCRIPTOR) ? entries.size() : 0);
+    }
+  }
+
+  private static void crashRandomly(StorageFixture fixture, RandomGenerator random) {
+    if (random.nextBoolean()) {
+      fixture.disk.losePower();
+    } else {
+      fixture.disk.killProcess();
+    }
+  }
+}

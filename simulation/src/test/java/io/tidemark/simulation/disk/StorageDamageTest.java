@@ -1,0 +1,181 @@
+package io.tidemark.simulation.disk;
+
+import static io.tidemark.simulation.disk.StorageFixture.createCheckpoint;
+import static io.tidemark.simulation.disk.StorageFixture.describeEntries;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.HardState;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.RecoveredLog;
+import io.tidemark.core.log.StateCheckpoint;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+/** Damage is reported and repaired, and never served. The log has four segments of ten entries. */
+class StorageDamageTest {
+  private static final int ENTRY_COUNT = 40;
+  private static final int PAYLOAD_BYTES = 30_000;
+  private static final int FRAME_BYTES = EntryHeader.BYTES + PAYLOAD_BYTES;
+
+  private final StorageFixture fixture = new StorageFixture(1);
+  private final List<Entry> entries = fixture.appendSegments(LogTail.START, 4, 10, PAYLOAD_BYTES);
+
+  StorageDamageTest() throws IOException {}
+
+  @Property(tries = 100, shrinking = ShrinkingMode.OFF)
+  void scrubAndRepairRestoreLogAfterRandomDamage(@ForAll long seed) throws IOException {
+    RandomGenerator random = new SplittableRandom(seed);
+    List<Path> sealedFiles = Stream.of(fixture.listFiles(".segment").subList(0, 3), fixture.listFiles(".index"),
+        fixture.listFiles(".checkpoint").subList(0, 2)).flatMap(List::stream).toList();
+    for (Path file : sealedFiles) {
+      switch (random.nextInt(8)) {
+        case 0 -> fixture.disk.delete(file);
+        case 1 -> fixture.disk.flipBit(file, random.nextLong(64));
+        case 2 -> fixture.disk.flipBit(file, random.nextLong(fixture.disk.getFileSize(file)));
+        default -> assertThat(fixture.disk.getFileSize(file)).isPositive();
+      }
+    }
+    if (random.nextBoolean()) {
+      assertThat(fixture.restartProcess().tail().getIndex()).isEqualTo(ENTRY_COUNT);
+    }
+    List<String> readable = fixture.readRange(1, ENTRY_COUNT);
+    assertThat(readable).isEqualTo(describeEntries(entries.subList(0, readable.size())));
+    assertThat(fixture.damagedEntries.isEmpty()).isEqualTo(readable.size() == ENTRY_COUNT);
+
+    // The checkpoint of a segment that was restored in the first pass is found in the second.
+    scrubAndRepairLog();
+    scrubAndRepairLog();
+
+    assertThat(fixture.restartHost().segmentStarts()).extracting(LogTail::getIndex).containsExactly(0L, 10L, 20L, 30L);
+    assertThat(scrubAndRepairLog()).as("repairs after the restart").isZero();
+    assertThat(fixture.readRange(1, ENTRY_COUNT)).isEqualTo(describeEntries(entries));
+    assertThat(fixture.listFiles(".index")).hasSize(3);
+  }
+
+  @Test
+  void readsUpToDamagedEntryAndReportsIt() {
+    fixture.disk.flipBit(fixture.listFiles(".segment").get(1), 2 * FRAME_BYTES + 1000);
+
+    assertThat(fixture.readRange(1, ENTRY_COUNT)).isEqualTo(describeEntries(entries.subList(0, 12)));
+    assertThat(fixture.damagedEntries).containsOnly(13L);
+  }
+
+  @Test
+  void repairsSegmentHeaderWithoutInvalidatingItsFrames() throws IOException {
+    fixture.disk.flipBit(fixture.listFiles(".segment").get(1), 20);
+    fixture.restartProcess();
+
+    assertThat(scrubAndRepairLog()).isOne();
+    assertThat(fixture.readRange(1, ENTRY_COUNT)).isEqualTo(describeEntries(entries));
+  }
+
+  @Test
+  void keepsRepairOfLastEntryWhenLogGrows() throws IOException {
+    fixture.disk.flipBit(fixture.listFiles(".segment").getLast(), 10 * FRAME_BYTES);
+    assertThat(scrubAndRepairLog()).isOne();
+    fixture.store.appendEntry(StorageFixture.createEntry(entries.getLast().header().getTailAfter(), 1, false, 10));
+    fixture.awaitCompletion(fixture.store::flush);
+
+    assertThat(fixture.restartHost().tail().getIndex()).isEqualTo(ENTRY_COUNT + 1);
+  }
+
+  @Test
+  void neverResurrectsEntriesAfterCut() throws IOException {
+    fixture.disk.flipBit(fixture.listFiles(".segment").getLast(), 2 * FRAME_BYTES + 1000);
+    assertThat(fixture.restartProcess().tail().getIndex()).isEqualTo(32);
+    fixture.store.appendEntry(entries.get(32));
+    fixture.awaitCompletion(fixture.store::flush);
+
+    assertThat(fixture.listFiles(".segment").getLast())
+        .matches(file -> fixture.disk.getFileSize(file) < 4 * FRAME_BYTES);
+    assertThat(fixture.restartHost().tail().getIndex()).isEqualTo(33);
+  }
+
+  @Test
+  void recoversFromOlderCheckpointWhenNewestIsDamaged() throws IOException {
+    fixture.disk.flipBit(fixture.listFiles(".checkpoint").getLast(), 30);
+
+    RecoveredLog log = fixture.restartProcess();
+
+    assertThat(log.checkpoint().tail().getIndex()).isEqualTo(20);
+    assertThat(log.tail().getIndex()).isEqualTo(ENTRY_COUNT);
+    assertThat(log.hardState()).isEqualTo(HardState.FOUNDING);
+  }
+
+  @Test
+  void isLostAndEmptyWithoutUsableCheckpoint() throws IOException {
+    fixture.store.deleteSegmentsBefore(entries.get(30).header().getTailBefore());
+    fixture.runAllTasks();
+    fixture.disk.flipBit(fixture.listFiles(".checkpoint").getFirst(), 30);
+
+    assertThat(fixture.restartProcess().tail()).isEqualTo(LogTail.START);
+    assertThat(fixture.restartHost().hardState()).isEqualTo(HardState.LOST);
+    assertThat(fixture.listFiles(".segment")).isEmpty();
+  }
+
+  @Test
+  void keepsVoteWhenEitherCopyOfHardStateIsDamaged() throws IOException {
+    HardState voted = new HardState(9, true, false);
+    fixture.store.saveHardState(voted);
+    fixture.awaitCompletion(fixture.store::flush);
+
+    for (long position : List.of(20L, 4096 + 20L, 20L)) {
+      fixture.disk.flipBit(fixture.listFiles("hard-state").getFirst(), position);
+      assertThat(fixture.restartHost().hardState()).isEqualTo(voted);
+    }
+  }
+
+  @Test
+  void isLostButKeepsLogWhenHardStateIsUnreadable() throws IOException {
+    fixture.disk.flipBit(fixture.listFiles("hard-state").getFirst(), 20);
+    fixture.disk.flipBit(fixture.listFiles("hard-state").getFirst(), 4096 + 20);
+
+    RecoveredLog log = fixture.restartProcess();
+
+    assertThat(log.hardState()).isEqualTo(HardState.LOST);
+    assertThat(log.tail().getIndex()).isEqualTo(ENTRY_COUNT);
+  }
+
+  @Test
+  void skipsReplicaWithDamagedDescriptorUntilItIsOpened() throws IOException {
+    fixture.disk.flipBit(fixture.listFiles("descriptor").getFirst(), 20);
+    fixture.disk.killProcess();
+    assertThat(fixture.openDirectory().listReplicas()).isEmpty();
+
+    assertThat(fixture.restartProcess().tail().getIndex()).isEqualTo(ENTRY_COUNT);
+    fixture.disk.losePower();
+    assertThat(fixture.openDirectory().listReplicas()).containsExactly(StorageFixture.DESCRIPTOR);
+  }
+
+  /** Runs one pass, repairs each reported entry and checkpoint at once, and returns the number of repairs. */
+  private int scrubAndRepairLog() {
+    int repairCount = 0;
+    for (long nextIndex = 1; nextIndex <= ENTRY_COUNT;) {
+      long fromIndex = nextIndex;
+      fixture.damagedEntries.clear();
+      fixture.damagedCheckpoints.clear();
+      nextIndex =
+          fixture.<Long>awaitResult(onResult -> fixture.store.scrub(fromIndex, ENTRY_COUNT, 100_000, onResult::accept));
+      assertThat(nextIndex).isGreaterThan(fromIndex);
+      for (long index : fixture.damagedEntries) {
+        fixture.awaitCompletion(onDone -> fixture.store.repairEntries(List.of(entries.get((int) index - 1)), onDone));
+      }
+      for (long index : fixture.damagedCheckpoints) {
+        StateCheckpoint checkpoint = createCheckpoint(entries.get((int) index).header().getTailBefore());
+        fixture.awaitCompletion(onDone -> fixture.store.repairCheckpoint(checkpoint, onDone));
+      }
+      repairCount += fixture.damagedEntries.size() + fixture.damagedCheckpoints.size();
+    }
+    return repairCount;
+  }
+}
