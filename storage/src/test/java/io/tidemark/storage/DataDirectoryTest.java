@@ -1,0 +1,93 @@
+package io.tidemark.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.tidemark.core.log.HardState;
+import io.tidemark.protocol.Checksums;
+import io.tidemark.storage.fs.RealFileSystem;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A directory serves only the node that it was created for. */
+class DataDirectoryTest {
+  private final StorageContext context = new StorageContext(new RealFileSystem(), _ -> {}, _ -> {}, _ -> {},
+      UnpooledByteBufAllocator.DEFAULT, new SplittableRandom(1));
+
+  @TempDir
+  Path root;
+
+  @Test
+  void createsMissingDirectoryAndRemembersReplicas() throws IOException {
+    try (DataDirectory directory = DataDirectory.open(context, root.resolve("a/b"), "east", 1)) {
+      assertThat(directory.wasEmpty()).isTrue();
+      assertThat(directory.getCapacityBytes()).isPositive();
+      directory.createReplica(RealReplica.DESCRIPTOR, HardState.FOUNDING);
+    }
+    try (DataDirectory directory = DataDirectory.open(context, root.resolve("a/b"), "east", 1)) {
+      assertThat(directory.wasEmpty()).isFalse();
+      assertThat(directory.listReplicas()).containsExactly(RealReplica.DESCRIPTOR);
+      assertThatIOException().isThrownBy(() -> directory.createReplica(RealReplica.DESCRIPTOR, HardState.FOUNDING))
+          .isInstanceOf(FileAlreadyExistsException.class);
+      directory.deleteReplica(RealReplica.DESCRIPTOR.logId());
+      assertThat(root.resolve("a/b/logs")).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void refusesSecondUserUntilClosed() throws IOException {
+    try (DataDirectory directory = DataDirectory.open(context, root, "east", 1)) {
+      assertRefused("east", 1, "in use by another process");
+      assertRefused("east", 1, "in use by another process");
+    }
+    DataDirectory.open(context, root, "east", 1).close();
+  }
+
+  @Test
+  void refusesAnotherClusterOrNode() throws IOException {
+    DataDirectory.open(context, root, "east", 1).close();
+
+    assertRefused("west", 1, "west");
+    assertRefused("east", 2, "belongs to node 1");
+  }
+
+  @Test
+  void refusesForeignDirectoryWithoutChangingIt() throws IOException {
+    Files.writeString(root.resolve("notes.txt"), "text");
+
+    assertRefused("east", 1, "notes.txt");
+    assertThat(root.toFile().list()).containsExactly("notes.txt");
+  }
+
+  @Test
+  void acceptsNewVolume() throws IOException {
+    Files.createDirectory(root.resolve("lost+found"));
+
+    try (DataDirectory directory = DataDirectory.open(context, root, "east", 1)) {
+      assertThat(directory.wasEmpty()).isTrue();
+    }
+  }
+
+  @Test
+  void refusesNewerFormat() throws IOException {
+    DataDirectory.open(context, root, "east", 1).close();
+    ByteBuf identity = Unpooled.wrappedBuffer(Files.readAllBytes(root.resolve("identity")));
+    identity.setInt(8, 2).setInt(0, Checksums.computeCrc(identity, 4, 12 + identity.getInt(12)));
+    Files.write(root.resolve("identity"), identity.array());
+
+    assertRefused("east", 1, "format version 2");
+  }
+
+  private void assertRefused(String clusterId, int nodeId, String reason) {
+    assertThatIOException().isThrownBy(() -> DataDirectory.open(context, root, clusterId, nodeId))
+        .withMessageContaining(reason);
+  }
+}

@@ -1,0 +1,94 @@
+package io.tidemark.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.log.Witness;
+import io.tidemark.core.log.WitnessStore;
+import io.tidemark.protocol.model.LogPosition;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A witness is the last value written during this boot, or absent; never an older one. */
+class MappedWitnessStoreTest {
+  private static final UUID BOOT_ID = new UUID(1, 2);
+
+  @TempDir
+  Path directory;
+
+  @Test
+  void keepsLastWitnessUntilCleared() {
+    WitnessStore store = openStore();
+    assertThat(store.readWitness()).isEmpty();
+    for (int term = 1; term <= 3; term++) {
+      store.writeWitness(createWitness(term));
+      assertThat(openStore().readWitness()).contains(createWitness(term));
+    }
+    assertThat(MappedWitnessStore.open(directory, "../east", 2, 7).readWitness()).isEmpty();
+
+    store.clearWitness();
+    assertThat(openStore().readWitness()).isEmpty();
+  }
+
+  @Test
+  void keepsPreviousWitnessWhenWriteIsInterrupted() {
+    ByteBuffer memory = ByteBuffer.allocateDirect(384);
+    MappedWitnessStore store = new MappedWitnessStore(memory, BOOT_ID);
+    for (int term = 1; term <= 2; term++) {
+      store.writeWitness(createWitness(term));
+      int selector = memory.getInt(0);
+      store.writeWitness(createWitness(9));
+      memory.putLong(128 * memory.getInt(0) + 40, -1).putInt(0, selector);
+
+      assertThat(store.readWitness()).contains(createWitness(term));
+    }
+  }
+
+  @Test
+  void neverFallsBackToOlderWitness() {
+    ByteBuffer memory = ByteBuffer.allocateDirect(384);
+    MappedWitnessStore store = new MappedWitnessStore(memory, BOOT_ID);
+    store.writeWitness(createWitness(1));
+    store.writeWitness(createWitness(2));
+    assertThat(new MappedWitnessStore(memory, new UUID(1, 3)).readWitness()).as("another boot").isEmpty();
+
+    memory.putLong(128 * memory.getInt(0) + 40, -1);
+    assertThat(store.readWitness()).as("a damaged slot").isEmpty();
+  }
+
+  @Test
+  void discardsOldWitnessWhenItCannotBeMaintained() throws IOException {
+    openStore().writeWitness(createWitness(1));
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
+
+    WitnessStore store = openStore();
+    store.writeWitness(createWitness(2));
+    assertThat(store.readWitness()).isEmpty();
+
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    assertThat(openStore().readWitness()).isEmpty();
+  }
+
+  @Test
+  void deletesWitnessesOfLogAndCluster() throws IOException {
+    openStore().writeWitness(createWitness(1));
+    MappedWitnessStore.deleteLog(directory, "../east", 1, 7);
+    assertThat(openStore().readWitness()).isEmpty();
+
+    MappedWitnessStore.deleteCluster(directory, "../east");
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private WitnessStore openStore() {
+    return MappedWitnessStore.open(directory, "../east", 1, 7);
+  }
+
+  private static Witness createWitness(long term) {
+    return new Witness(term, term % 2 == 0, new LogPosition(20, term, 200), new LogPosition(10, 1, 100));
+  }
+}
