@@ -1,0 +1,125 @@
+package io.tidemark.faulttests.run;
+
+import io.tidemark.bench.cluster.LocalCluster;
+import io.tidemark.bench.cluster.LocalNode;
+import io.tidemark.bench.cluster.NodeStatus;
+import io.tidemark.bench.fault.FaultInjector;
+import io.tidemark.bench.workload.Fault;
+import io.tidemark.faulttests.history.Event;
+import io.tidemark.faulttests.history.HistoryWriter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/** Starts faults on given nodes, and records each with the interval during which it was surely in effect. */
+final class FaultActions {
+  private static final int MAJORITY = 3;
+  /** A signal, or bytes that a proxy has already forwarded, can take effect after the call that blocks them. */
+  private static final Duration SETTLE_TIME = Duration.ofMillis(100);
+
+  private final LocalCluster cluster;
+  private final FaultInjector injector;
+  private final HistoryWriter history;
+  private final Consumer<String> progress;
+
+  /** An operation on files or processes. */
+  interface Action {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private interface NodeAction {
+    void run(int nodeId) throws IOException;
+  }
+
+  FaultActions(LocalCluster cluster, FaultInjector injector, HistoryWriter history, Consumer<String> progress) {
+    this.cluster = cluster;
+    this.injector = injector;
+    this.history = history;
+    this.progress = progress;
+  }
+
+  /** Kills the nodes at the same time, runs {@code duringFault}, and restarts them. */
+  void killNodes(String description, List<Integer> nodeIds, Action duringFault)
+      throws IOException, InterruptedException {
+    runInParallel(nodeIds, injector::killNode);
+    recordFault(description + " " + nodeIds, nodeIds.size() >= MAJORITY, duringFault);
+    runInParallel(nodeIds, injector::restartNode);
+  }
+
+  void pauseNodes(List<Integer> nodeIds, Action duringFault) throws IOException, InterruptedException {
+    runInParallel(listRunningNodes(nodeIds), injector::pauseNode);
+    Thread.sleep(SETTLE_TIME);
+    recordFault("pause " + nodeIds, nodeIds.size() >= MAJORITY, duringFault);
+    runInParallel(listRunningNodes(nodeIds), injector::resumeNode);
+  }
+
+  /** Cuts each group off from all other nodes. */
+  void isolateGroups(List<List<Integer>> groups, Fault.Direction direction, boolean majorityDown, Action duringFault)
+      throws IOException, InterruptedException {
+    List<Runnable> healers = groups.stream().map(group -> injector.isolateNodes(group, direction)).toList();
+    Thread.sleep(SETTLE_TIME);
+    recordFault("partition " + groups + " " + direction, majorityDown, duringFault);
+    healers.forEach(Runnable::run);
+  }
+
+  /** With three nodes stalled, an acknowledgement proves that a replica reported an entry before flushing it. */
+  void stallFlushes(List<Integer> nodeIds, Action duringFault) throws IOException, InterruptedException {
+    List<FaultInjector.Stall> stalls = new ArrayList<>();
+    for (int nodeId : nodeIds) {
+      stalls.add(injector.stallFlushes(nodeId));
+    }
+    recordFault("flush stall " + nodeIds, nodeIds.size() >= MAJORITY, duringFault);
+    stalls.forEach(FaultInjector.Stall::end);
+  }
+
+  /** Records each node that exited by itself as a defect, and starts it again. */
+  void restartExitedNodes() throws IOException, InterruptedException {
+    List<String> exits = injector.takeUnexpectedExits();
+    exits.forEach(this::recordDefect);
+    if (!exits.isEmpty()) {
+      runInParallel(cluster.getNodes().stream().map(LocalNode::getNodeId).toList(), injector::restartNode);
+    }
+  }
+
+  void recordDefect(String description) {
+    printProgress(description);
+    history.writeEvent(new Event.Defect(history.measureInstant(), description));
+  }
+
+  void recordFault(String description, boolean majorityDown, Action duringFault)
+      throws IOException, InterruptedException {
+    printProgress(description);
+    long start = history.getTimeMicros();
+    duringFault.run();
+    history.writeEvent(new Event.Fault(history.measureSince(start), description, majorityDown));
+  }
+
+  private void printProgress(String message) {
+    progress.accept(String.format(Locale.ROOT, "%7.1f s  %s", history.getTimeMicros() / 1e6, message));
+  }
+
+  private List<Integer> listRunningNodes(List<Integer> nodeIds) throws IOException {
+    return cluster.getStatus().stream().filter(NodeStatus::isRunning).map(NodeStatus::nodeId).filter(nodeIds::contains)
+        .toList();
+  }
+
+  private static void runInParallel(List<Integer> nodeIds, NodeAction action) throws IOException, InterruptedException {
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (var result : nodeIds.stream().map(nodeId -> executor.submit(() -> {
+        action.run(nodeId);
+        return nodeId;
+      })).toList()) {
+        result.get();
+      }
+    } catch (ExecutionException e) {
+      throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
+    }
+  }
+}

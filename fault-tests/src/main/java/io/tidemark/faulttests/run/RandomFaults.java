@@ -1,0 +1,158 @@
+package io.tidemark.faulttests.run;
+
+import io.tidemark.bench.cluster.LocalCluster;
+import io.tidemark.bench.cluster.NodeStatus;
+import io.tidemark.bench.fault.TemporaryCluster;
+import io.tidemark.bench.workload.Fault;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Injects every kind of fault once in a seeded order, and then repeats. The seed fixes the kinds and durations; the
+ * targets also depend on which node leads.
+ */
+final class RandomFaults {
+  private static final int MIN_FAULT_MILLIS = 300;
+  private static final int MAX_FAULT_MILLIS = 2_000;
+  private static final int LONG_FAULT_MILLIS = 6_000;
+  private static final int MAX_GAP_MILLIS = 1_000;
+  private static final int MAJORITY = 3;
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
+
+  private final LocalCluster cluster;
+  private final FaultActions actions;
+  private final DiskFaults diskFaults;
+  private final PowerLossDisks disks;
+  private final ClusterMonitor monitor;
+  private final List<NodeStatus> nodes;
+
+  RandomFaults(TemporaryCluster temporaryCluster, FaultActions actions, PowerLossDisks disks, ClusterMonitor monitor)
+      throws IOException {
+    cluster = temporaryCluster.getCluster();
+    diskFaults = new DiskFaults(cluster, temporaryCluster.getFaults());
+    nodes = cluster.getStatus();
+    this.actions = actions;
+    this.disks = disks;
+    this.monitor = monitor;
+  }
+
+  /** Returns after {@code duration} with all faults ended, or earlier if the cluster does not recover from one. */
+  void injectFaults(List<FaultKind> kinds, long seed, Duration duration) throws IOException, InterruptedException {
+    SplittableRandom seeds = new SplittableRandom(seed);
+    List<FaultKind> remainingKinds = new ArrayList<>();
+    long endNanos = System.nanoTime() + duration.toNanos();
+    while (System.nanoTime() - endNanos < 0) {
+      if (remainingKinds.isEmpty()) {
+        remainingKinds.addAll(kinds);
+        Collections.shuffle(remainingKinds, seeds);
+      }
+      SplittableRandom random = seeds.split();
+      Thread.sleep(random.nextInt(MAX_GAP_MILLIS));
+      actions.restartExitedNodes();
+      diskFaults.updateNodes(monitor.findActiveNodes());
+      injectOverlappingFaults(remainingKinds.removeLast(), random.split());
+      // Sometimes the next fault hits while nodes are still electing a leader or recovering.
+      int requiredNodeCount = List.of(0, MAJORITY, MAJORITY, nodes.size()).get(random.nextInt(4));
+      if (requiredNodeCount > 0 && !waitForRecovery(requiredNodeCount)) {
+        return;
+      }
+    }
+    waitForRecovery(nodes.size());
+  }
+
+  private boolean waitForRecovery(int nodeCount) throws IOException, InterruptedException {
+    boolean recovered = monitor.waitUntilActive(nodeCount, RECOVERY_TIMEOUT);
+    if (!recovered) {
+      actions.recordDefect("no leader with " + nodeCount + " active nodes within " + RECOVERY_TIMEOUT
+          + " after all faults ended:\n" + monitor.describeLogs());
+    }
+    actions.restartExitedNodes();
+    return recovered;
+  }
+
+  /** Half of the faults happen while one follower is already killed, paused, cut off or stalled, and so is behind. */
+  private void injectOverlappingFaults(FaultKind kind, SplittableRandom random)
+      throws IOException, InterruptedException {
+    List<Integer> nodeIds = new ArrayList<>(nodes.stream().map(NodeStatus::nodeId).toList());
+    Collections.shuffle(nodeIds, random);
+    int leaderIndex = nodeIds.indexOf(monitor.findLeader());
+    Collections.swap(nodeIds, 0, Math.max(0, leaderIndex));
+    List<Integer> follower = List.of(nodeIds.getLast());
+    FaultActions.Action delayedFault = () -> {
+      Thread.sleep(random.nextInt(MAX_GAP_MILLIS));
+      injectFault(kind, nodeIds, random);
+    };
+    switch (random.nextInt(8)) {
+      case 0 -> actions.killNodes("kill", follower, delayedFault);
+      case 1 -> actions.pauseNodes(follower, delayedFault);
+      case 2 -> actions.isolateGroups(List.of(follower), Fault.Direction.BOTH, false, delayedFault);
+      case 3 -> actions.stallFlushes(follower, delayedFault);
+      default -> injectFault(kind, nodeIds, random);
+    }
+  }
+
+  /** {@code nodeIds} has the leader first, and the other nodes in random order. */
+  private void injectFault(FaultKind kind, List<Integer> nodeIds, SplittableRandom random)
+      throws IOException, InterruptedException {
+    // A long fault outlasts the leader's stall timeout, and leaves a replica behind the floor.
+    int durationMillis =
+        random.nextInt(MIN_FAULT_MILLIS, random.nextInt(6) == 0 ? LONG_FAULT_MILLIS : MAX_FAULT_MILLIS);
+    FaultActions.Action sleep = () -> Thread.sleep(durationMillis);
+    List<Integer> leader = nodeIds.subList(0, 1);
+    // With the leader left out, it has to notice by itself that it has no majority.
+    List<Integer> rotated = new ArrayList<>(nodeIds);
+    Collections.rotate(rotated, random.nextBoolean() ? 0 : -1);
+    List<Integer> three = rotated.subList(0, MAJORITY);
+    switch (kind) {
+      case KILL_LEADER -> actions.killNodes("kill leader", leader, sleep);
+      case KILL_RACK -> actions.killNodes("kill rack",
+          listRacks().stream().filter(rack -> rack.contains(rotated.getFirst())).findAny().orElseThrow(), sleep);
+      case KILL_THREE -> actions.killNodes("kill", three, sleep);
+      case KILL_ALL -> actions.killNodes("kill", nodeIds, sleep);
+      case PAUSE_LEADER -> actions.pauseNodes(leader, sleep);
+      case PAUSE_THREE -> actions.pauseNodes(three, sleep);
+      case PARTITION_MINORITY -> actions.isolateGroups(List.of(nodeIds.subList(0, 2)), Fault.Direction.BOTH, false,
+          sleep);
+      case PARTITION_ONE_WAY -> actions.isolateGroups(List.of(leader),
+          random.nextBoolean() ? Fault.Direction.INBOUND : Fault.Direction.OUTBOUND, false, sleep);
+      case PARTITION_RACKS -> actions.isolateGroups(listRacks(), Fault.Direction.BOTH, true, sleep);
+      case STALL_LEADER -> actions.stallFlushes(leader, sleep);
+      case STALL_THREE -> actions.stallFlushes(three, sleep);
+      case EMPTY_DISK, RESTORE_OLD_DISK, CORRUPT_FILES -> damageDisks(kind, rotated, random, sleep);
+      case POWER_LOSS_ONE -> losePower(rotated.subList(0, 1), sleep);
+      case POWER_LOSS_ALL -> losePower(nodeIds, sleep);
+    }
+  }
+
+  private void damageDisks(FaultKind kind, List<Integer> candidates, SplittableRandom random, FaultActions.Action sleep)
+      throws IOException, InterruptedException {
+    List<Integer> nodeIds = diskFaults.selectNodes(kind, candidates, 1 + random.nextInt(2));
+    actions.killNodes("kill", nodeIds, () -> {
+      for (int nodeId : nodeIds) {
+        String positions = String.join(" ", diskFaults.damageDisk(kind, nodeId, random));
+        actions.recordFault(kind.name().toLowerCase(Locale.ROOT) + " on node " + nodeId + " " + positions, false,
+            () -> disks.flushDisk(nodeId));
+      }
+      sleep.run();
+    });
+  }
+
+  private void losePower(List<Integer> nodeIds, FaultActions.Action sleep) throws IOException, InterruptedException {
+    actions.killNodes("power loss", nodeIds, () -> {
+      disks.losePower(nodeIds.stream().map(cluster::getNode).toList());
+      sleep.run();
+    });
+  }
+
+  private List<List<Integer>> listRacks() {
+    return List.copyOf(nodes.stream().collect(Collectors.groupingBy(NodeStatus::rack, TreeMap::new,
+        Collectors.mapping(NodeStatus::nodeId, Collectors.toList()))).values());
+  }
+}

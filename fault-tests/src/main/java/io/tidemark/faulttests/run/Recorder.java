@@ -1,0 +1,152 @@
+package io.tidemark.faulttests.run;
+
+import io.tidemark.client.AppendException;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.ConsumerRegistration;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.faulttests.history.Event;
+import io.tidemark.faulttests.history.HistoryWriter;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.model.NodeInfo;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Runs the workload against a cluster and writes its history. Workers retry through outages of any length. */
+final class Recorder {
+  /** The short timeout ends in an election or outage, which yields refused records and unknown outcomes. */
+  private static final Duration SHORT_APPEND_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration LONG_APPEND_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
+  private static final int PRODUCER_COUNT = 4;
+  private static final Map<String, Integer> CHECKPOINT_GAPS_MILLIS = Map.of("auditor", 300, "indexer", 3_000);
+
+  private final Workload workload;
+  private final HistoryWriter history;
+  private final RetentionOperator operator;
+  private final List<Thread> threads = new ArrayList<>();
+  private List<Integer> nodeIds = List.of();
+  private volatile boolean running = true;
+
+  Recorder(Workload workload, HistoryWriter history) {
+    this.workload = workload;
+    this.history = history;
+    operator = new RetentionOperator(workload);
+  }
+
+  /** Creates the log and its consumers, and starts the load. The cluster has to stay available until this returns. */
+  void startLoad() {
+    try (TidemarkClient client = TidemarkClient.connect(workload.bootstrap(),
+        ClientOptions.builder().requestTimeout(workload.finalTimeout()).build())) {
+      nodeIds = client.getAdmin().createLog(workload.logName(), workload.getLogSettings()).replicas().stream()
+          .map(NodeInfo::nodeId).sorted().toList();
+      history.writeEvent(new Event.Begin(history.measureInstant(), Event.FORMAT_VERSION, history.getOriginEpochMicros(),
+          workload.logName(), nodeIds, Workload.REQUIRED_KIND));
+      for (String name : CHECKPOINT_GAPS_MILLIS.keySet()) {
+        long start = history.getTimeMicros();
+        client.getAdmin().registerConsumer(workload.logName(), ConsumerRegistration.fromOffset(name, 0));
+        history.writeEvent(new Event.Register(history.measureSince(start), name, 0, false));
+      }
+    }
+    for (int index = 0; index < PRODUCER_COUNT; index++) {
+      startWorker("producer" + index, index % 2 == 0 ? SHORT_APPEND_TIMEOUT : LONG_APPEND_TIMEOUT,
+          new Producer(index < 2 ? "" : "outbox-" + index, (double) workload.recordsPerSecond() / PRODUCER_COUNT));
+    }
+    Map<String, Worker> workers = new HashMap<>();
+    for (int nodeId : nodeIds) {
+      workers.put("follower" + nodeId, Readers.createFollower(nodeId));
+      workers.put("probe" + nodeId, Readers.createProbe(nodeId));
+    }
+    CHECKPOINT_GAPS_MILLIS.forEach((name, gapMillis) -> workers.put(name, new CheckpointingConsumer(name, gapMillis)));
+    workers.put("offsets", Readers.createOffsetQuery());
+    workers.put("scanner", Readers.createScanner(nodeIds));
+    workers.put("lagging", new LaggingConsumer());
+    workers.put("restoring", new RestoringConsumer(nodeIds));
+    workers.put("operator", operator);
+    workers.forEach((name, worker) -> startWorker(name, LONG_APPEND_TIMEOUT, worker));
+  }
+
+  /** Stops the load, waits for the cluster to serve, and reads its final state from every node. */
+  void finishHistory() throws InterruptedException {
+    running = false;
+    Instant stopDeadline = Instant.now().plus(STOP_TIMEOUT);
+    for (Thread thread : threads) {
+      if (!thread.join(Duration.between(Instant.now(), stopDeadline))) {
+        recordDefect(thread.getName() + " did not stop within " + STOP_TIMEOUT + ": "
+            + Arrays.toString(thread.getStackTrace()));
+      }
+    }
+    long deadlineNanos = System.nanoTime() + workload.finalTimeout().toNanos();
+    try (RecordingClient client = new RecordingClient("final", workload, history, LONG_APPEND_TIMEOUT)) {
+      Map<String, Runnable> steps = new LinkedHashMap<>();
+      // The commit of a new entry also decides every entry that an earlier leader left uncommitted.
+      steps.put("append", () -> appendFinalRecord(client));
+      steps.put("read below the floor", () -> new RestoringConsumer(nodeIds).readBelowFloor(client));
+      nodeIds.forEach(nodeId -> steps.put("read from node " + nodeId, () -> client.recordResult(
+          () -> client.readToEnd(nodeId, false), (time, endOffset) -> new Event.FinalRead(time, nodeId, endOffset))));
+      steps.put("fetch of snapshots",
+          () -> client.listSnapshots().forEach(snapshot -> client.fetchSnapshot(snapshot, false)));
+      steps.put("read of decisions", () -> client.readDecisions(1));
+      for (Map.Entry<String, Runnable> step : steps.entrySet()) {
+        retryUntil(deadlineNanos, client, step.getKey(), step.getValue());
+      }
+    }
+    history.writeEvent(new Event.End(history.measureInstant()));
+  }
+
+  /** A stopped worker may have left the log full, which is correct behaviour and must not fail the run. */
+  private void appendFinalRecord(RecordingClient client) {
+    try {
+      new Producer("", 0).appendOnce(client);
+    } catch (AppendException e) {
+      if (e.getCode() == ErrorCode.DISK_FULL) {
+        client.admin.updateSettings(client.logName, Map.of("max-bytes", Long.toString(2 * workload.getBudgetBytes())));
+      }
+      throw e;
+    }
+  }
+
+  private void retryUntil(long deadlineNanos, RecordingClient client, String description, Runnable step)
+      throws InterruptedException {
+    while (true) {
+      try {
+        step.run();
+        return;
+      } catch (TidemarkException e) {
+        client.recordFailure(e);
+        if (System.nanoTime() - deadlineNanos > 0) {
+          recordDefect("the final " + description + " did not succeed within " + workload.finalTimeout() + ": " + e);
+          return;
+        }
+        Thread.sleep(RecordingClient.POLL_TIMEOUT);
+      }
+    }
+  }
+
+  private void startWorker(String name, Duration appendTimeout, Worker worker) {
+    threads.add(Thread.ofPlatform().name(name).daemon().start(() -> {
+      try (RecordingClient client = new RecordingClient(name, workload, history, appendTimeout)) {
+        while (running) {
+          try {
+            worker.runStep(client, () -> running);
+          } catch (TidemarkException e) {
+            client.recordFailure(e);
+            Thread.sleep(RecordingClient.POLL_TIMEOUT);
+          }
+        }
+      } catch (InterruptedException | RuntimeException e) {
+        recordDefect(name + " stopped with " + e + " at " + Arrays.toString(e.getStackTrace()));
+      }
+    }));
+  }
+
+  private void recordDefect(String description) {
+    history.writeEvent(new Event.Defect(history.measureInstant(), description));
+  }
+}

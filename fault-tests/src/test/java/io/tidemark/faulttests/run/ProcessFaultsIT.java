@@ -1,0 +1,39 @@
+package io.tidemark.faulttests.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.bench.fault.TemporaryCluster;
+import io.tidemark.faulttests.history.Event;
+import io.tidemark.faulttests.history.History;
+import io.tidemark.faulttests.history.HistoryChecker;
+import io.tidemark.faulttests.history.Report;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the packaged server. A failure keeps the history and the nodes' logs in the directory that it names. */
+class ProcessFaultsIT {
+  private static final List<FaultKind> KINDS = List.of(FaultKind.KILL_LEADER, FaultKind.KILL_ALL,
+      FaultKind.PAUSE_LEADER, FaultKind.PARTITION_ONE_WAY, FaultKind.PARTITION_RACKS, FaultKind.STALL_THREE,
+      FaultKind.EMPTY_DISK, FaultKind.RESTORE_OLD_DISK, FaultKind.CORRUPT_FILES);
+
+  @Test
+  void keepsEveryPromiseWhileProcessesAndDisksFail(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+      throws Exception {
+    List<String> progress = new ArrayList<>();
+    LocalRun run = new LocalRun(directory, TemporaryCluster.findFreeBasePort(5), 1, Duration.ofSeconds(30), 500, KINDS,
+        progress::add);
+
+    run.recordHistory();
+
+    History history = History.readFile(run.getHistoryFile());
+    Report report = HistoryChecker.checkHistory(history);
+    assertThat(report.getViolatedPromises())
+        .as("%s%n%s%n%s", directory, String.join("\n", progress), report.formatText()).isEmpty();
+    assertThat(history.listEvents(Event.Fault.class)).anyMatch(Event.Fault::majorityDown);
+  }
+}
