@@ -43,12 +43,15 @@ final class RandomFaults {
     this.monitor = monitor;
   }
 
-  /** Returns after {@code duration} with all faults ended, or earlier if the cluster does not recover from one. */
+  /**
+   * Returns with all faults ended, once {@code duration} has passed and each kind was injected, or earlier if the
+   * cluster does not recover from a fault.
+   */
   void injectFaults(List<FaultKind> kinds, long seed, Duration duration) throws IOException, InterruptedException {
     SplittableRandom seeds = new SplittableRandom(seed);
     List<FaultKind> remainingKinds = new ArrayList<>();
     long endNanos = System.nanoTime() + duration.toNanos();
-    while (System.nanoTime() - endNanos < 0) {
+    for (int count = 0; count < kinds.size() || System.nanoTime() - endNanos < 0; count++) {
       if (remainingKinds.isEmpty()) {
         remainingKinds.addAll(kinds);
         Collections.shuffle(remainingKinds, seeds);

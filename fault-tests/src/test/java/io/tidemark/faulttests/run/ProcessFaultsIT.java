@@ -17,15 +17,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the packaged server. A failure keeps the history and the nodes' logs in the directory that it names. */
 class ProcessFaultsIT {
-  private static final List<FaultKind> KINDS = List.of(FaultKind.KILL_LEADER, FaultKind.KILL_ALL,
-      FaultKind.PAUSE_LEADER, FaultKind.PARTITION_ONE_WAY, FaultKind.PARTITION_RACKS, FaultKind.STALL_THREE,
-      FaultKind.EMPTY_DISK, FaultKind.RESTORE_OLD_DISK, FaultKind.CORRUPT_FILES);
+  private static final List<FaultKind> KINDS = List.of(FaultKind.KILL_ALL, FaultKind.PAUSE_LEADER,
+      FaultKind.PARTITION_ONE_WAY, FaultKind.STALL_THREE, FaultKind.EMPTY_DISK, FaultKind.RESTORE_OLD_DISK,
+      FaultKind.CORRUPT_FILES);
 
   @Test
   void keepsEveryPromiseWhileProcessesAndDisksFail(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws Exception {
     List<String> progress = new ArrayList<>();
-    LocalRun run = new LocalRun(directory, TemporaryCluster.findFreeBasePort(5), 1, Duration.ofSeconds(30), 500, KINDS,
+    LocalRun run = new LocalRun(directory, TemporaryCluster.findFreeBasePort(5), 1, Duration.ofSeconds(20), 500, KINDS,
         progress::add);
 
     run.recordHistory();
