@@ -91,11 +91,18 @@ final class LogAdministration {
             + " that would hold log '" + request.name() + "' answer");
       }
       List<Long> nonces = founders.stream().map(Response.ClusterDescription::processNonce).toList();
-      long budgetBytes = LogBudgets.chooseInitialBudget(settings, founders, catalog);
-      return metadataLog.appendRecord(
-          new CatalogRecord.LogCreated(request.name(), request.token(), voters, nonces, settings, budgetBytes),
-          STEP_TIMEOUT);
+      return reserveSpace(request.name(), voters, settings.maxBytes())
+          .thenCompose(budgetBytes -> metadataLog.appendRecord(
+              new CatalogRecord.LogCreated(request.name(), request.token(), voters, nonces, settings, budgetBytes),
+              STEP_TIMEOUT));
     });
+  }
+
+  /** Returns the new log's budget. If the name has been taken meanwhile, the caller retries and finds out by whom. */
+  private CompletableFuture<Long> reserveSpace(String name, List<Integer> voters, long maxBytes) {
+    var request = new LogRequest.ReserveSpace(LogDescriptor.METADATA_LOG_ID, name, voters, maxBytes);
+    return client.callLeader(metadataLog.getLocation(), request, STEP_TIMEOUT)
+        .thenApply(response -> ((Response.SpaceReserved) response).budgetBytes());
   }
 
   /** Returns the answers of those nodes that give one in time. */

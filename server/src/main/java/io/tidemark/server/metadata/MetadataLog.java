@@ -51,6 +51,10 @@ final class MetadataLog implements SubscriptionListener {
     return catalog;
   }
 
+  Response.LogLocation getLocation() {
+    return location;
+  }
+
   void subscribe() {
     if (!closed) {
       subscription = client.subscribe(location, SubscriptionSpec.followFrom(catalog.getNextOffset()), this);

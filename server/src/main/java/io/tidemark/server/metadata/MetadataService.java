@@ -1,11 +1,15 @@
 package io.tidemark.server.metadata;
 
 import io.tidemark.client.TidemarkException;
+import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.placement.RackAwarePlacement;
+import io.tidemark.core.replica.Replica;
+import io.tidemark.core.retention.Budget;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.LogSettings;
@@ -21,15 +25,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the node's replicas in line with the catalog, and answers requests about logs. Runs on one event loop. */
 public final class MetadataService {
   static final String METADATA_LOG_NAME = "tidemark.metadata";
 
   private static final long METADATA_BUDGET_BYTES = 256 << 20;
+  private static final Duration LEADERSHIP_CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration BARRIER_TIMEOUT = Duration.ofMillis(500);
 
   private final Response.ClusterDescription description;
@@ -39,6 +47,8 @@ public final class MetadataService {
   private final List<LogDescriptor> storedLogs;
   private final MetadataLog metadataLog;
   private final LogAdministration administration;
+  private @Nullable BudgetController controller;
+  private boolean closed;
 
   /** {@code storedLogs} are the replicas that the node found on its disk. */
   public MetadataService(Response.ClusterDescription description, ReplicaManager replicas,
@@ -65,12 +75,34 @@ public final class MetadataService {
   public void start() {
     if (metadataDescriptor.voters().contains(description.nodeId())) {
       replicas.startReplica(metadataDescriptor, false);
+      eventLoop.execute(this::checkLeadership);
     }
     eventLoop.execute(metadataLog::subscribe);
   }
 
   public void close() {
-    eventLoop.execute(metadataLog::close);
+    eventLoop.execute(() -> {
+      closed = true;
+      updateController();
+      metadataLog.close();
+    });
+  }
+
+  /** Passes a request to the controller, if this node runs it. May be called from any thread. */
+  public void reserveSpace(LogRequest.ReserveSpace request, Responder responder) {
+    eventLoop.execute(() -> {
+      updateController();
+      Set<Integer> nodeIds = description.nodes().stream().map(NodeInfo::nodeId).collect(Collectors.toSet());
+      if (request.maxBytes() < 0 || request.maxBytes() > Budget.MAX_BYTES || !nodeIds.containsAll(request.voters())) {
+        responder.respond(Failure.of(ErrorCode.INVALID_ARGUMENT,
+            "maxBytes=" + request.maxBytes() + " is out of range, or a voter is not a node of the cluster"));
+      } else if (controller == null) {
+        responder.respond(findMetadataReplica().map(Replica::createNotLeaderFailure).orElse(Failure
+            .of(ErrorCode.REPLICA_UNAVAILABLE, "node " + description.nodeId() + " does not run the metadata log")));
+      } else {
+        controller.reserveSpace(request, responder);
+      }
+    });
   }
 
   /** May be called from any thread. */
@@ -85,6 +117,32 @@ public final class MetadataService {
         ? Failure.of(ErrorCode.UNKNOWN_LOG, "the log with id " + logId + " was deleted")
         : Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
             "node " + description.nodeId() + " has no replica of the log with id " + logId)));
+  }
+
+  private void checkLeadership() {
+    updateController();
+    if (!closed) {
+      eventLoop.schedule(LEADERSHIP_CHECK_INTERVAL.toNanos(), this::checkLeadership);
+    }
+  }
+
+  /** Runs one controller for each term in which this node leads the metadata log. */
+  private void updateController() {
+    long term = findMetadataReplica().map(Replica::getRaft).filter(raft -> !closed && raft.getLeader() != null)
+        .map(RaftReplica::getTerm).orElse(0L);
+    if (controller != null && controller.getTerm() != term) {
+      controller.close();
+      controller = null;
+    }
+    if (controller == null && term > 0) {
+      controller = new BudgetController(term, replicas, replicas.getShard(LogDescriptor.METADATA_LOG_ID).client(),
+          metadataLog);
+    }
+  }
+
+  private Optional<Replica> findMetadataReplica() {
+    return Optional.ofNullable(replicas.findReplica(LogDescriptor.METADATA_LOG_ID))
+        .flatMap(LogReplica::getRunningReplica);
   }
 
   private CompletableFuture<Response> handleRequest(NodeRequest request) {
