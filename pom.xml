@@ -27,6 +27,7 @@
     <module>cli</module>
     <module>simulation</module>
     <module>fault-tests</module>
+    <module>examples</module>
   </modules>
 
   <properties>
@@ -137,6 +138,11 @@
         <groupId>com.tngtech.archunit</groupId>
         <artifactId>archunit</artifactId>
         <version>1.5.1</version>
+      </dependency>
+      <dependency>
+        <groupId>org.xerial</groupId>
+        <artifactId>sqlite-jdbc</artifactId>
+        <version>3.54.1.0</version>
       </dependency>
       <dependency>
         <groupId>org.apache.kafka</groupId>

@@ -1,0 +1,194 @@
+package io.tidemark.examples;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.BelowFloorException;
+import io.tidemark.client.ConsumerRegistration;
+import io.tidemark.client.LogRecord;
+import io.tidemark.client.Projection;
+import io.tidemark.client.ProjectionOptions;
+import io.tidemark.client.ProjectionRunner;
+import io.tidemark.protocol.model.ConsumerInfo;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(TestCluster.Resolver.class)
+class AccountBalancesTest {
+  private final TestCluster cluster;
+  private final String logName;
+  private final Random random = new Random(1);
+  private final Map<String, Long> expectedBalances = new TreeMap<>();
+  private final ObservedBalances projection = new ObservedBalances();
+
+  AccountBalancesTest(TestCluster cluster) {
+    this.cluster = cluster;
+    logName = cluster.createLog();
+  }
+
+  @Test
+  void restartedProgramRestoresItsSnapshotFromATrimmedLog() throws Exception {
+    appendTransfers(1000);
+    assertThat(runProgram()).isEqualTo(expectedBalances);
+    appendTransfers(500);
+    cluster.appendValues(logName, List.of("not a transfer"));
+    assertThat(cluster.admin.trimLog(logName).floorOffset()).isEqualTo(1000);
+
+    assertThat(runProgram()).isEqualTo(expectedBalances);
+  }
+
+  @Test
+  void stalledProjectionSurvivesEvictionByRestoringASnapshot() throws Exception {
+    appendTransfers(100);
+    ProjectionOptions options = AccountBalances.createOptions(logName, "stalled").withSnapshotInterval(Duration.ZERO);
+    ProjectionRunner runner = new ProjectionRunner(cluster.client, options, projection);
+    CompletableFuture<Void> evicted = new CompletableFuture<>();
+    CompletableFuture<Void> stalled = new CompletableFuture<>();
+    projection.beforeRecord = () -> {
+      stalled.complete(null);
+      evicted.join();
+    };
+    CompletableFuture<Void> running = CompletableFuture.runAsync(runner::run, task -> new Thread(task).start());
+    try {
+      stalled.get(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      // More than its read window, so the projection cannot catch up from its buffer.
+      appendTransfers(400_000);
+      runProgram();
+      cluster.admin.evictConsumer(logName, "stalled", "it stalled");
+      assertThat(cluster.admin.trimLog(logName).floorOffset()).isEqualTo(400_100);
+      appendTransfers(50);
+      evicted.complete(null);
+      TestCluster.waitUntil("the projection is current", () -> runner.getNextOffset() == 400_150 || running.isDone());
+    } finally {
+      evicted.complete(null);
+      runner.stop();
+    }
+    running.join();
+
+    assertThat(projection.restoredOffsets).containsExactly(400_100L);
+    assertThat(projection.balances.getBalances()).isEqualTo(expectedBalances);
+    assertThat(getConsumer("stalled").state()).isEqualTo(ConsumerInfo.State.REGISTERED);
+  }
+
+  @Test
+  void checkpointStaysAtTheLastSnapshotWhileTheStateIsOnlyInMemory() throws Exception {
+    appendTransfers(100);
+    createRunner().runToEnd();
+    appendTransfers(1);
+    ProjectionRunner runner = createRunner();
+    projection.beforeRecord = runner::stop;
+
+    runner.run();
+
+    assertThat(projection.balances.getBalances()).isEqualTo(expectedBalances);
+    assertThat(getConsumer("balances").checkpointOffset()).isEqualTo(100);
+  }
+
+  @Test
+  void checkpointFollowsStorageOfTheProjectionsOwn() {
+    appendTransfers(100);
+    ProjectionRunner runner = createRunner();
+    projection.beforeRecord = () -> {
+      projection.durableOffset = 1;
+      runner.stop();
+    };
+
+    runner.run();
+
+    assertThat(getConsumer("balances").checkpointOffset()).isEqualTo(1);
+  }
+
+  @Test
+  void rewindsACheckpointThatIsAheadOfTheState() {
+    appendTransfers(100);
+    cluster.admin.registerConsumer(logName, ConsumerRegistration.fromEnd("balances"));
+
+    createRunner().runToEnd();
+
+    assertThat(projection.balances.getBalances()).isEqualTo(expectedBalances);
+  }
+
+  @Test
+  void neverRestoresASnapshotOfAnotherKind() {
+    appendTransfers(100);
+    cluster.client.getSnapshots().publishSnapshot(logName, 60, "search", new byte[4]);
+    cluster.admin.trimLog(logName);
+
+    assertThatThrownBy(createRunner()::runToEnd).isInstanceOf(BelowFloorException.class).hasMessageContaining("kind");
+    assertThat(projection.restoredOffsets).isEmpty();
+  }
+
+  private ProjectionRunner createRunner() {
+    return new ProjectionRunner(cluster.client, AccountBalances.createOptions(logName, "balances"), projection);
+  }
+
+  private ConsumerInfo getConsumer(String name) {
+    return cluster.admin.listConsumers(logName).stream().filter(info -> info.name().equals(name)).findAny()
+        .orElseThrow();
+  }
+
+  private void appendTransfers(int count) {
+    cluster.appendValues(logName, Stream.generate(() -> {
+      String from = "account-" + random.nextInt(50);
+      String to = "account-" + random.nextInt(50);
+      long cents = random.nextInt(10_000);
+      expectedBalances.merge(from, -cents, Long::sum);
+      expectedBalances.merge(to, cents, Long::sum);
+      return from + " " + to + " " + cents;
+    }).limit(count).toList());
+  }
+
+  private Map<String, Long> runProgram() throws Exception {
+    Process program = cluster.startExample(AccountBalances.class, logName);
+    try {
+      assertThat(program.waitFor(TestCluster.TIMEOUT)).isTrue();
+      assertThat(program.exitValue()).isZero();
+      return program.inputReader().lines().map(line -> line.split(" "))
+          .collect(Collectors.toMap(fields -> fields[0], fields -> Long.parseLong(fields[1])));
+    } finally {
+      program.destroyForcibly();
+    }
+  }
+
+  private static final class ObservedBalances implements Projection {
+    final AccountBalances balances = new AccountBalances();
+    final List<Long> restoredOffsets = new ArrayList<>();
+    Runnable beforeRecord = () -> {};
+    long durableOffset;
+
+    @Override
+    public void applyRecord(LogRecord record) {
+      beforeRecord.run();
+      balances.applyRecord(record);
+    }
+
+    @Override
+    public void writeSnapshot(OutputStream output) throws IOException {
+      balances.writeSnapshot(output);
+    }
+
+    @Override
+    public void restoreSnapshot(long offset, InputStream input) throws IOException {
+      restoredOffsets.add(offset);
+      balances.restoreSnapshot(offset, input);
+    }
+
+    @Override
+    public long getDurableOffset() {
+      return durableOffset;
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.tidemark.examples;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.bench.cluster.ClusterOptions;
+import io.tidemark.bench.cluster.LocalNode;
+import io.tidemark.bench.fault.TemporaryCluster;
+import io.tidemark.client.AppendSession;
+import io.tidemark.client.LogReader;
+import io.tidemark.client.LogStatus;
+import io.tidemark.client.ReadOptions;
+import io.tidemark.client.TidemarkAdmin;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.model.ReplicaStatus;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
+
+/** Three node processes and a client, shared by all tests. The property {@code tidemark.base-port} fixes the ports. */
+final class TestCluster implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private static final int NODE_COUNT = 3;
+
+  final TidemarkClient client;
+  final TidemarkAdmin admin;
+  final String bootstrap;
+
+  private final TemporaryCluster cluster = new TemporaryCluster(Path.of("target"));
+  private int logCount;
+
+  /** Passes the cluster to the constructors of test classes. */
+  static final class Resolver implements ParameterResolver {
+    @Override
+    public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
+      return parameter.getParameter().getType() == TestCluster.class;
+    }
+
+    @Override
+    public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
+      return context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL).computeIfAbsent(TestCluster.class);
+    }
+  }
+
+  TestCluster() throws IOException {
+    Integer basePort = Integer.getInteger("tidemark.base-port");
+    cluster.start(new ClusterOptions(NODE_COUNT, NODE_COUNT,
+        basePort != null ? basePort : TemporaryCluster.findFreeBasePort(NODE_COUNT), Map.of()), false, TIMEOUT);
+    bootstrap = cluster.getCluster().getBootstrap();
+    client = TidemarkClient.connect(bootstrap);
+    admin = client.getAdmin();
+  }
+
+  String createLog() {
+    return admin.createLog("log-" + ++logCount).name();
+  }
+
+  /** Kills the log's leader, starts it again, and returns once all replicas are active. */
+  void restartLeader(String logName) throws Exception {
+    waitUntilActive(logName);
+    LocalNode leader = cluster.getCluster().getNode(admin.getLogStatus(logName).leaderId());
+    leader.kill();
+    leader.start(TIMEOUT);
+    waitUntilActive(logName);
+  }
+
+  void appendValues(String logName, List<String> values) {
+    try (AppendSession session = client.openSession(logName)) {
+      values.forEach(value -> session.append(null, value.getBytes(StandardCharsets.UTF_8)));
+      session.flush();
+    }
+  }
+
+  List<String> readValues(String logName, ReadOptions options) {
+    List<String> values = new ArrayList<>();
+    try (LogReader reader = client.openReader(logName, options)) {
+      while (!reader.isAtEnd()) {
+        reader.poll(TIMEOUT).forEach(record -> values.add(new String(record.value(), StandardCharsets.UTF_8)));
+      }
+    }
+    return values;
+  }
+
+  /** Starts a packaged example as its documentation says. */
+  Process startExample(Class<?> mainClass, String... arguments) throws IOException {
+    List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "--enable-native-access=ALL-UNNAMED", "-XX:TieredStopAtLevel=1",
+        "-Dorg.sqlite.tmpdir=" + cluster.getCluster().getDirectory(), "-cp", "target/tidemark-examples.jar",
+        mainClass.getName(), bootstrap));
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.appendTo(Path.of("target",
+        mainClass.getSimpleName() + ".log").toFile())).start();
+  }
+
+  static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    long startNanos = System.nanoTime();
+    while (!condition.call()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as("wait until " + description).isLessThan(TIMEOUT);
+      Thread.sleep(5);
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    cluster.close();
+  }
+
+  private void waitUntilActive(String logName) throws Exception {
+    waitUntil("all replicas are active", () -> {
+      LogStatus status = admin.getLogStatus(logName);
+      return status.leaderId() != 0 && status.replicas().stream().allMatch(
+          replica -> replica.status().filter(report -> report.state() == ReplicaStatus.State.ACTIVE).isPresent());
+    });
+  }
+}
