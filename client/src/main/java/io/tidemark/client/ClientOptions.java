@@ -144,9 +144,9 @@ public final class ClientOptions {
       return this;
     }
 
-    /** Sets the bytes that a reader receives ahead of the application. Default: 8 MiB. */
+    /** Sets the bytes that a reader receives ahead of the application, at most 64 MiB. Default: 8 MiB. */
     public Builder readWindowBytes(int value) {
-      readWindowBytes = checkRange("readWindowBytes", value, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+      readWindowBytes = checkRange("readWindowBytes", value, MIN_BUFFER_BYTES, Limits.MAX_CREDIT_BYTES);
       return this;
     }
 

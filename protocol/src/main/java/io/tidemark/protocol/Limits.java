@@ -14,6 +14,9 @@ public final class Limits {
   /** The number of batches per session whose offsets a log remembers; a client has at most this many unanswered. */
   public static final int SESSION_WINDOW_BATCHES = 8;
 
+  /** The most credit that a subscription can hold; a replica discards any beyond it. */
+  public static final int MAX_CREDIT_BYTES = 64 << 20;
+
   /** The largest part of a snapshot in one message. */
   public static final int MAX_SNAPSHOT_CHUNK_BYTES = 1 << 20;
 

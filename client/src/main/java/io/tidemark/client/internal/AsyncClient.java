@@ -130,8 +130,10 @@ public final class AsyncClient implements AutoCloseable {
   }
 
   LeaderCall createCommandCall(Response.LogLocation location, Command command, Duration timeout) {
-    // Repeating these two is harmless, so they do not occupy the log's table of tokens.
-    boolean isIdempotent = command instanceof Command.Checkpoint || command instanceof Command.CloseSession;
+    // Repeating these is harmless, so they do not occupy the log's table of tokens. A checkpoint without an epoch is
+    // not among them: a late duplicate would undo a rewind.
+    boolean isIdempotent = command instanceof Command.CloseSession
+        || command instanceof Command.Checkpoint checkpoint && checkpoint.epoch() != Command.Checkpoint.ANY_EPOCH;
     return new LeaderCall(context, location, () -> new LogRequest.Control(location.logId(),
         isIdempotent ? 0 : context.createToken(), context.options.getActor(), command), timeout);
   }

@@ -126,6 +126,12 @@ class AsyncClientTest {
   }
 
   @Test
+  void givesATokenToACheckpointThatNoEpochProtectsFromARewind() {
+    client.commitCommand(LOCATION, new Command.Checkpoint("indexer", Command.Checkpoint.ANY_EPOCH, 5), TIMEOUT);
+    assertThat(((LogRequest.Control) cluster.takeRequest(0).message()).token()).isNotZero();
+  }
+
+  @Test
   void remembersThatAConsumerInstanceIsFenced() {
     CheckpointWriter writer = new CheckpointWriter(client, LOCATION, CONSUMER);
     writer.commitCheckpoint(10);

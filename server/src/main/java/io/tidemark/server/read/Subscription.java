@@ -1,6 +1,7 @@
 package io.tidemark.server.read;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Subscription {
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
-  private static final long MAX_CREDIT_BYTES = 64 << 20;
 
   private final Connection connection;
   private final long requestId;
@@ -35,11 +35,11 @@ public final class Subscription {
     this.requestId = requestId;
     this.request = request;
     this.onClosed = onClosed;
-    creditBytes = Math.min(request.creditBytes(), MAX_CREDIT_BYTES);
+    creditBytes = Math.min(request.creditBytes(), Limits.MAX_CREDIT_BYTES);
   }
 
   public void addCredit(int bytes) {
-    creditBytes = Math.min(creditBytes + bytes, MAX_CREDIT_BYTES);
+    creditBytes = Math.min(creditBytes + bytes, Limits.MAX_CREDIT_BYTES);
     readIfBehind();
   }
 
