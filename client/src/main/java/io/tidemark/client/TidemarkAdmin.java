@@ -47,7 +47,14 @@ public final class TidemarkAdmin {
 
   /** Creates a log, and returns once it accepts appends. {@link LogSettings#toMap()} has the keys of the settings. */
   public Response.LogLocation createLog(String logName, Map<String, String> settings) {
-    Names.requireValidName("log name", logName);
+    try {
+      // Without a majority this fails with NO_QUORUM, where the creation could only report an unknown outcome.
+      client.resolveLog(logName);
+    } catch (TidemarkException e) {
+      if (e.getCode() != ErrorCode.UNKNOWN_LOG) {
+        throw e;
+      }
+    }
     return client.await(client.async.createLog(logName, new TreeMap<>(settings), client.timeout));
   }
 

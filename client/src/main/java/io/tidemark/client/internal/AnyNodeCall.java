@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that any of several nodes can answer. */
 final class AnyNodeCall extends RetryingCall {
-  /** Bounds the wait for a node that is alive but cut off from the majority. */
-  private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** Bounds the wait for a node that is alive but cut off from the majority, and lets a node time out first. */
+  private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private final NodeRotation rotation;
   private @Nullable Address address;

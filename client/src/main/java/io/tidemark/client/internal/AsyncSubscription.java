@@ -60,6 +60,8 @@ public final class AsyncSubscription {
   private long silenceLimitNanos = NodeConnection.FAILOVER_SILENCE_NANOS;
   private boolean awaitingBacklog;
   private long startFrameCount;
+  /** Whether the latest attempt that ended was refused by its node, rather than lost. */
+  private boolean hasNodeAnswered;
   private String lastProblem = "";
 
   AsyncSubscription(ClientContext context, Response.LogLocation location, SubscriptionSpec spec,
@@ -72,9 +74,7 @@ public final class AsyncSubscription {
     nextOffset = spec.fromOffset();
     rotation = new NodeRotation(this::rankReplicas, context.random);
     retryAlarm = new Alarm(context.loop, this::sendSubscribe);
-    timeoutAlarm = new Alarm(context.loop,
-        () -> fail(context.createTimeoutFailure(LogRoute.describeLog(location), spec.timeout(), startFrameCount,
-            lastProblem)));
+    timeoutAlarm = new Alarm(context.loop, this::handleTimeout);
   }
 
   /** Reports that delivered bytes were used, which lets the replica send more. Callable from any thread. */
@@ -114,6 +114,15 @@ public final class AsyncSubscription {
     if (!ended && !spec.timeout().isZero() && !(opened && spec.follow()) && !timeoutAlarm.isScheduled()) {
       startFrameCount = context.connections.getFrameCount();
       timeoutAlarm.scheduleIfIdle(spec.timeout().toNanos());
+    }
+  }
+
+  private void handleTimeout() {
+    if (spec.nodeId() != 0 && !hasNodeAnswered) {
+      fail(Failure.of(ErrorCode.UNREACHABLE, "node " + spec.nodeId() + " did not answer within "
+          + Units.formatDuration(spec.timeout()) + " (" + lastProblem + "); start it, or read from another node"));
+    } else {
+      fail(context.createTimeoutFailure(LogRoute.describeLog(location), spec.timeout(), startFrameCount, lastProblem));
     }
   }
 
@@ -211,7 +220,8 @@ public final class AsyncSubscription {
       fail(failure);
       return;
     }
-    if (lastProblem.isEmpty() || !Failures.isConnectionLoss(failure)) {
+    hasNodeAnswered = !Failures.isConnectionLoss(failure);
+    if (lastProblem.isEmpty() || hasNodeAnswered || spec.nodeId() != 0) {
       lastProblem = failure.message();
     }
     if (awaitingBacklog && failure.code() == ErrorCode.OUTCOME_UNKNOWN) {

@@ -153,7 +153,8 @@ class AsyncSubscriptionTest implements SubscriptionListener {
     cluster.killNode(4);
 
     assertThat(cluster.takeLogRequests(TIMEOUT.toMillis())).isEmpty();
-    assertThat(failure).isNotNull();
+    assertThat(failure).hasMessageContaining("node 4 did not answer");
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.UNREACHABLE);
   }
 
   private Request subscribe(SubscriptionSpec spec, long startOffset, long endOffset) {
