@@ -1,0 +1,200 @@
+package io.tidemark.simulation.cluster;
+
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.core.consensus.Leader;
+import io.tidemark.protocol.Units;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.simulation.invariant.CommittedLog;
+import io.tidemark.simulation.invariant.Coverage;
+import io.tidemark.simulation.invariant.InvariantChecker;
+import io.tidemark.simulation.invariant.InvariantViolation;
+import io.tidemark.simulation.network.SimulatedNetwork;
+import io.tidemark.simulation.runtime.Scheduler;
+import io.tidemark.simulation.runtime.Trace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Production nodes and clients on one thread. Time passes only within the {@code run} and {@code await} methods, which
+ * check every invariant after each task and throw {@link InvariantViolation}.
+ */
+public final class SimulatedCluster {
+  private static final int FIRST_CLIENT_HOST_ID = 101;
+  private static final int RACK_COUNT = 3;
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
+
+  private final World world;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<SimulatedClient> clients = new ArrayList<>();
+
+  SimulatedCluster(ClusterBuilder parameters) {
+    Scheduler scheduler = new Scheduler(parameters.seed);
+    Trace trace = new Trace(scheduler, parameters.traceOutput);
+    Coverage coverage = new Coverage();
+    world = new World(parameters, scheduler, trace, new SimulatedNetwork(scheduler, trace, parameters.networkConditions),
+        new InvariantChecker(scheduler, nodes, coverage), coverage);
+    world.network().addObserver(world.checker()::recordFrame);
+    Map<String, String> settings = new TreeMap<>(parameters.nodeSettings);
+    settings.putAll(Map.of("cluster-id", "simulation", "data-directory", "/data", "insecure", "true"));
+    settings.put("nodes", IntStream.rangeClosed(1, parameters.nodeCount)
+        .mapToObj(id -> id + "@rack-" + id % RACK_COUNT + "@node-" + id + ":7400").collect(Collectors.joining(",")));
+    for (int nodeId = 1; nodeId <= parameters.nodeCount; nodeId++) {
+      settings.put("node-id", Integer.toString(nodeId));
+      nodes.add(new SimulatedNode(world, NodeConfig.parse(settings)));
+    }
+    nodes.forEach(SimulatedNode::start);
+    createClient(ClientOptions.builder());
+  }
+
+  public static ClusterBuilder builder() {
+    return new ClusterBuilder();
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return Collections.unmodifiableList(nodes);
+  }
+
+  public SimulatedNode getNode(int nodeId) {
+    return nodes.get(nodeId - 1);
+  }
+
+  /** Returns a client with default options. */
+  public SimulatedClient getClient() {
+    return clients.getFirst();
+  }
+
+  public List<SimulatedClient> getClients() {
+    return Collections.unmodifiableList(clients);
+  }
+
+  /** Starts a client on a host of its own. */
+  public SimulatedClient createClient(ClientOptions.Builder options) {
+    int hostId = FIRST_CLIENT_HOST_ID + clients.size();
+    clients.add(new SimulatedClient(world, hostId, nodes.stream().map(node -> node.getInfo().address()).toList(),
+        options.actor("client-" + hostId).build()));
+    return clients.getLast();
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return world.network();
+  }
+
+  public Scheduler getScheduler() {
+    return world.scheduler();
+  }
+
+  public Trace getTrace() {
+    return world.trace();
+  }
+
+  public Coverage getCoverage() {
+    return world.coverage();
+  }
+
+  public CommittedLog getCommittedLog(long logId) {
+    return world.checker().getLog(logId);
+  }
+
+  /** Creates a log, and runs until all its replicas are active. */
+  public Response.LogLocation createLog(String name, Map<String, String> settings) {
+    Response.LogLocation log = awaitResult(getClient().getAsyncClient().createLog(name, settings, DEFAULT_TIMEOUT));
+    awaitConvergence(log.logId());
+    return log;
+  }
+
+  /** Returns the running node that leads the highest term, if any leads. */
+  public Optional<SimulatedNode> findLeader(long logId) {
+    return nodes.stream()
+        .filter(node -> node.findReplica(logId).filter(replica -> replica.getRaft().getLeader() != null).isPresent())
+        .max(Comparator.comparingLong(node -> node.findReplica(logId).orElseThrow().getRaft().getTerm()));
+  }
+
+  /** Runs until a leader has committed an entry of its own term, and returns it. */
+  public SimulatedNode awaitLeader(long logId) {
+    runUntil("a leader of log " + logId, () -> findLeader(logId).flatMap(node -> node.findReplica(logId))
+        .map(replica -> replica.getRaft().getLeader()).filter(Leader::isReady).isPresent(), DEFAULT_TIMEOUT);
+    return findLeader(logId).orElseThrow();
+  }
+
+  /** Runs until every node's replica is active, and has flushed and applied all committed entries. */
+  public void awaitConvergence(long logId) {
+    CommittedLog log = getCommittedLog(logId);
+    runUntil("the convergence of log " + logId, () -> nodes.stream().allMatch(node -> node.isActive(logId)
+        && node.findReplica(logId).map(replica -> replica.getRaft().getWatermarks())
+            .filter(watermarks -> watermarks.getVisible().getIndex() == log.getCommitIndex()
+                && watermarks.getDurable().getIndex() >= log.getCommitIndex())
+            .isPresent()), DEFAULT_TIMEOUT);
+  }
+
+  /** Cuts both directions of the links between the given nodes and the other nodes. Clients still reach all. */
+  public void isolateNodes(Collection<SimulatedNode> side) {
+    for (SimulatedNode inside : side) {
+      nodes.stream().filter(node -> !side.contains(node)).forEach(outside -> {
+        world.network().cutLink(inside.getNodeId(), outside.getNodeId());
+        world.network().cutLink(outside.getNodeId(), inside.getNodeId());
+      });
+    }
+  }
+
+  public void runFor(Duration duration) {
+    long deadlineNanos = world.scheduler().getNowNanos() + duration.toNanos();
+    while (world.scheduler().getNowNanos() < deadlineNanos) {
+      world.scheduler().runNextEvent(deadlineNanos);
+    }
+  }
+
+  /** Runs until {@code condition} holds, which is tested after every event. Reaching the timeout is a violation. */
+  public void runUntil(String goal, BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = world.scheduler().getNowNanos() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (!world.scheduler().runNextEvent(deadlineNanos)) {
+        throw new InvariantViolation("Progress",
+            "waiting for " + goal + " timed out after " + Units.formatDuration(timeout) + describeReplicas(), null);
+      }
+    }
+  }
+
+  /** Runs until {@code future} completes, and returns its result or throws its {@link TidemarkException}. */
+  public <T> T awaitResult(CompletableFuture<T> future) {
+    runUntil("a response", future::isDone, DEFAULT_TIMEOUT.multipliedBy(2));
+    if (future.isCompletedExceptionally() && future.exceptionNow() instanceof TidemarkException failure) {
+      throw failure;
+    }
+    return future.join();
+  }
+
+  /** Closes the clients, stops the running nodes in order, and checks that they leak no buffer and no file. */
+  public void stopAndCheckLeaks() {
+    clients.forEach(client -> client.getAsyncClient().close());
+    List<SimulatedNode> running = nodes.stream().filter(SimulatedNode::isRunning).toList();
+    awaitResult(CompletableFuture.allOf(running.stream().map(SimulatedNode::stop).toArray(CompletableFuture[]::new)));
+    runFor(Duration.ofSeconds(1));
+    running.forEach(SimulatedNode::checkNoLeak);
+    clients.forEach(SimulatedClient::checkNoLeak);
+  }
+
+  /** Returns one line for each replica, for the message of a failure. */
+  public String describeReplicas() {
+    StringBuilder text = new StringBuilder();
+    for (CommittedLog log : world.checker().getLogs()) {
+      for (SimulatedNode node : nodes) {
+        text.append("\n  log ").append(log.getLogId()).append(": ").append(
+            node.findStatus(log.getLogId()).map(Object::toString).orElse("no replica on node " + node.getNodeId()));
+      }
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,285 @@
+package io.tidemark.simulation.cluster;
+
+import io.tidemark.core.log.WitnessStore;
+import io.tidemark.core.replica.Replica;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.model.ReplicaStatus;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.simulation.invariant.InvariantViolation;
+import io.tidemark.simulation.invariant.NodeDisk;
+import io.tidemark.simulation.invariant.RarePath;
+import io.tidemark.simulation.runtime.DiskExecutor;
+import io.tidemark.simulation.runtime.DiskTiming;
+import io.tidemark.simulation.runtime.SeededRandom;
+import io.tidemark.simulation.runtime.SimulatedClock;
+import io.tidemark.simulation.runtime.SimulatedEventLoop;
+import io.tidemark.simulation.runtime.SimulatedProcess;
+import io.tidemark.storage.StorageContext;
+import io.tidemark.storage.fs.DiskFullException;
+import io.tidemark.transport.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A host with a disk, on which the production node starts and fails. A fault on a stopped node affects its disk. */
+public final class SimulatedNode implements NodeDisk {
+  private final World world;
+  private final NodeConfig config;
+  private final String hostName;
+  private final SeededRandom random;
+  private final SimulatedFileSystem fileSystem;
+  private final SimulatedClock clock;
+  private final DiskTiming diskTiming;
+  private final Map<Long, WitnessStore> witnessStores = new HashMap<>();
+  private final List<DiskExecutor> diskExecutors = new ArrayList<>();
+  private @Nullable SimulatedProcess process;
+  private @Nullable Network sockets;
+  private @Nullable Node node;
+  private @Nullable Throwable fatalError;
+  private boolean crashLosesPower;
+  private long lastDamageNanos = -1;
+
+  SimulatedNode(World world, NodeConfig config) {
+    this.world = world;
+    this.config = config;
+    hostName = "node " + config.nodeId();
+    random = world.scheduler().getRandom().createChild();
+    fileSystem = new SimulatedFileSystem(random.nextLong());
+    clock = world.createClock();
+    diskTiming = new DiskTiming(world.scheduler(), world.parameters().maxDiskLatencyNanos);
+    world.network().assignAddress(config.nodeId(), config.listenAddress());
+    try {
+      Node.format(config, createStorage(new SimulatedProcess(world.scheduler(), clock, Runnable::run)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public int getNodeId() {
+    return config.nodeId();
+  }
+
+  public NodeInfo getInfo() {
+    return config.getOwnNode();
+  }
+
+  @Override
+  public SimulatedFileSystem getFileSystem() {
+    return fileSystem;
+  }
+
+  @Override
+  public Path getReplicaPath(long logId) {
+    return config.dataDirectory().resolve("logs").resolve(Long.toString(logId));
+  }
+
+  @Override
+  public long getLastDamageNanos() {
+    return lastDamageNanos;
+  }
+
+  /** Returns whether the process exists. It ends by itself after a failed flush. */
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  public boolean isPaused() {
+    return process != null && process.isPaused();
+  }
+
+  /** Returns whether no write or flush of a log is queued or in progress. */
+  public boolean isWriteQueueIdle() {
+    return diskExecutors.getFirst().isIdle();
+  }
+
+  /** Returns the running replica of a log, for inspection only. */
+  public Optional<Replica> findReplica(long logId) {
+    return node == null ? Optional.empty() : node.getReplica(logId).flatMap(LogReplica::getRunningReplica);
+  }
+
+  /** Returns the replica's own status; empty if the node is stopped or does not know the log. */
+  public Optional<ReplicaStatus> findStatus(long logId) {
+    return node == null ? Optional.empty() : node.getReplica(logId).map(LogReplica::getStatus);
+  }
+
+  public boolean isActive(long logId) {
+    return findReplica(logId).filter(replica -> replica.getRaft().getState() == ReplicaStatus.State.ACTIVE).isPresent();
+  }
+
+  /** Starts the process unless it is running. An injected disk fault can end it again at once. */
+  public void start() {
+    if (process != null) {
+      return;
+    }
+    traceAction("starts");
+    SimulatedProcess started = new SimulatedProcess(world.scheduler(), clock, this::runTask);
+    process = started;
+    sockets = world.network().attachProcess(getNodeId(), started, IntStream.range(0, config.eventLoopCount())
+        .mapToObj(_ -> new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos)).toList());
+    NodeEnvironment environment = new NodeEnvironment(sockets, createStorage(started),
+        logId -> witnessStores.computeIfAbsent(logId, _ -> new MemoryWitnessStore()), random.createChild(),
+        error -> fatalError = Objects.requireNonNullElse(fatalError, error), world.coverage()::recordEvent);
+    runTask(() -> {
+      try {
+        node = Node.start(config, environment);
+      } catch (DiskFullException e) {
+        kill();
+      } catch (IOException e) {
+        fatalError = e;
+      }
+    });
+  }
+
+  /** Ends the process as SIGKILL does: unflushed writes and the witnesses stay in the host's memory. */
+  public void kill() {
+    if (process != null) {
+      traceAction("is killed");
+      endProcess(false);
+      fileSystem.killProcess();
+    }
+  }
+
+  /** Loses the witnesses and any part of the unflushed writes, without closing a connection. */
+  public void losePower() {
+    traceAction("loses power");
+    endProcess(true);
+    witnessStores.clear();
+    fileSystem.losePower();
+  }
+
+  /** Kills the process, or cuts the power, within the disk task that exceeds {@code operationCount} more changes. */
+  public void crashAfterDiskOperations(long operationCount, boolean powerLoss) {
+    traceAction("will crash after " + operationCount + " disk operations");
+    fileSystem.crashAfterOperations(operationCount);
+    crashLosesPower = powerLoss;
+  }
+
+  public void pause() {
+    if (process != null) {
+      traceAction("is paused");
+      process.pause();
+    }
+  }
+
+  public void resume() {
+    if (process != null && process.isPaused()) {
+      traceAction("is resumed");
+      process.resume();
+      world.network().retransmit();
+    }
+  }
+
+  /** Blocks all disk work except reads. */
+  public void stallDisk() {
+    traceAction("has a stalled disk");
+    diskTiming.stall();
+  }
+
+  /** Blocks only checkpoints, deletions, spare segments, blobs and the recovery of replicas. */
+  public void stallMaintenance() {
+    traceAction("has stalled disk maintenance");
+    diskTiming.stallMaintenance();
+  }
+
+  public void resumeDisk() {
+    traceAction("has a working disk");
+    diskTiming.resume();
+  }
+
+  public void shiftWallClock(Duration delta) {
+    traceAction("shifts its wall clock by " + delta);
+    clock.shiftWallClock(delta.toMillis());
+  }
+
+  /** Kills the process and empties the disk. The witnesses stay unless {@link #losePower} is also called. */
+  public void eraseDisk() {
+    kill();
+    recordDamage("has an emptied disk");
+    fileSystem.erase();
+  }
+
+  /** Kills the process and restores an image from {@link SimulatedFileSystem#copyImage}. The witnesses stay. */
+  public void restoreDisk(SimulatedFileSystem.Image image) {
+    kill();
+    recordDamage("has a rolled-back disk");
+    fileSystem.restoreImage(image);
+  }
+
+  public void flipBit(Path file, long position) {
+    recordDamage("has a flipped bit in " + file + " at " + position);
+    fileSystem.flipBit(file, position);
+  }
+
+  /** Begins an orderly stop, after which {@link #checkNoLeak} applies. */
+  CompletableFuture<Void> stop() {
+    return Objects.requireNonNull(node).stop().thenRun(Objects.requireNonNull(sockets)::close);
+  }
+
+  void checkNoLeak() {
+    world.checkNoBufferLeak(hostName, Objects.requireNonNull(process));
+    if (fileSystem.getOpenHandleCount() != 0) {
+      throw new InvariantViolation("NoLeak",
+          hostName + " has " + fileSystem.getOpenHandleCount() + " open files after it stopped", null);
+    }
+  }
+
+  private StorageContext createStorage(SimulatedProcess owner) {
+    diskExecutors.clear();
+    for (DiskTiming.Work work : DiskTiming.Work.values()) {
+      diskExecutors.add(new DiskExecutor(owner, diskTiming, work));
+    }
+    return new StorageContext(fileSystem, diskExecutors.get(0), diskExecutors.get(1), diskExecutors.get(2),
+        owner.getAllocator(), random.createChild());
+  }
+
+  private void runTask(Runnable task) {
+    world.runTask(hostName, task);
+    Throwable error = fatalError;
+    if (error != null && !fileSystem.hasCrashed() && !isInjected(error)) {
+      throw new InvariantViolation("NoUnexpectedError", hostName + " stopped with " + error, error);
+    }
+    world.checker().checkNode(getNodeId(), logId -> findReplica(logId).orElse(null));
+    if (fileSystem.hasCrashed() || error != null) {
+      boolean crashed = fileSystem.hasCrashed();
+      world.coverage().recordEvent(crashed ? RarePath.CRASH_WITHIN_DISK_TASK : RarePath.STOPPED_BY_FAILED_FLUSH);
+      if (crashed && crashLosesPower) {
+        losePower();
+      } else {
+        kill();
+      }
+    }
+  }
+
+  private static boolean isInjected(Throwable error) {
+    return error instanceof IOException && String.valueOf(error.getMessage()).endsWith("simulated flush failure");
+  }
+
+  private void endProcess(boolean powerLoss) {
+    if (process != null) {
+      process.terminate();
+    }
+    process = null;
+    node = null;
+    fatalError = null;
+    world.network().detachProcess(getNodeId(), powerLoss);
+  }
+
+  private void recordDamage(String action) {
+    traceAction(action);
+    lastDamageNanos = world.scheduler().getNowNanos();
+  }
+
+  private void traceAction(String action) {
+    world.trace().writeLine(() -> "FAULT " + hostName + " " + action);
+  }
+}

@@ -1,0 +1,47 @@
+package io.tidemark.simulation.cluster;
+
+import io.tidemark.simulation.invariant.Coverage;
+import io.tidemark.simulation.invariant.InvariantChecker;
+import io.tidemark.simulation.invariant.InvariantViolation;
+import io.tidemark.simulation.network.SimulatedNetwork;
+import io.tidemark.simulation.runtime.Scheduler;
+import io.tidemark.simulation.runtime.SeededRandom;
+import io.tidemark.simulation.runtime.SimulatedClock;
+import io.tidemark.simulation.runtime.SimulatedProcess;
+import io.tidemark.simulation.runtime.Trace;
+import io.tidemark.simulation.runtime.TraceLoggerProvider;
+import io.tidemark.simulation.runtime.TrackingAllocator;
+
+/** What the nodes and clients of one simulation share. */
+record World(ClusterBuilder parameters, Scheduler scheduler, Trace trace, SimulatedNetwork network,
+    InvariantChecker checker, Coverage coverage) {
+  /** Returns clocks with a random drift. The monotonic one may start just before it overflows. */
+  SimulatedClock createClock() {
+    SeededRandom random = scheduler.getRandom();
+    long originNanos = random.drawChance(0.1) ? Long.MAX_VALUE - random.drawNanos(100, 5000) : random.nextLong();
+    return new SimulatedClock(scheduler, originNanos,
+        random.nextLong(-parameters.maxDriftPartsPerMillion, parameters.maxDriftPartsPerMillion + 1));
+  }
+
+  /** Runs a task of a process. An exception that escapes from it is a violation. */
+  void runTask(String hostName, Runnable task) {
+    try {
+      if (trace.isEnabled()) {
+        TraceLoggerProvider.runWithOutput(line -> trace.writeLine(() -> hostName + " " + line), task);
+      } else {
+        task.run();
+      }
+    } catch (RuntimeException e) {
+      throw new InvariantViolation("NoUnexpectedError", "a task of " + hostName + " threw " + e, e);
+    }
+  }
+
+  void checkNoBufferLeak(String hostName, SimulatedProcess process) {
+    TrackingAllocator allocator = process.getAllocator();
+    if (allocator.getLiveBufferCount() != 0) {
+      throw new InvariantViolation("NoLeak", hostName + " has " + allocator.getLiveBufferCount()
+          + " unreleased buffers after it stopped; -Dtidemark.simulation.allocationSites=true shows their origin",
+          allocator.findAllocationSite().orElse(null));
+    }
+  }
+}

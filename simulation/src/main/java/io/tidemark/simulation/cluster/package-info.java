@@ -1,0 +1,5 @@
+/** A cluster of production nodes and clients in one simulation, with the operations that scripts and fault generators use. */
+@NullMarked
+package io.tidemark.simulation.cluster;
+
+import org.jspecify.annotations.NullMarked;

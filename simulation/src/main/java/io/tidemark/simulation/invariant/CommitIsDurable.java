@@ -1,0 +1,52 @@
+package io.tidemark.simulation.invariant;
+
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.retention.BlobNames;
+import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * When an entry or a stored snapshot commits, a power loss on every node would leave it on a majority of the disks. A
+ * disk that was damaged after it could have received the data counts as holding it.
+ */
+final class CommitIsDurable extends Invariant {
+  private static final int SEGMENT_HEADER_BYTES = 128;
+  /** A segment stores the first checksum of a frame salted. */
+  private static final int SALTED_BYTES = Integer.BYTES;
+
+  private final List<? extends NodeDisk> disks;
+
+  CommitIsDurable(List<? extends NodeDisk> disks) {
+    this.disks = disks;
+  }
+
+  @Override
+  void onEntryCommitted(CommittedLog log, Entry entry) {
+    long filePosition = SEGMENT_HEADER_BYTES + entry.header().bytePosition()
+        - log.getSegmentStart(entry.getIndex()).bytePosition();
+    ByteBuffer content = entry.frame().nioBuffer(SALTED_BYTES, entry.getSize() - SALTED_BYTES);
+    requireMajority(log, entry.header(), disk -> disk.getLastDamageNanos() >= log.getFirstSentNanos(entry) || disk
+        .getFileSystem().containsDurably(disk.getReplicaPath(log.getLogId()), filePosition + SALTED_BYTES, content));
+  }
+
+  @Override
+  void onRetentionChanged(CommittedLog log, RetentionView previous, RetentionView current, List<Decision> decisions) {
+    for (SnapshotInfo snapshot : current.snapshots()) {
+      if (snapshot.form() == SnapshotInfo.Form.STORED && !previous.snapshots().contains(snapshot)) {
+        requireMajority(log, snapshot, disk -> disk.getLastDamageNanos() >= 0 || disk.getFileSystem().isDurable(
+            disk.getReplicaPath(log.getLogId()).resolve("blobs")
+                .resolve(BlobNames.formatSnapshotName(snapshot.snapshotId()) + ".blob")));
+      }
+    }
+  }
+
+  private void requireMajority(CommittedLog log, Object subject, Predicate<NodeDisk> holdsSubject) {
+    int majority = disks.size() / 2 + 1;
+    long holderCount = disks.stream().filter(holdsSubject).limit(majority).count();
+    require(holderCount == majority, "%s of log %s is committed, but durable on %s of %s disks", subject,
+        log.getLogId(), holderCount, disks.size());
+  }
+}

@@ -1,0 +1,169 @@
+package io.tidemark.simulation.invariant;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.EntryType;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.protocol.record.RecordBatches;
+import io.tidemark.protocol.record.RecordCursor;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The true history of one log: every entry that a leader has sent, and the chain of them up to the highest commit point
+ * that any replica has had. It survives all crashes and deletions, and the replicas are compared with it.
+ */
+public final class CommittedLog {
+  /** A committed record. {@code key} is empty if the record has none. */
+  public record StoredRecord(long offset, byte[] key, byte[] value) {}
+
+  private record EntryId(long index, long term) {}
+
+  private record SentEntry(Entry entry, long firstSentNanos) {}
+
+  private final long logId;
+  private final Map<EntryId, SentEntry> sentEntries = new HashMap<>();
+  private final List<Entry> entries = new ArrayList<>();
+  private final NavigableMap<Long, ByteBuf> batchesByOffset = new TreeMap<>();
+  private final NavigableMap<Long, LogTail> segmentStartsByIndex = new TreeMap<>(Map.of(0L, LogTail.START));
+  private final NavigableMap<Long, RetentionView> retentionByCommandIndex = new TreeMap<>();
+  private final TreeSet<Long> commandIndexes = new TreeSet<>(Set.of(0L));
+  private final List<Decision> decisions = new ArrayList<>();
+  private final Map<Long, SnapshotInfo> publishedSnapshots = new HashMap<>();
+
+  CommittedLog(long logId) {
+    this.logId = logId;
+  }
+
+  /** Returns the records of the whole batches in {@code batches}. */
+  public static List<StoredRecord> decodeRecords(ByteBuf batches) {
+    List<StoredRecord> records = new ArrayList<>();
+    for (RecordCursor cursor = new RecordCursor(batches.nioBuffer()); cursor.advance();) {
+      records.add(new StoredRecord(cursor.getOffset(), Objects.requireNonNullElse(cursor.copyKey(), new byte[0]),
+          Objects.requireNonNullElse(cursor.copyValue(), new byte[0])));
+    }
+    return records;
+  }
+
+  public long getLogId() {
+    return logId;
+  }
+
+  public long getCommitIndex() {
+    return entries.size();
+  }
+
+  public long getCommitOffset() {
+    return getPosition(getCommitIndex()).endOffset();
+  }
+
+  /** Returns all committed records, including those below the floor. */
+  public List<StoredRecord> listRecords() {
+    return batchesByOffset.values().stream().flatMap(batch -> decodeRecords(batch).stream()).toList();
+  }
+
+  /** Returns the retention state of the most advanced replica so far. */
+  public RetentionView getRetention() {
+    return retentionByCommandIndex.isEmpty() ? RetentionView.EMPTY : retentionByCommandIndex.lastEntry().getValue();
+  }
+
+  public List<Decision> getDecisions() {
+    return Collections.unmodifiableList(decisions);
+  }
+
+  /** Records an entry on the wire, and returns the first one that was sent with its index and term. */
+  Entry addSentEntry(Entry entry, long nowNanos) {
+    return sentEntries.computeIfAbsent(identify(entry), _ -> new SentEntry(entry, nowNanos)).entry();
+  }
+
+  @Nullable
+  Entry findSentEntry(long index, long term) {
+    SentEntry sent = sentEntries.get(new EntryId(index, term));
+    return sent == null ? null : sent.entry();
+  }
+
+  long getFirstSentNanos(Entry entry) {
+    return Objects.requireNonNull(sentEntries.get(identify(entry))).firstSentNanos();
+  }
+
+  void commitEntry(Entry entry) {
+    EntryHeader header = entry.header();
+    entries.add(entry);
+    if (header.startsSegment()) {
+      segmentStartsByIndex.put(header.index() - 1, header.getTailBefore());
+    }
+    if (header.type() == EntryType.CLIENT_COMMAND || header.type() == EntryType.LEADER_COMMAND) {
+      commandIndexes.add(header.index());
+    }
+    int start = EntryHeader.BYTES;
+    for (long offset = header.firstOffset(); offset < header.getEndOffset();) {
+      ByteBuf batch = entry.frame().slice(start, RecordBatches.getSize(entry.frame(), start));
+      batchesByOffset.put(offset, batch);
+      offset += RecordBatches.getRecordCount(batch, 0);
+      start += batch.readableBytes();
+    }
+  }
+
+  LogPosition getPosition(long index) {
+    return index == 0 ? LogPosition.START : entries.get((int) index - 1).header().getPosition();
+  }
+
+  boolean contains(LogPosition position) {
+    return position.index() <= getCommitIndex() && getPosition(position.index()).equals(position);
+  }
+
+  /** Returns the committed batch whose first record has the offset. */
+  @Nullable
+  ByteBuf findBatch(long baseOffset) {
+    return batchesByOffset.get(baseOffset);
+  }
+
+  Collection<ByteBuf> getBatches(Entry entry) {
+    return batchesByOffset.subMap(entry.header().firstOffset(), entry.header().getEndOffset()).values();
+  }
+
+  /** Returns the log before the segment that holds the entry at {@code index}. */
+  LogTail getSegmentStart(long index) {
+    return Objects.requireNonNull(segmentStartsByIndex.lowerEntry(index)).getValue();
+  }
+
+  Collection<LogTail> getSegmentStarts() {
+    return segmentStartsByIndex.values();
+  }
+
+  /** Returns the index of the last command entry at or before {@code index}, or 0. */
+  long findCommandIndex(long index) {
+    return Objects.requireNonNull(commandIndexes.floor(index));
+  }
+
+  NavigableMap<Long, RetentionView> getRetentionByCommandIndex() {
+    return retentionByCommandIndex;
+  }
+
+  void addRetentionChange(RetentionView current, List<Decision> addedDecisions) {
+    decisions.addAll(addedDecisions);
+    current.snapshots().forEach(snapshot -> publishedSnapshots.put(snapshot.snapshotId(), snapshot));
+  }
+
+  boolean wasPublished(SnapshotInfo snapshot) {
+    return snapshot.equals(publishedSnapshots.get(snapshot.snapshotId()));
+  }
+
+  private static EntryId identify(Entry entry) {
+    return new EntryId(entry.getIndex(), entry.header().term());
+  }
+}

@@ -1,0 +1,67 @@
+package io.tidemark.simulation.invariant;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.core.retention.DecisionLog;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Derives {@link RarePath} events from what the invariants are shown. */
+final class CoverageRecorder extends Invariant {
+  private static final Map<ErrorCode, RarePath> PATHS_BY_CODE = Map.of(ErrorCode.SEQUENCE_GAP, RarePath.SEQUENCE_GAP,
+      ErrorCode.SESSION_FENCED, RarePath.SESSION_FENCED, ErrorCode.BELOW_FLOOR, RarePath.BELOW_FLOOR,
+      ErrorCode.CONSUMER_EVICTED, RarePath.CONSUMER_EVICTED, ErrorCode.CONSUMER_FENCED, RarePath.CONSUMER_FENCED,
+      ErrorCode.DISK_FULL, RarePath.DISK_FULL);
+
+  private final Coverage coverage;
+
+  CoverageRecorder(Coverage coverage) {
+    this.coverage = coverage;
+  }
+
+  @Override
+  void onReplicaChanged(CommittedLog log, @Nullable ReplicaView previous, ReplicaView current) {
+    recordIf(current.leader() && current.commit().getIndex() > current.durable().getIndex(),
+        RarePath.COMMIT_WITHOUT_LEADER_DISK);
+  }
+
+  @Override
+  void onRetentionChanged(CommittedLog log, RetentionView previous, RetentionView current, List<Decision> decisions) {
+    for (Decision decision : decisions) {
+      coverage.recordEvent(decision.type());
+      recordIf(decision.type() == Decision.Type.EVICTION && decision.actor().equals("tidemark"),
+          RarePath.PLANNER_EVICTION);
+      recordIf(!decision.replicasLeftBehind().isEmpty(), RarePath.REPLICA_LEFT_BEHIND);
+      recordIf(decision.decisionId() % DecisionLog.DECISIONS_PER_ARCHIVE == 0, RarePath.ARCHIVE_SEALED);
+    }
+  }
+
+  @Override
+  void onResponse(CommittedLog log, SentRequest request, Response response, ByteBuf payload) {
+    switch (response) {
+      case Response.Appended appended -> recordIf(appended.baseOffset() < request.commitOffset(),
+          RarePath.DUPLICATE_BATCH);
+      case Response.SnapshotPublished published -> recordIf(published.snapshot().form() == SnapshotInfo.Form.STORED,
+          RarePath.SNAPSHOT_STORED);
+      case Failure failure -> Optional.ofNullable(PATHS_BY_CODE.get(failure.code())).ifPresent(coverage::recordEvent);
+      default -> {
+        recordIf(request.message() instanceof LogRequest.FetchEntries, RarePath.ENTRIES_REPAIRED);
+        recordIf(request.message() instanceof LogRequest.FetchCheckpoint, RarePath.CHECKPOINT_REPAIRED);
+        recordIf(request.message() instanceof LogRequest.ReadBlobChunk, RarePath.BLOB_COPIED_FROM_PEER);
+      }
+    }
+  }
+
+  private void recordIf(boolean condition, RarePath path) {
+    if (condition) {
+      coverage.recordEvent(path);
+    }
+  }
+}

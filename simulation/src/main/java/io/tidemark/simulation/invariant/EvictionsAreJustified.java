@@ -1,0 +1,33 @@
+package io.tidemark.simulation.invariant;
+
+import io.tidemark.core.log.LogTail;
+import io.tidemark.protocol.model.Decision;
+import java.util.List;
+import java.util.Optional;
+
+/** The planner evicts only evictable consumers, and only for a cut that passes them and frees a segment. */
+final class EvictionsAreJustified extends Invariant {
+  private static final String PLANNER_ACTOR = "tidemark";
+
+  @Override
+  void onRetentionChanged(CommittedLog log, RetentionView previous, RetentionView current, List<Decision> decisions) {
+    for (Decision eviction : decisions) {
+      if (eviction.type() == Decision.Type.EVICTION && eviction.actor().equals(PLANNER_ACTOR)) {
+        require(current.findConsumer(eviction.subject())
+            .filter(consumer -> consumer.evictionDecisionId() == eviction.decisionId() && !consumer.evictable())
+            .isEmpty(), "%s evicts a protected consumer", eviction);
+        Optional<Decision> cut = decisions.stream()
+            .filter(later -> later.decisionId() > eviction.decisionId() && later.type() != Decision.Type.EVICTION)
+            .findFirst();
+        require(cut.filter(found -> freesSegment(log, found)
+            && eviction.checkpoints().getOrDefault(eviction.subject(), Long.MAX_VALUE) < found.floorOffset())
+            .isPresent(), "%s frees nothing; the next decision is %s", eviction, cut);
+      }
+    }
+  }
+
+  private static boolean freesSegment(CommittedLog log, Decision cut) {
+    return log.getSegmentStarts().stream().mapToLong(LogTail::getEndOffset)
+        .anyMatch(offset -> offset > cut.previousFloorOffset() && offset <= cut.floorOffset());
+  }
+}

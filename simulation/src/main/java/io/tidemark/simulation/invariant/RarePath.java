@@ -1,0 +1,25 @@
+package io.tidemark.simulation.invariant;
+
+/** Situations that the invariants see, beyond the replicas' own events and the types of decision. */
+public enum RarePath {
+  DUPLICATE_BATCH,
+  SEQUENCE_GAP,
+  SESSION_FENCED,
+  APPEND_ABSENT,
+  APPEND_OUTCOME_UNKNOWN,
+  COMMIT_WITHOUT_LEADER_DISK,
+  BELOW_FLOOR,
+  CONSUMER_EVICTED,
+  CONSUMER_FENCED,
+  DISK_FULL,
+  PLANNER_EVICTION,
+  REPLICA_LEFT_BEHIND,
+  SNAPSHOT_STORED,
+  SNAPSHOT_RESTORED,
+  BLOB_COPIED_FROM_PEER,
+  ARCHIVE_SEALED,
+  ENTRIES_REPAIRED,
+  CHECKPOINT_REPAIRED,
+  CRASH_WITHIN_DISK_TASK,
+  STOPPED_BY_FAILED_FLUSH
+}

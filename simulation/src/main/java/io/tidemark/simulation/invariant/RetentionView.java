@@ -1,0 +1,43 @@
+package io.tidemark.simulation.invariant;
+
+import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.core.replica.Replica;
+import io.tidemark.core.retention.DecisionLog;
+import io.tidemark.core.retention.LogExtent;
+import io.tidemark.core.retention.RetentionExplainer;
+import io.tidemark.core.retention.RetentionState;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.List;
+import java.util.Optional;
+
+/** The part of a log's retention state that must be the same on every replica that has applied the same commands. */
+public record RetentionView(long floorOffset, List<ConsumerView> consumers, List<SnapshotInfo> snapshots,
+    List<String> requiredKinds, long decisionCount) {
+  static final RetentionView EMPTY = new RetentionView(0, List.of(), List.of(), List.of(), 0);
+
+  /** A consumer, without the estimates that differ between replicas. */
+  public record ConsumerView(String name, long checkpointOffset, long epoch, boolean evictable, String snapshotKind,
+      long evictionDecisionId) {
+    public boolean isRegistered() {
+      return evictionDecisionId == 0;
+    }
+  }
+
+  static RetentionView capture(Replica replica) {
+    RetentionState state = replica.getRetention();
+    RaftReplica raft = replica.getRaft();
+    LogExtent extent = new LogExtent(raft.getSegments(), raft.getWatermarks().getVisible().tail());
+    List<ConsumerView> consumers = new RetentionExplainer(state, extent, 0, 0).listConsumers().stream()
+        .map(consumer -> new ConsumerView(consumer.name(), consumer.checkpointOffset(), consumer.epoch(),
+            consumer.evictable(), consumer.snapshotKind(), consumer.evictionDecisionId()))
+        .toList();
+    DecisionLog decisions = state.getDecisions();
+    return new RetentionView(state.getFloor().offset(), consumers, state.getSnapshots().listSnapshots(),
+        state.getSettings().snapshotKinds(),
+        decisions.getNextArchiveIndex() * DecisionLog.DECISIONS_PER_ARCHIVE + decisions.listRecent().size());
+  }
+
+  public Optional<ConsumerView> findConsumer(String name) {
+    return consumers.stream().filter(consumer -> consumer.name().equals(name)).findAny();
+  }
+}
