@@ -21,6 +21,10 @@
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -5,6 +5,7 @@ import io.tidemark.core.retention.BlobNames;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -36,9 +37,11 @@ final class CommitIsDurable extends Invariant {
   void onRetentionChanged(CommittedLog log, RetentionView previous, RetentionView current, List<Decision> decisions) {
     for (SnapshotInfo snapshot : current.snapshots()) {
       if (snapshot.form() == SnapshotInfo.Form.STORED && !previous.snapshots().contains(snapshot)) {
-        requireMajority(log, snapshot, disk -> disk.getLastDamageNanos() >= 0 || disk.getFileSystem().isDurable(
-            disk.getReplicaPath(log.getLogId()).resolve("blobs")
-                .resolve(BlobNames.formatSnapshotName(snapshot.snapshotId()) + ".blob")));
+        Path file = RetentionView.getBlobFile(BlobNames.formatSnapshotName(snapshot.snapshotId()));
+        // A snapshot's id is the index of the entry that began its upload.
+        long uploadNanos = log.getFirstSentNanos(log.getEntry(snapshot.snapshotId()));
+        requireMajority(log, snapshot, disk -> disk.getLastDamageNanos() >= uploadNanos
+            || disk.getFileSystem().readDurable(disk.getReplicaPath(log.getLogId()).resolve(file)).isPresent());
       }
     }
   }

@@ -118,8 +118,12 @@ public final class CommittedLog {
     }
   }
 
+  Entry getEntry(long index) {
+    return entries.get((int) index - 1);
+  }
+
   LogPosition getPosition(long index) {
-    return index == 0 ? LogPosition.START : entries.get((int) index - 1).header().getPosition();
+    return index == 0 ? LogPosition.START : getEntry(index).header().getPosition();
   }
 
   boolean contains(LogPosition position) {

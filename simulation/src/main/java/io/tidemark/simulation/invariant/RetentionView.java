@@ -7,13 +7,15 @@ import io.tidemark.core.retention.LogExtent;
 import io.tidemark.core.retention.RetentionExplainer;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.model.SnapshotInfo;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The part of a log's retention state that must be the same on every replica that has applied the same commands. */
 public record RetentionView(long floorOffset, List<ConsumerView> consumers, List<SnapshotInfo> snapshots,
-    List<String> requiredKinds, long decisionCount) {
-  static final RetentionView EMPTY = new RetentionView(0, List.of(), List.of(), List.of(), 0);
+    List<String> requiredKinds, Set<String> requiredBlobNames, long decisionCount) {
+  static final RetentionView EMPTY = new RetentionView(0, List.of(), List.of(), List.of(), Set.of(), 0);
 
   /** A consumer, without the estimates that differ between replicas. */
   public record ConsumerView(String name, long checkpointOffset, long epoch, boolean evictable, String snapshotKind,
@@ -33,8 +35,18 @@ public record RetentionView(long floorOffset, List<ConsumerView> consumers, List
         .toList();
     DecisionLog decisions = state.getDecisions();
     return new RetentionView(state.getFloor().offset(), consumers, state.getSnapshots().listSnapshots(),
-        state.getSettings().snapshotKinds(),
+        state.getSettings().snapshotKinds(), state.getRequiredBlobNames(),
         decisions.getNextArchiveIndex() * DecisionLog.DECISIONS_PER_ARCHIVE + decisions.listRecent().size());
+  }
+
+  /** Returns the file of a blob, relative to the directory of its replica. */
+  static Path getBlobFile(String blobName) {
+    return Path.of("blobs", blobName + ".blob");
+  }
+
+  /** Returns the files of the stored snapshots and sealed decision archives, relative to a replica's directory. */
+  public List<Path> listBlobFiles() {
+    return requiredBlobNames.stream().map(RetentionView::getBlobFile).toList();
   }
 
   public Optional<ConsumerView> findConsumer(String name) {

@@ -1,0 +1,91 @@
+package io.tidemark.simulation.fault;
+
+import io.tidemark.simulation.cluster.SimulatedCluster;
+import io.tidemark.simulation.cluster.SimulatedNode;
+import io.tidemark.simulation.disk.SimulatedFileSystem;
+import io.tidemark.simulation.runtime.SeededRandom;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Empties, rolls back and corrupts disks, so that at most a minority of the nodes is faulty at any time. A node with an
+ * emptied or old disk is faulty until it has rejoined every log; one with a flipped bit stays faulty.
+ */
+final class DiskDamage {
+  private static final int MAX_POSITION_DRAWS = 20;
+
+  private final SimulatedCluster cluster;
+  private final List<Long> logIds;
+  private final SeededRandom random;
+  private final Set<Integer> rejoiningNodeIds = new TreeSet<>();
+  private final Set<Integer> corruptedNodeIds = new TreeSet<>();
+  private final Map<Integer, List<SimulatedFileSystem.Image>> images = new TreeMap<>();
+
+  DiskDamage(SimulatedCluster cluster, List<Long> logIds, SeededRandom random) {
+    this.cluster = cluster;
+    this.logIds = logIds;
+    this.random = random;
+  }
+
+  /** Keeps a copy of the node's disk to roll back to. */
+  void copyDisk(SimulatedNode node) {
+    images.computeIfAbsent(node.getNodeId(), _ -> new ArrayList<>()).add(node.getFileSystem().copyImage());
+  }
+
+  /** Returns {@code preferred} if it may become faulty now, and otherwise a node that already is. */
+  SimulatedNode selectNode(SimulatedNode preferred) {
+    rejoiningNodeIds.removeIf(nodeId -> hasRejoined(cluster.getNode(nodeId)));
+    Set<Integer> faultyNodeIds = new TreeSet<>(rejoiningNodeIds);
+    faultyNodeIds.addAll(corruptedNodeIds);
+    return faultyNodeIds.size() < (cluster.getNodes().size() - 1) / 2 || faultyNodeIds.contains(preferred.getNodeId())
+        ? preferred
+        : cluster.getNode(random.drawElement(List.copyOf(faultyNodeIds)));
+  }
+
+  void eraseDisk(SimulatedNode node) {
+    rejoiningNodeIds.add(node.getNodeId());
+    node.eraseDisk();
+  }
+
+  void rollBackDisk(SimulatedNode node) {
+    rejoiningNodeIds.add(node.getNodeId());
+    node.restoreDisk(random.drawElement(Objects.requireNonNull(images.get(node.getNodeId()))));
+  }
+
+  /** Prefers nonzero bytes, since much of each file is padding. */
+  void flipBit(SimulatedNode node) {
+    SimulatedFileSystem fileSystem = node.getFileSystem();
+    List<Path> files = fileSystem.listFiles().stream().filter(file -> fileSystem.getFileSize(file) > 0).toList();
+    if (files.isEmpty()) {
+      return;
+    }
+    List<Path> segments = files.stream().filter(file -> file.toString().endsWith(".segment")).toList();
+    Path file = random.drawElement(segments.isEmpty() || random.nextBoolean() ? files : segments);
+    // A node refuses to start, by design, when both copies of its identity are damaged.
+    long sizeBytes = file.endsWith("identity") ? 1 : fileSystem.getFileSize(file);
+    ByteBuffer content = fileSystem.readDurable(file).orElse(ByteBuffer.allocate(0));
+    int position = 0;
+    for (int count = 0; count < MAX_POSITION_DRAWS; count++) {
+      position = (int) random.nextLong(Math.max(1, sizeBytes >> count / 2));
+      if (position >= content.limit() || content.get(position) != 0) {
+        break;
+      }
+    }
+    corruptedNodeIds.add(node.getNodeId());
+    node.flipBit(file, position);
+  }
+
+  /** An idle write queue shows that the replica's flag for lost state has been cleared on the disk too. */
+  private boolean hasRejoined(SimulatedNode node) {
+    return node.isWriteQueueIdle() && logIds.stream().allMatch(logId -> node.isActive(logId)
+        && cluster.getCommittedLog(logId).getRetention().listBlobFiles().stream()
+            .allMatch(file -> node.getFileSystem().readDurable(node.getReplicaPath(logId).resolve(file)).isPresent()));
+  }
+}

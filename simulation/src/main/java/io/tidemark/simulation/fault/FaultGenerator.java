@@ -1,0 +1,236 @@
+package io.tidemark.simulation.fault;
+
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.simulation.cluster.SimulatedClient;
+import io.tidemark.simulation.cluster.SimulatedCluster;
+import io.tidemark.simulation.cluster.SimulatedNode;
+import io.tidemark.simulation.disk.SimulatedFileSystem;
+import io.tidemark.simulation.network.Envelope;
+import io.tidemark.simulation.network.SimulatedNetwork;
+import io.tidemark.simulation.runtime.SeededRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Injects faults at random times, and right after the steps of the protocol at which a fault is most harmful. Each
+ * fault ends after a random time.
+ */
+public final class FaultGenerator {
+  private static final long UNLIMITED_CAPACITY_BYTES = 1L << 40;
+  private static final long SUPERVISOR_INTERVAL_NANOS = 200_000_000;
+
+  private final SimulatedCluster cluster;
+  private final SimulatedNetwork network;
+  private final long logId;
+  private final SeededRandom random;
+  private final DiskDamage damage;
+  private final List<FaultKind> kinds;
+  private final long meanIntervalNanos;
+  private final double maxDurationMillis;
+  private final double triggerProbability;
+  private final Map<Integer, Long> restartNanosByNodeId = new TreeMap<>();
+  private int remainingTriggerCount = 12;
+  private boolean stopped;
+
+  /** Starts to inject faults. They favor the leader of the log. */
+  public FaultGenerator(SimulatedCluster cluster, long logId, SeededRandom random) {
+    this.cluster = cluster;
+    this.logId = logId;
+    this.random = random;
+    network = cluster.getNetwork();
+    damage = new DiskDamage(cluster, List.of(LogDescriptor.METADATA_LOG_ID, logId), random);
+    kinds = random.drawElements(List.of(FaultKind.values()), (int) random.drawLogUniform(2, FaultKind.values().length));
+    meanIntervalNanos = random.drawNanos(80, 800);
+    maxDurationMillis = random.drawElement(List.of(300, 1000, 3000));
+    triggerProbability = random.drawElement(List.of(0.0, 0.03, 0.2));
+    cluster.getTrace().writeLine(() -> "faults " + kinds + ", meanIntervalNanos=" + meanIntervalNanos);
+    if (kinds.contains(FaultKind.ROLLED_BACK_DISK)) {
+      cluster.getNodes().forEach(damage::copyDisk);
+    }
+    network.addObserver(this::triggerFault);
+    scheduleRandomFault();
+    restartStoppedNodes();
+  }
+
+  /** Ends all faults, and starts the nodes that are stopped. Damage stays on the disks. */
+  public void heal() {
+    stopped = true;
+    cluster.getTrace().writeLine(() -> "all faults end");
+    network.setConditions(network.getConditions().withoutFaults());
+    network.restoreAllLinks();
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getFileSystem().cancelFaults();
+      node.getFileSystem().setCapacityBytes(UNLIMITED_CAPACITY_BYTES);
+      node.resumeDisk();
+      node.resume();
+    }
+    // A node whose flush has just failed stops within the next few tasks.
+    cluster.runFor(Duration.ofMillis(50));
+    cluster.getNodes().forEach(SimulatedNode::start);
+  }
+
+  private void scheduleRandomFault() {
+    schedule(random.nextLong(2 * meanIntervalNanos), () -> {
+      if (kinds.contains(FaultKind.ROLLED_BACK_DISK)) {
+        damage.copyDisk(random.drawElement(cluster.getNodes()));
+      }
+      injectFault(cluster.findLeader(logId).filter(_ -> random.drawChance(0.4))
+          .orElseGet(() -> random.drawElement(cluster.getNodes())));
+      scheduleRandomFault();
+    });
+  }
+
+  private void triggerFault(Envelope envelope) {
+    if (!stopped && remainingTriggerCount > 0 && random.drawChance(triggerProbability * getHazard(envelope))) {
+      remainingTriggerCount--;
+      int nodeId = random.nextBoolean() || envelope.receiverId() > cluster.getNodes().size()
+          ? envelope.senderId()
+          : envelope.receiverId();
+      schedule(random.drawNanos(0.001, 5), () -> injectFault(cluster.getNode(nodeId)));
+    }
+  }
+
+  /** Returns the relative chance of a fault at one end of a frame that a node sends. */
+  private static double getHazard(Envelope envelope) {
+    return switch (envelope.message()) {
+      case PeerMessage.Consensus consensus -> switch (consensus.body()) {
+        case ConsensusMessage.InstallCheckpoint _ -> 3;
+        case ConsensusMessage.Vote _,ConsensusMessage.TimeoutNow _ -> 1;
+        case ConsensusMessage.AppendRejected _,ConsensusMessage.VoteRequest _ -> 0.3;
+        case ConsensusMessage.AppendEntries _ -> 0.02;
+        default -> 0;
+      };
+      case Response.SnapshotFlushed _,Response.Trimmed _ -> 0.5;
+      case Response.Appended _ -> 0.05;
+      default -> 0;
+    };
+  }
+
+  private void injectFault(SimulatedNode target) {
+    FaultKind kind = random.drawElement(kinds);
+    cluster.getCoverage().recordEvent(kind);
+    switch (kind) {
+      case KILL -> selectGroup(target).forEach(node -> stopNode(node, node::kill));
+      case POWER_LOSS -> selectGroup(target).forEach(node -> stopNode(node, node::losePower));
+      case CRASH_AT_DISK_OPERATION -> target.crashAfterDiskOperations(random.drawLogUniform(1, 40) - 1,
+          random.drawChance(0.6));
+      case PAUSE -> selectGroup(target).forEach(node -> injectTemporarily(node::pause, node::resume));
+      case DISK_STALL -> selectGroup(target).forEach(node -> injectTemporarily(node::stallDisk, node::resumeDisk));
+      case MAINTENANCE_STALL -> injectTemporarily(target::stallMaintenance, target::resumeDisk);
+      case FAILED_FLUSH -> target.getFileSystem().failNextFlush();
+      case DISK_FULL -> selectGroup(target).forEach(this::fillDisk);
+      case ERASED_DISK -> replaceDisk(damage.selectNode(target), damage::eraseDisk);
+      case ROLLED_BACK_DISK -> replaceDisk(damage.selectNode(target), damage::rollBackDisk);
+      case BIT_FLIP -> damage.flipBit(damage.selectNode(target));
+      case PARTITION -> partitionNodes(selectGroup(target), true, true);
+      case ONE_WAY_PARTITION -> {
+        boolean outbound = random.nextBoolean();
+        partitionNodes(selectGroup(target), outbound, !outbound);
+      }
+      case CUT_LINK -> cutLinks(List.of(target.getNodeId()), List.of(drawHostId()), true, random.nextBoolean());
+      case CONNECTION_RESET -> network.resetConnections(target.getNodeId(), drawHostId());
+      case CLOCK_JUMP -> target.shiftWallClock(
+          Duration.ofMillis(random.drawLogUniform(1, 100_000_000) * (random.nextBoolean() ? 1 : -1)));
+    }
+  }
+
+  /** Returns {@code target}, often alone and otherwise with any number of other nodes. */
+  private List<SimulatedNode> selectGroup(SimulatedNode target) {
+    List<SimulatedNode> others = cluster.getNodes().stream().filter(node -> node != target).toList();
+    int otherCount = random.drawChance(0.6) ? 0 : random.nextInt(others.size()) + 1;
+    return Stream.concat(Stream.of(target), random.drawElements(others, otherCount).stream()).toList();
+  }
+
+  private void stopNode(SimulatedNode node, Runnable stop) {
+    stop.run();
+    long downtimeNanos = drawDurationNanos();
+    restartNanosByNodeId.put(node.getNodeId(), cluster.getScheduler().getNowNanos() + downtimeNanos);
+    schedule(downtimeNanos, node::start);
+  }
+
+  private void replaceDisk(SimulatedNode node, Consumer<SimulatedNode> replacement) {
+    stopNode(node, random.nextBoolean() ? node::kill : node::losePower);
+    replacement.accept(node);
+  }
+
+  private void fillDisk(SimulatedNode node) {
+    SimulatedFileSystem fileSystem = node.getFileSystem();
+    cluster.getTrace().writeLine(() -> "FAULT node " + node.getNodeId() + " has a full disk");
+    injectTemporarily(() -> fileSystem.setCapacityBytes(fileSystem.getUsedBytes() + random.nextInt(-4096, 8192)),
+        () -> fileSystem.setCapacityBytes(UNLIMITED_CAPACITY_BYTES));
+  }
+
+  /** Each client is on one side, or reaches both. */
+  private void partitionNodes(List<SimulatedNode> group, boolean outbound, boolean inbound) {
+    List<Integer> inside = new ArrayList<>();
+    List<Integer> outside = new ArrayList<>();
+    cluster.getNodes().forEach(node -> (group.contains(node) ? inside : outside).add(node.getNodeId()));
+    for (SimulatedClient client : cluster.getClients()) {
+      if (random.nextBoolean()) {
+        (random.nextBoolean() ? inside : outside).add(client.getHostId());
+      }
+    }
+    cutLinks(inside, outside, outbound, inbound);
+  }
+
+  private void cutLinks(List<Integer> inside, List<Integer> outside, boolean outbound, boolean inbound) {
+    Consumer<BiConsumer<Integer, Integer>> forEachLink = action -> inside.forEach(first -> outside.forEach(second -> {
+      if (outbound) {
+        action.accept(first, second);
+      }
+      if (inbound) {
+        action.accept(second, first);
+      }
+    }));
+    String description = "links of " + inside + " and " + outside + ", outbound=" + outbound + ", inbound=" + inbound;
+    injectTemporarily(() -> {
+      cluster.getTrace().writeLine(() -> "FAULT cuts the " + description);
+      forEachLink.accept(network::cutLink);
+    }, () -> {
+      cluster.getTrace().writeLine(() -> "FAULT restores the " + description);
+      forEachLink.accept(network::restoreLink);
+    });
+  }
+
+  /** Restarts the nodes that have stopped by themselves, as a service manager would. */
+  private void restartStoppedNodes() {
+    long nowNanos = cluster.getScheduler().getNowNanos();
+    cluster.getNodes().stream().filter(node -> restartNanosByNodeId.getOrDefault(node.getNodeId(), 0L) <= nowNanos)
+        .forEach(SimulatedNode::start);
+    schedule(random.nextLong(SUPERVISOR_INTERVAL_NANOS), this::restartStoppedNodes);
+  }
+
+  private int drawHostId() {
+    return random.drawChance(0.7)
+        ? random.drawElement(cluster.getNodes()).getNodeId()
+        : random.drawElement(cluster.getClients()).getHostId();
+  }
+
+  private void injectTemporarily(Runnable start, Runnable end) {
+    start.run();
+    schedule(drawDurationNanos(), end);
+  }
+
+  private long drawDurationNanos() {
+    return random.nextBoolean()
+        ? random.drawNanos(1, maxDurationMillis)
+        : random.drawNanos(maxDurationMillis / 3, maxDurationMillis);
+  }
+
+  private void schedule(long delayNanos, Runnable action) {
+    cluster.getScheduler().schedule(delayNanos, () -> {
+      if (!stopped) {
+        action.run();
+      }
+    });
+  }
+}

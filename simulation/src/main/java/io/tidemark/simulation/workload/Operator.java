@@ -1,0 +1,81 @@
+package io.tidemark.simulation.workload;
+
+import io.tidemark.core.retention.DecisionLog;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Query;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Publishes snapshots, trims, rewinds, evicts, changes settings, moves leadership and asks for explanations. */
+final class Operator extends Actor {
+  private final List<Supplier<CompletableFuture<?>>> actions = new ArrayList<>();
+
+  Operator(WorkloadContext context) {
+    super(context);
+    addAction(4, () -> client.uploadSnapshot(context.log(), drawRecentOffset(), drawKind(),
+        drawBytes(context.parameters().maxSnapshotBytes())));
+    addAction(2, () -> commitCommand(
+        new Command.PublishExternalSnapshot(drawRecentOffset(), drawKind(), "s3://bucket/snapshot", 1, "")));
+    addAction(4, () -> commitCommand(new Command.Trim(random.nextBoolean() ? Long.MAX_VALUE : context.drawOffset())));
+    addAction(1, () -> commitCommand(new Command.RewindConsumer(drawConsumerName(), context.drawOffset())));
+    addAction(1, () -> commitCommand(new Command.EvictConsumer(drawConsumerName(), "simulation")));
+    addAction(1, () -> commitCommand(new Command.UnregisterConsumer(drawConsumerName())));
+    addAction(1, this::changeSettings);
+    addAction(2, () -> client.getAsyncClient().callLeader(context.log(),
+        new LogRequest.TransferLeadership(context.log().logId(), random.nextInt(context.log().replicas().size() + 1)),
+        Duration.ofSeconds(1)));
+    addAction(2, () -> client.queryLog(context.log(), drawQuery()));
+  }
+
+  @Override
+  void start() {
+    if (!actions.isEmpty()) {
+      client.handleOutcome(random.drawElement(actions).get(), _ -> {}, _ -> {});
+      scheduleStep(2 * context.parameters().operatorIntervalNanos(), this::start);
+    }
+  }
+
+  /** Each run leaves out some actions, so that the others reach states which those would undo. */
+  private void addAction(int weight, Supplier<CompletableFuture<?>> action) {
+    if (random.drawChance(0.7)) {
+      actions.addAll(Collections.nCopies(weight, action));
+    }
+  }
+
+  private CompletableFuture<?> changeSettings() {
+    if (random.drawChance(0.25)) {
+      // Each change is a decision, so this fills an archive.
+      for (int count = 0; count < DecisionLog.DECISIONS_PER_ARCHIVE; count++) {
+        commitCommand(new Command.UpdateSettings(Map.of("snapshots-per-kind", Integer.toString(1 + count % 3))));
+      }
+    }
+    return commitCommand(new Command.UpdateSettings(random.drawElement(List.of(
+        Map.of("segment-bytes", random.nextInt(4, 33) + "KiB"), Map.of("snapshot-policy", "position"),
+        Map.of("snapshot-policy", "required"), Map.of("snapshot-kinds", random.nextBoolean() ? drawKind() : "")))));
+  }
+
+  private Query drawQuery() {
+    long timeMillis = client.getAsyncClient().getEventLoop().getTimeMillis() - random.nextInt(3000);
+    return random.drawElement(List.of(new Query.ExplainRetention(), new Query.ListConsumers(),
+        new Query.FindOffset(timeMillis), new Query.FindDecision(context.drawOffset()), new Query.ListDecisions(1),
+        new Query.PreviewEviction(drawConsumerName())));
+  }
+
+  private long drawRecentOffset() {
+    return random.nextBoolean() ? context.getCommittedLog().getCommitOffset() : context.drawOffset();
+  }
+
+  private String drawKind() {
+    return random.drawElement(WorkloadContext.SNAPSHOT_KINDS);
+  }
+
+  private String drawConsumerName() {
+    return WorkloadContext.formatConsumerName(random.nextInt(Math.max(1, context.parameters().consumerCount())));
+  }
+}

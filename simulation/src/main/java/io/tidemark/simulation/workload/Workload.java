@@ -1,0 +1,38 @@
+package io.tidemark.simulation.workload;
+
+import io.tidemark.client.ClientOptions;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.simulation.cluster.SimulatedCluster;
+import io.tidemark.simulation.runtime.SeededRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Producers, readers, consumers and an operator on one log. */
+public final class Workload {
+  private boolean stopped;
+
+  /** Starts the users, on two new clients and on those that the cluster has. */
+  public Workload(SimulatedCluster cluster, Response.LogLocation log, WorkloadParameters parameters,
+      SeededRandom random) {
+    for (int count = 0; count < 2; count++) {
+      cluster.createClient(ClientOptions.builder().rack(random.drawElement(List.of("", "rack-1")))
+          .requestTimeout(Duration.ofNanos(random.drawNanos(200, 10_000)))
+          .appendTimeout(Duration.ofNanos(random.drawNanos(200, 10_000)))
+          .batchBytes(random.drawElement(List.of(1, 2048, 512 << 10))).batchesInFlight(random.nextInt(1, 9))
+          .readWindowBytes(random.drawElement(List.of(1024, 16 << 10, 8 << 20))));
+    }
+    WorkloadContext context = new WorkloadContext(cluster, log, parameters, random, () -> stopped);
+    List<Actor> actors = new ArrayList<>(List.of(new Operator(context)));
+    IntStream.range(0, parameters.producerCount()).forEach(_ -> actors.add(new Producer(context)));
+    IntStream.range(0, parameters.readerCount()).forEach(_ -> actors.add(new Reader(context)));
+    IntStream.range(0, parameters.consumerCount()).forEach(index -> actors.add(new Projection(context, index)));
+    actors.forEach(actor -> actor.scheduleStep(actor::start));
+  }
+
+  /** Lets no user take another step. Requests that are under way continue. */
+  public void stop() {
+    stopped = true;
+  }
+}

@@ -1,0 +1,30 @@
+package io.tidemark.simulation.workload;
+
+import io.tidemark.protocol.message.Response;
+import io.tidemark.simulation.cluster.SimulatedCluster;
+import io.tidemark.simulation.invariant.CommittedLog;
+import io.tidemark.simulation.runtime.SeededRandom;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** What the users of one workload share. */
+record WorkloadContext(SimulatedCluster cluster, Response.LogLocation log, WorkloadParameters parameters,
+    SeededRandom random, BooleanSupplier isStopped) {
+  static final List<String> SNAPSHOT_KINDS = List.of("default", "ledger");
+
+  CommittedLog getCommittedLog() {
+    return cluster.getCommittedLog(log.logId());
+  }
+
+  /** Returns an offset that is usually between the floor and the end, and otherwise anywhere up to just beyond it. */
+  long drawOffset() {
+    long endOffset = getCommittedLog().getCommitOffset();
+    return random.drawChance(0.8)
+        ? random.nextLong(getCommittedLog().getRetention().floorOffset(), endOffset + 1)
+        : random.nextLong(endOffset + 3);
+  }
+
+  static String formatConsumerName(int consumerIndex) {
+    return "consumer-" + consumerIndex;
+  }
+}
