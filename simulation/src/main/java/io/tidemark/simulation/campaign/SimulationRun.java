@@ -28,6 +28,8 @@ public final class SimulationRun {
       WorkloadParameters parameters = WorkloadParameters.draw(random);
       cluster.getTrace().writeLine(parameters::toString);
       Response.LogLocation log = cluster.createLog("events", parameters.logSettings());
+      // Every cluster starts with a unanimous election, which would hide how often the faults cause one.
+      cluster.getCoverage().clear();
       cluster.getNetwork().setConditions(drawMessageFaults(cluster.getNetwork().getConditions(), random));
       Workload workload = new Workload(cluster, log, parameters, random.createChild());
       FaultGenerator faults = new FaultGenerator(cluster, log.logId(), random.createChild());

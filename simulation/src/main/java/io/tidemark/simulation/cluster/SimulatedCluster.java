@@ -44,8 +44,9 @@ public final class SimulatedCluster {
     Scheduler scheduler = new Scheduler(parameters.seed);
     Trace trace = new Trace(scheduler, parameters.traceOutput);
     Coverage coverage = new Coverage();
-    world = new World(parameters, scheduler, trace, new SimulatedNetwork(scheduler, trace, parameters.networkConditions),
-        new InvariantChecker(scheduler, nodes, coverage), coverage);
+    world =
+        new World(parameters, scheduler, trace, new SimulatedNetwork(scheduler, trace, parameters.networkConditions),
+            new InvariantChecker(scheduler, nodes, coverage), coverage);
     world.network().addObserver(world.checker()::recordFrame);
     Map<String, String> settings = new TreeMap<>(parameters.nodeSettings);
     settings.putAll(Map.of("cluster-id", "simulation", "data-directory", "/data", "insecure", "true"));
@@ -136,7 +137,8 @@ public final class SimulatedCluster {
         && node.findReplica(logId).map(replica -> replica.getRaft().getWatermarks())
             .filter(watermarks -> watermarks.getVisible().getIndex() == log.getCommitIndex()
                 && watermarks.getDurable().getIndex() >= log.getCommitIndex())
-            .isPresent()), DEFAULT_TIMEOUT);
+            .isPresent()),
+        DEFAULT_TIMEOUT);
   }
 
   /** Cuts both directions of the links between the given nodes and the other nodes. Clients still reach all. */

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.disk;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -37,6 +38,16 @@ final class DirectoryInode implements Inode {
   Inode findDurableEntry(String name) {
     Inode inode = entries.get(name);
     return inode != null && (durableEntries.get(name) == inode || durableEntries.containsValue(inode)) ? inode : null;
+  }
+
+  @Override
+  public boolean containsDurably(long position, ByteBuffer content) {
+    for (Inode inode : durableEntries.descendingMap().values()) {
+      if (inode.containsDurably(position, content)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void changeEntry(@Nullable String oldName, @Nullable String newName, Inode inode) {

@@ -44,6 +44,12 @@ final class FileInode implements Inode {
     return ByteBuffer.wrap(content, 0, durableSize).slice();
   }
 
+  @Override
+  public boolean containsDurably(long position, ByteBuffer content) {
+    return position + content.remaining() <= durableSize
+        && readDurable().slice((int) position, content.remaining()).equals(content);
+  }
+
   void write(ByteBuffer source, int position) {
     int end = position + source.remaining();
     markDirty(position, end);

@@ -58,8 +58,13 @@ public final class SimulatedFileSystem implements FileSystem {
     processNumber++;
     lockedFiles.clear();
     openHandleCount = 0;
-    crashOperationCount = NEVER;
     crashed = false;
+    cancelFaults();
+  }
+
+  /** Cancels the crash and the flush failure that have not happened yet. */
+  public void cancelFaults() {
+    crashOperationCount = NEVER;
     nextFlushFails = false;
   }
 
@@ -118,11 +123,13 @@ public final class SimulatedFileSystem implements FileSystem {
    * and its ancestors have durable directory entries; an unflushed rename does not count against them.
    */
   public Optional<ByteBuffer> readDurable(Path file) {
-    Inode inode = root;
-    for (Path name : file) {
-      inode = inode instanceof DirectoryInode directory ? directory.findDurableEntry(name.toString()) : null;
-    }
-    return inode instanceof FileInode durable ? Optional.of(durable.readDurable()) : Optional.empty();
+    return findDurableInode(file) instanceof FileInode durable ? Optional.of(durable.readDurable()) : Optional.empty();
+  }
+
+  /** Returns whether a power loss would leave {@code content} at {@code position} of a file below the directory. */
+  public boolean containsDurably(Path directory, long position, ByteBuffer content) {
+    Inode inode = findDurableInode(directory);
+    return inode != null && inode.containsDurably(position, content);
   }
 
   /** Returns the absolute paths of all files, in a fixed order. */
@@ -274,6 +281,14 @@ public final class SimulatedFileSystem implements FileSystem {
     Inode inode = root;
     for (Path name : path) {
       inode = inode instanceof DirectoryInode directory ? directory.getEntries().get(name.toString()) : null;
+    }
+    return inode;
+  }
+
+  private @Nullable Inode findDurableInode(Path path) {
+    Inode inode = root;
+    for (Path name : path) {
+      inode = inode instanceof DirectoryInode directory ? directory.findDurableEntry(name.toString()) : null;
     }
     return inode;
   }

@@ -16,6 +16,10 @@ public final class Coverage {
     return counts.getOrDefault(event, 0L);
   }
 
+  public void clear() {
+    counts.clear();
+  }
+
   /** Counts once each event that occurred in {@code run}. */
   public void addRun(Coverage run) {
     run.counts.keySet().forEach(this::recordEvent);

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.invariant;
 
+import io.tidemark.simulation.disk.SimulatedFileSystem;
 import java.nio.file.Path;
 
 /** What the invariants may know about a node's disk. */

@@ -2,10 +2,7 @@ package io.tidemark.simulation.runtime;
 
 import io.tidemark.transport.EventLoop;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An event loop whose tasks are separate scheduler events, so that other threads and faults come between them. */

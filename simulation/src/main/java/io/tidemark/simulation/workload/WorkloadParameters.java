@@ -21,8 +21,10 @@ public record WorkloadParameters(Map<String, String> logSettings, int maxRecordB
     boolean fillsBudget = random.drawChance(0.2);
     Map<String, String> settings = new TreeMap<>();
     settings.put("max-bytes", "1MiB");
-    settings.put("segment-bytes", random.drawElement(fillsBudget ? List.of("32KiB") : List.of("4KiB", "4KiB", "16KiB")));
-    settings.put("retain-bytes", random.drawElement(fillsBudget ? List.of("auto", "256KiB") : List.of("4KiB", "16KiB")));
+    settings.put("segment-bytes",
+        random.drawElement(fillsBudget ? List.of("32KiB") : List.of("4KiB", "4KiB", "16KiB")));
+    settings.put("retain-bytes",
+        random.drawElement(fillsBudget ? List.of("auto", "256KiB") : List.of("4KiB", "16KiB")));
     settings.put("snapshot-policy", random.drawChance(fillsBudget ? 0.7 : 0.4) ? "position" : "required");
     settings.put("snapshots-per-kind", Integer.toString(random.nextInt(1, 4)));
     return new WorkloadParameters(settings, fillsBudget ? 64 << 10 : random.drawElement(List.of(64, 1024, 4096)),
