@@ -1,4 +1,4 @@
-/** A cluster of production nodes and clients in one simulation, with the operations that scripts and fault generators use. */
+/** Production nodes and clients in one simulation, with the operations that scripts and fault generators use. */
 @NullMarked
 package io.tidemark.simulation.cluster;
 

@@ -12,7 +12,7 @@ final class BelowFloorNamesSnapshot extends Invariant {
   @Override
   void onResponse(CommittedLog log, SentRequest request, Response response, ByteBuf payload) {
     if (response instanceof Failure failure && failure.code() == ErrorCode.BELOW_FLOOR) {
-      require(failure.missingRange().filter(range -> isJustified(log, range)).isPresent(),
+      require(failure.missingRange().filter(range -> isJustified(log, request, range)).isPresent(),
           "%s got %s, but the log has %s", request.message(), failure, log.getRetention());
     } else if (response instanceof Response.Subscribed subscribed
         && request.message() instanceof LogRequest.Subscribe subscribe) {
@@ -21,9 +21,11 @@ final class BelowFloorNamesSnapshot extends Invariant {
     }
   }
 
-  private static boolean isJustified(CommittedLog log, MissingRange range) {
+  private static boolean isJustified(CommittedLog log, SentRequest request, MissingRange range) {
+    // A refused command can name a snapshot that the same task published and then replaced, which no check has seen.
+    boolean isCommand = request.message() instanceof LogRequest.Control;
     return range.fromOffset() < range.floorOffset() && range.floorOffset() <= log.getRetention().floorOffset()
-        && range.snapshot().filter(snapshot -> snapshot.offset() >= range.floorOffset() && log.wasPublished(snapshot))
-            .isPresent();
+        && range.snapshot().filter(snapshot -> snapshot.offset() >= range.floorOffset()
+            && (isCommand || log.wasPublished(snapshot))).isPresent();
   }
 }
