@@ -130,8 +130,9 @@ public final class ReplicaStore implements LogStorage {
           previous);
     }
     entries.forEach(Entry::retain);
-    writeQueue
-        .startOperations(List.of(new WriteOperation.Repair(List.copyOf(entries)), new WriteOperation.Flush(onDone)));
+    // A queued truncation must come first: until then the file may hold other entries at these indexes.
+    writeQueue.addOperation(new WriteOperation.Repair(List.copyOf(entries)));
+    writeQueue.flush(onDone);
   }
 
   /** Durably rewrites a checkpoint that was saved or installed earlier. Any other checkpoint is ignored. */

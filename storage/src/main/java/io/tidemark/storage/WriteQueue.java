@@ -31,18 +31,13 @@ final class WriteQueue implements Closeable {
 
   /** Starts the queued operations, followed by a flush. */
   void flush(Runnable onDurable) {
-    if (!scope.isStopped()) {
-      unstarted.add(new WriteOperation.Flush(onDurable));
-      startOperations(unstarted);
-      unstarted.clear();
-    }
-  }
-
-  /** Starts {@code operations} ahead of those that wait for a flush. */
-  void startOperations(List<WriteOperation> operations) {
     if (scope.isStopped()) {
-      operations.forEach(WriteOperation::releaseEntries);
-    } else if (addStarted(operations)) {
+      return;
+    }
+    unstarted.add(new WriteOperation.Flush(onDurable));
+    boolean beginsBatch = addStarted(unstarted);
+    unstarted.clear();
+    if (beginsBatch) {
       scope.submitTask(executor, this::writeBatch);
     }
   }

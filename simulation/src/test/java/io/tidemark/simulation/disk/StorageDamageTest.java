@@ -90,6 +90,21 @@ class StorageDamageTest {
   }
 
   @Test
+  void ordersRepairAfterQueuedTruncation() throws IOException {
+    Entry replacement = StorageFixture.createEntry(entries.get(34).header().getTailAfter(), 2, true, 10);
+    HardState secondTerm = new HardState(2, false, false);
+    fixture.store.saveHardState(secondTerm);
+    fixture.store.truncateAfter(replacement.header().getTailBefore());
+    fixture.store.appendEntry(replacement);
+    fixture.awaitCompletion(onDone -> fixture.store.repairEntries(List.of(entries.get(34), replacement), onDone));
+
+    RecoveredLog log = fixture.restartHost();
+
+    assertThat(log.hardState()).isEqualTo(secondTerm);
+    assertThat(log.tail()).isEqualTo(replacement.header().getTailAfter());
+  }
+
+  @Test
   void neverResurrectsEntriesAfterCut() throws IOException {
     fixture.disk.flipBit(fixture.listFiles(".segment").getLast(), 2 * FRAME_BYTES + 1000);
     assertThat(fixture.restartProcess().tail().getIndex()).isEqualTo(32);
