@@ -50,6 +50,7 @@ public final class DataDirectory implements Closeable {
     this.reuseSegments = reuseSegments;
     this.wasEmpty = !fileSystem.exists(root.resolve(IDENTITY_NAME));
     if (wasEmpty) {
+      FileOperations.flushAncestors(fileSystem, root);
       Path temporary = FileOperations.getTemporaryPath(root.resolve(IDENTITY_NAME));
       new MirroredFile<>(fileSystem, temporary, IDENTITY_FORMAT).writeValue(identity);
       fileSystem.rename(temporary, root.resolve(IDENTITY_NAME));

@@ -1,10 +1,11 @@
 package io.tidemark.storage;
 
 import io.tidemark.storage.fs.FileHandle;
-import io.tidemark.storage.fs.FileSystem;
 import io.tidemark.storage.fs.FileSystem.OpenOption;
+import io.tidemark.storage.fs.FileSystem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
@@ -47,6 +48,21 @@ final class FileOperations {
       createDirectories(fileSystem, parent);
       fileSystem.createDirectory(directory);
       fileSystem.flushDirectory(parent);
+    }
+  }
+
+  /**
+   * Makes the entries that lead to an existing directory durable. Whoever created them, such as an operator or a
+   * process that was killed within {@link #createDirectories}, may not have.
+   */
+  static void flushAncestors(FileSystem fileSystem, Path directory) throws IOException {
+    for (Path ancestor = directory.getParent(); ancestor != null; ancestor = ancestor.getParent()) {
+      try {
+        fileSystem.flushDirectory(ancestor);
+      } catch (AccessDeniedException e) {
+        // This user cannot open the directory, so its entry is one that was set up for the node long before.
+        return;
+      }
     }
   }
 

@@ -81,8 +81,12 @@ final class RealFileHandle implements FileHandle {
     }
   }
 
+  /** A file system that answers EINVAL, such as a read-only image, has nothing to flush. */
   void flushMetadata() throws IOException {
-    callChecked(Libc.FSYNC, 0, 0);
+    long result = Libc.FSYNC.call(descriptor, 0, 0, 0);
+    if (result != -Libc.EINVAL) {
+      Libc.FSYNC.checkResult(result, path);
+    }
   }
 
   boolean tryLock() throws IOException {
