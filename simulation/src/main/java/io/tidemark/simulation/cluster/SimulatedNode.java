@@ -195,6 +195,18 @@ public final class SimulatedNode implements NodeDisk {
     diskTiming.stallMaintenance();
   }
 
+  /** Blocks only reads and scrubs. */
+  public void stallReads() {
+    traceAction("has stalled disk reads");
+    diskTiming.stallReads();
+  }
+
+  /** Delivers the completions that a stall holds back, without starting any other disk work. */
+  public void reportFinishedDiskWork() {
+    traceAction("reports its finished disk work");
+    diskTiming.reportFinishedWork();
+  }
+
   public void resumeDisk() {
     traceAction("has a working disk");
     diskTiming.resume();

@@ -31,23 +31,24 @@ public final class DiskExecutor implements Executor {
   @Override
   public void execute(Runnable task) {
     unfinishedTaskCount++;
-    process.getScheduler().submit(() -> runAfterLatency(() -> runTask(task)));
+    process.getScheduler().submit(() -> runAfterLatency(false, () -> runTask(task)));
   }
 
   private void runTask(Runnable task) {
     List<Runnable> submissions = new ArrayList<>();
     process.runAsThread(this, submissions, task);
     completions.add(submissions);
-    runAfterLatency(() -> {
+    runAfterLatency(true, () -> {
       unfinishedTaskCount--;
       completions.remove().forEach(Runnable::run);
     });
   }
 
-  private void runAfterLatency(Runnable action) {
+  private void runAfterLatency(boolean isCompletion, Runnable action) {
     process.schedule(timing.drawLatencyNanos(), () -> {
       if (timing.isStalled(work)) {
-        timing.runAfterStall(() -> runAfterLatency(action));
+        timing.runAfterStall(() -> runAfterLatency(isCompletion, action),
+            isCompletion ? () -> process.schedule(0, action) : null);
       } else {
         action.run();
       }

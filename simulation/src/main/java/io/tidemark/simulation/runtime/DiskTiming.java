@@ -3,7 +3,9 @@ package io.tidemark.simulation.runtime;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The latency of one disk, which outlives the processes that use it. */
 public final class DiskTiming {
@@ -12,9 +14,12 @@ public final class DiskTiming {
     WRITE, MAINTENANCE, READ
   }
 
+  /** {@code retry} continues after the stall; {@code completion} reports finished work in spite of it. */
+  private record StalledAction(Runnable retry, @Nullable Runnable completion) {}
+
   private final Scheduler scheduler;
   private final long maxLatencyNanos;
-  private final List<Runnable> stalledActions = new ArrayList<>();
+  private final List<StalledAction> stalledActions = new ArrayList<>();
   private final Set<Work> stalledWork = EnumSet.noneOf(Work.class);
 
   public DiskTiming(Scheduler scheduler, long maxLatencyNanos) {
@@ -32,11 +37,22 @@ public final class DiskTiming {
     stalledWork.add(Work.MAINTENANCE);
   }
 
+  public void stallReads() {
+    stalledWork.add(Work.READ);
+  }
+
+  /** Lets the stalled tasks that have done their work report it. The others stay stalled. */
+  public void reportFinishedWork() {
+    List<StalledAction> completions = stalledActions.stream().filter(action -> action.completion() != null).toList();
+    stalledActions.removeAll(completions);
+    completions.forEach(action -> Objects.requireNonNull(action.completion()).run());
+  }
+
   public void resume() {
     stalledWork.clear();
-    List<Runnable> actions = List.copyOf(stalledActions);
+    List<StalledAction> actions = List.copyOf(stalledActions);
     stalledActions.clear();
-    actions.forEach(Runnable::run);
+    actions.forEach(action -> action.retry().run());
   }
 
   boolean isStalled(Work work) {
@@ -47,7 +63,7 @@ public final class DiskTiming {
     return scheduler.getRandom().drawLogUniform(maxLatencyNanos / 32, maxLatencyNanos);
   }
 
-  void runAfterStall(Runnable action) {
-    stalledActions.add(action);
+  void runAfterStall(Runnable retry, @Nullable Runnable completion) {
+    stalledActions.add(new StalledAction(retry, completion));
   }
 }
