@@ -1,0 +1,103 @@
+package io.tidemark.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.simulation.cluster.SimulatedNode;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CorruptionTest extends Scenario {
+  private final byte[] snapshotContent = new byte[100_000];
+  private final SnapshotInfo snapshot;
+
+  CorruptionTest() {
+    new SplittableRandom(1).nextBytes(snapshotContent);
+    producer.appendSegments(5);
+    snapshot = cluster.awaitResult(client.uploadSnapshot(log, 4, "ledger", snapshotContent));
+    cluster.runFor(OBSERVATION_TIME);
+  }
+
+  @Test
+  void losesNothingWhenReplicaWithDamagedFilesIsElected() {
+    List.of(nodeA, nodeB, nodeC).forEach(SimulatedNode::kill);
+    // With its newest segment intact, nodeB matches its witness and can win at once. nodeC loses its whole log.
+    Path newestSegment = listFiles(nodeB, ".segment").getLast();
+    Path newestCheckpoint = listFiles(nodeB, ".checkpoint").getLast();
+    listFiles(nodeB, "").stream().filter(file -> !file.equals(newestSegment) && !file.equals(newestCheckpoint))
+        .forEach(file -> damageFile(nodeB, file));
+    listFiles(nodeC, "").forEach(file -> damageFile(nodeC, file));
+    nodeB.start();
+    nodeC.start();
+    nodeA.start();
+
+    electLeader(nodeB);
+
+    assertThat(readRecords(nodeB, 0)).hasSize(10);
+    assertThat(cluster.awaitResult(client.downloadSnapshot(log, snapshot))).isEqualTo(snapshotContent);
+    assertThat(producer.appendRecord()).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".segment", ".checkpoint", "snapshot-"})
+  void repairsDamagedFileFromPeersByScrubAfterStart(String namePart) {
+    nodeE.kill();
+    Path file = listFiles(nodeE, namePart).getFirst();
+    ByteBuffer original = copyContent(file);
+    damageFile(nodeE, file);
+
+    startNode(nodeE);
+
+    runUntil("the repair of " + file, () -> hasContent(file, original));
+    assertThat(nodeE.isActive(logId)).isTrue();
+  }
+
+  @Test
+  void repairsDamagedSegmentOfRunningNodeWithoutAnyReader() {
+    Path file = listFiles(nodeE, ".segment").get(1);
+    ByteBuffer original = copyContent(file);
+
+    damageFile(nodeE, file);
+
+    cluster.runUntil("the repair of " + file, () -> hasContent(file, original), Duration.ofMinutes(2));
+  }
+
+  @Test
+  void rebuildsEmptiedReplicaFromLeaderWithDamagedSegment() {
+    listFiles(nodeA, ".segment").forEach(file -> damageFile(nodeA, file));
+    nodeE.eraseDisk();
+
+    startNode(nodeE);
+
+    assertThat(readRecords(nodeE, 0)).hasSize(10);
+    assertThat(listFiles(nodeE, "snapshot-")).hasSize(1);
+  }
+
+  private List<Path> listFiles(SimulatedNode node, String namePart) {
+    return node.getFileSystem().listFiles().stream().filter(file -> file.startsWith(node.getReplicaPath(logId))
+        && file.getFileName().toString().contains(namePart) && node.getFileSystem().getFileSize(file) > 0).sorted()
+        .toList();
+  }
+
+  /** Position 300 is within the first entry of a segment. */
+  private static void damageFile(SimulatedNode node, Path file) {
+    node.flipBit(file, Math.min(300, node.getFileSystem().getFileSize(file) / 2));
+  }
+
+  private ByteBuffer copyContent(Path file) {
+    return ByteBuffer.wrap(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(
+        nodeE.getFileSystem().readDurable(file).orElseThrow())));
+  }
+
+  private boolean hasContent(Path file, ByteBuffer expected) {
+    return nodeE.getFileSystem().readDurable(file).filter(expected::equals).isPresent();
+  }
+}

@@ -1,0 +1,61 @@
+package io.tidemark.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.tidemark.client.AppendException;
+import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.model.ReplicaStatus;
+import io.tidemark.simulation.cluster.SimulatedNode;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FullDiskTest extends Scenario {
+  @Test
+  void commitsElectionCheckpointEvictionAndFloorWhenLogFillsEveryDisk() {
+    long diskBytes = 20 << 20;
+    long budgetBytes = SpaceDivision.computeUsableBytes(diskBytes);
+    updateSettings(Map.of("max-bytes", Long.toString(budgetBytes), "segment-bytes", "auto"));
+    cluster.getNodes().forEach(node -> node.getFileSystem().setCapacityBytes(diskBytes));
+    commitCommand(new Command.RegisterConsumer("indexer", 0, false, "", ""));
+    AppendException refusal = catchThrowableOfType(AppendException.class,
+        () -> Stream.generate(() -> producer.startAppend(64 << 10)).forEach(cluster::awaitResult));
+    assertThat(refusal.getCode()).isEqualTo(ErrorCode.DISK_FULL);
+
+    nodeA.kill();
+    cluster.awaitLeader(logId);
+    commitCommand(new Command.Checkpoint("indexer", Command.Checkpoint.ANY_EPOCH, 1));
+    long snapshotOffset = publishSnapshot();
+    commitCommand(new Command.EvictConsumer("indexer", "the disks are full"));
+
+    assertThat(trimLog()).isEqualTo(snapshotOffset);
+    assertThat(new Producer(cluster, client, log).appendRecord()).isEqualTo(snapshotOffset);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejoinsOnceUnrelatedFileNoLongerFillsDisk(boolean onLeader) {
+    SimulatedNode node = onLeader ? nodeA : nodeE;
+    producer.appendSegments(2);
+    cluster.awaitConvergence(logId);
+    node.getFileSystem().setCapacityBytes(node.getFileSystem().getUsedBytes());
+    producer.appendSegments(4);
+    runUntil("the failure of the replica", () -> getStatus(node).state() == ReplicaStatus.State.FAILED);
+    assertThat(getStatus(node).waitingFor()).contains("the disk is full");
+
+    node.kill();
+    node.start();
+    producer.appendFor(OBSERVATION_TIME);
+    assertThat(node.isRunning()).isTrue();
+    node.getFileSystem().setCapacityBytes(1 << 30);
+
+    producer.awaitAcknowledgements();
+    cluster.awaitConvergence(logId);
+    assertThat(getStatus(node).durableOffset()).isEqualTo(getCommittedLog().getCommitOffset());
+  }
+}

@@ -1,0 +1,5 @@
+/** Scripted faults on a simulated cluster, one test per guarantee. {@code docs/failure-catalogue.md} indexes them. */
+@NullMarked
+package io.tidemark.simulation.scenario;
+
+import org.jspecify.annotations.NullMarked;
