@@ -1,0 +1,24 @@
+package io.tidemark.simulation.mutant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class MutantTest {
+  static List<Mutant> readMutants() throws IOException {
+    return Mutant.readAll(Path.of(System.getProperty("tidemark.home")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("readMutants")
+  void appliesToTheCurrentSourceAndCompiles(Mutant mutant, @TempDir Path outputDirectory) throws IOException {
+    mutant.compileTo(outputDirectory);
+
+    assertThat(outputDirectory).isDirectoryRecursivelyContaining("glob:**.class");
+  }
+}
