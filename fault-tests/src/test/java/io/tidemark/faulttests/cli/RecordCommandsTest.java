@@ -1,0 +1,105 @@
+package io.tidemark.faulttests.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import tools.jackson.databind.JsonNode;
+
+@ExtendWith(TestCluster.Resolver.class)
+class RecordCommandsTest {
+  private final TestCluster cluster;
+
+  RecordCommandsTest(TestCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Test
+  void linesReturnWithTheSameBytes() throws IOException {
+    JsonNode created = cluster.runCommand("log create bytes --json").expectObject();
+    assertThat(created.get("notice").asString()).contains("cannot be cut yet", "snapshot");
+    String lines = "crlf\r\n\n\u00ff\u0000\n\u00c3\u00a9\"\u001b\nunterminated";
+
+    assertThat(cluster.runCommand(lines.getBytes(ISO_8859_1), "append bytes").expectSuccess())
+        .isEqualTo("0\n1\n2\n3\n4\n");
+
+    assertThat(cluster.runCommand("read bytes --values-only").standardOutput()).asString(ISO_8859_1)
+        .isEqualTo(lines + "\n");
+    List<JsonNode> records = cluster.runCommand("--json read bytes").expectObjects();
+    assertThat(records).extracting(record -> record.get("value").stringValue())
+        .containsExactly("crlf\r", "", null, "é\"\u001b", "unterminated");
+    assertThat(records.get(2).get("value_base64").asString()).isEqualTo("/wA=");
+  }
+
+  @Test
+  void replayOfNumberedLinesAppendsEachOnce() throws IOException {
+    cluster.createLog("outbox", 0);
+    String command = "append outbox --session relay --first-number 10 --key-separator =";
+    cluster.runCommand("a=1\nb=2\n".getBytes(UTF_8), command).expectSuccess();
+
+    assertThat(cluster.runCommand("a=1\nb=2\nc=3=4\n".getBytes(UTF_8), command).expectSuccess())
+        .isEqualTo("duplicate\nduplicate\n2\n");
+
+    assertThat(cluster.runCommand("read outbox").expectSuccess()).isEqualTo("0\ta\t1\n1\tb\t2\n2\tc\t3=4\n");
+  }
+
+  @Test
+  void oversizedRecordIsRefusedAndEarlierLinesAreKept() throws IOException {
+    cluster.createLog("oversized", 0);
+    String input = "x".repeat(1 << 20) + "\n" + "y".repeat((1 << 20) + 1) + "\nlater\n";
+
+    CommandResult result = cluster.runCommand(input.getBytes(UTF_8), "append oversized --json");
+
+    assertThat(result.expectError("RECORD_TOO_LARGE").get("message").asString()).contains("line 2", "1048576");
+    assertThat(result.parseLines().getFirst().get("offset").asLong()).isZero();
+    assertThat(cluster.getClient().getAdmin().getOffsets("oversized").endOffset()).isEqualTo(1);
+  }
+
+  @Test
+  void offsetsAndRecordsAppearWhileInputStaysOpen() throws IOException {
+    cluster.createLog("live", 0);
+    Process reader = cluster.startCommand("read live --follow --limit 2 --values-only");
+    Process writer = cluster.startCommand("append live");
+    BufferedReader records = reader.inputReader();
+
+    for (int offset = 0; offset < 2; offset++) {
+      writer.outputWriter().append("line-" + offset + "\n").flush();
+      assertThat(writer.inputReader().readLine()).isEqualTo(Integer.toString(offset));
+      assertThat(records.readLine()).isEqualTo("line-" + offset);
+    }
+
+    writer.outputWriter().close();
+    assertThat(TestCluster.awaitExit(writer)).isZero();
+    assertThat(TestCluster.awaitExit(reader)).isZero();
+  }
+
+  @Test
+  void checkpointCoversOnlyRecordsThatWereWritten() throws IOException {
+    cluster.createLog("consumed", 10);
+    cluster.runCommand("consumer register consumed audit --from 2 --owner finance").expectSuccess();
+
+    assertThat(cluster.runCommand("read consumed --consumer audit").expectSuccess()).hasLineCount(8);
+    Process closedReader = cluster.startCommand("read consumed --consumer audit --commit");
+    closedReader.getInputStream().close();
+    assertThat(closedReader.getErrorStream().readAllBytes()).isEmpty();
+    assertThat(TestCluster.awaitExit(closedReader)).isZero();
+    assertThat(cluster.runCommand("read consumed --consumer audit --commit --limit 2 --values-only").expectSuccess())
+        .isEqualTo("record-2\nrecord-3\n");
+
+    JsonNode consumer = cluster.runCommand("consumer list consumed --json").expectObject();
+    assertThat(consumer.get("checkpoint_offset").asLong()).isEqualTo(4);
+    assertThat(consumer.get("state").asString()).isEqualTo("registered");
+    assertThat(consumer.get("owner").asString()).isEqualTo("finance");
+  }
+
+  @Test
+  void unknownLogIsNamedInTheError() throws IOException {
+    assertThat(cluster.runCommand("append missing --json").expectError("UNKNOWN_LOG").get("message").asString())
+        .contains("missing");
+  }
+}
