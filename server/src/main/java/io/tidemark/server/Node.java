@@ -98,6 +98,7 @@ public final class Node {
   }
 
   private static DataDirectory openDataDirectory(NodeConfig config, StorageContext storage) throws IOException {
-    return DataDirectory.open(storage, config.dataDirectory(), config.clusterId(), config.nodeId());
+    return DataDirectory.open(storage, config.dataDirectory(), config.clusterId(), config.nodeId(),
+        config.reuseSegments());
   }
 }
