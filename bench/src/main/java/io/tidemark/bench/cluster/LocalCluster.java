@@ -8,12 +8,14 @@ import io.tidemark.server.config.NodeSetting;
 import io.tidemark.server.process.NodeProcess;
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -32,6 +34,8 @@ public final class LocalCluster {
   /** Written last during creation: a directory that has it is never formatted again. */
   private static final String CLUSTER_FILE = "cluster.properties";
   private static final String NODE_COUNT_KEY = "node-count";
+  private static final String DATA_DIRECTORY = "data";
+  private static final double DEFAULT_FREE_SPACE_FRACTION = 0.8;
 
   private final Path directory;
   private final List<LocalNode> nodes;
@@ -61,6 +65,7 @@ public final class LocalCluster {
       NodeProbe.requireFreePort(node.nodeId(), node.address());
     }
     var cluster = new LocalCluster(Files.createDirectories(directory), options.nodeCount());
+    cluster.divideFreeSpace(settingsByNode);
     List<LaunchedCommand> formatCommands = new ArrayList<>();
     for (LocalNode node : cluster.nodes) {
       formatCommands.add(node.launchFormat(settingsByNode.get(node.getNodeId() - 1)));
@@ -151,6 +156,22 @@ public final class LocalCluster {
     }
   }
 
+  /** Without a capacity each node would plan with its whole file system, and together they would overfill it. */
+  private void divideFreeSpace(List<Map<String, String>> settingsByNode) throws IOException {
+    List<FileStore> fileStores = new ArrayList<>();
+    for (LocalNode node : nodes) {
+      // A data directory that already exists may be a mount point.
+      Path dataDirectory = getNodeDirectory(directory, node.getNodeId()).resolve(DATA_DIRECTORY);
+      fileStores.add(Files.getFileStore(Files.exists(dataDirectory) ? dataDirectory : directory));
+    }
+    for (int index = 0; index < nodes.size(); index++) {
+      FileStore fileStore = fileStores.get(index);
+      long shareBytes = fileStore.getUsableSpace() / Collections.frequency(fileStores, fileStore);
+      long capacityMebibytes = Math.max(1, (long) (shareBytes * DEFAULT_FREE_SPACE_FRACTION) >> 20);
+      settingsByNode.get(index).putIfAbsent(NodeSetting.DISK_CAPACITY.getKey(), capacityMebibytes + "MiB");
+    }
+  }
+
   private static List<Map<String, String>> generateSettings(ClusterOptions options) {
     String clusterId = "local-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     List<NodeInfo> members = options.listNodes();
@@ -161,7 +182,7 @@ public final class LocalCluster {
       settings.put(NodeSetting.CLUSTER_ID.getKey(), clusterId);
       settings.put(NodeSetting.NODE_ID.getKey(), Integer.toString(node.nodeId()));
       settings.put(NodeSetting.NODES.getKey(), memberList);
-      settings.put(NodeSetting.DATA_DIRECTORY.getKey(), "data");
+      settings.put(NodeSetting.DATA_DIRECTORY.getKey(), DATA_DIRECTORY);
       return settings;
     }).toList();
   }

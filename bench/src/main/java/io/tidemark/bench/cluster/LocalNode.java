@@ -122,7 +122,12 @@ public final class LocalNode {
       if (findProcess().isPresent()) {
         return Optional.empty();
       }
-      NodeProbe.requireFreePort(nodeId, loadConfig().listenAddress());
+      NodeConfig config = loadConfig();
+      if (config.witnessDirectory().filter(path -> path.startsWith(directory.resolveSibling(""))).isPresent()) {
+        throw new IllegalArgumentException("witness-directory=" + config.witnessDirectory().get() + " is under the "
+            + "cluster directory, so restoring an old copy of that would restore the witness too; choose another");
+      }
+      NodeProbe.requireFreePort(nodeId, config.listenAddress());
       LaunchedCommand command = LaunchedCommand.launch(this, "server", environment);
       Files.writeString(getPidFile(), command.process().pid() + "\n");
       return Optional.of(command);

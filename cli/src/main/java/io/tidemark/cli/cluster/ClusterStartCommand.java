@@ -30,7 +30,7 @@ final class ClusterStartCommand extends ClusterCommands.DirectoryCommand {
   private @Nullable Integer basePort;
 
   @Option(names = "--disk-capacity", paramLabel = "SIZE",
-      description = "The space that each node may use. Default: taken from the file system.")
+      description = "The space that each node may use. Default: an equal share of 80%% of the free space.")
   private @Nullable String diskCapacity;
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A node setting for all nodes. Repeatable.")

@@ -80,12 +80,12 @@ public final class AppendCommand extends LogCommand {
         }
       }
     } catch (LineReader.LineTooLongException _) {
-      addResult(CompletableFuture.failedFuture(new AppendException(ErrorCode.RECORD_TOO_LARGE, "the record exceeds "
-          + "max-record-bytes=" + session.getMaxRecordBytes() + "; split it, or raise the limit with 'tidemark log "
-          + "update " + logName + " --set max-record-bytes=SIZE'")));
+      addResult(CompletableFuture.failedFuture(new AppendException(ErrorCode.RECORD_TOO_LARGE, "the record was not "
+          + "stored: it exceeds max-record-bytes=" + session.getMaxRecordBytes() + "; split it, or raise the limit "
+          + "with 'tidemark log update " + logName + " --set max-record-bytes=SIZE'")));
     } catch (IllegalArgumentException e) {
       addResult(CompletableFuture.failedFuture(
-          new AppendException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()))));
+          new AppendException(ErrorCode.INVALID_ARGUMENT, "the record was not stored: " + e.getMessage())));
     } catch (Throwable e) {
       addResult(CompletableFuture.failedFuture(e));
     }
@@ -118,9 +118,9 @@ public final class AppendCommand extends LogCommand {
       return result.join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof AppendException failure) {
-        String outcome = failure.isDefinitelyAbsent() ? "were not stored" : "may or may not be stored";
+        String outcome = failure.isDefinitelyAbsent() ? "No later line was stored." : "Later lines may be stored too.";
         throw new CommandFailure(failure.getCode().name(),
-            "line " + lineNumber + " and later lines " + outcome + ": " + failure.getMessage(),
+            "line " + lineNumber + ": " + failure.getMessage() + ". " + outcome,
             new JsonObject().put("line", lineNumber).put("definitely_absent", failure.isDefinitelyAbsent()));
       }
       throw e;
