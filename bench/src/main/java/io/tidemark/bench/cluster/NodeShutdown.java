@@ -3,8 +3,12 @@ package io.tidemark.bench.cluster;
 import io.tidemark.protocol.Units;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 
@@ -18,25 +22,28 @@ final class NodeShutdown {
 
   /** Sends SIGTERM to all nodes at once, and SIGKILL to those that have not exited in time. */
   static void stopNodes(List<LocalNode> nodes) throws IOException {
+    Map<LocalNode, ProcessHandle> processes = new LinkedHashMap<>();
     for (LocalNode node : nodes) {
       Optional<ProcessHandle> process = node.findProcess();
       if (process.isPresent()) {
+        processes.put(node, process.get());
         // A paused process would not handle SIGTERM.
         sendSignal(process.get(), "CONT");
         process.get().destroy();
       }
     }
     long deadlineNanos = System.nanoTime() + TERMINATION_TIMEOUT.toNanos();
-    for (LocalNode node : nodes) {
-      if (!waitForExit(node, deadlineNanos)) {
-        killNode(node);
+    for (Map.Entry<LocalNode, ProcessHandle> entry : processes.entrySet()) {
+      if (!waitForExit(entry.getKey(), entry.getValue(), deadlineNanos)) {
+        killNode(entry.getKey());
       }
     }
   }
 
   static void killNode(LocalNode node) throws IOException {
-    node.findProcess().ifPresent(ProcessHandle::destroyForcibly);
-    if (!waitForExit(node, System.nanoTime() + KILL_TIMEOUT.toNanos())) {
+    Optional<ProcessHandle> process = node.findProcess();
+    process.ifPresent(ProcessHandle::destroyForcibly);
+    if (process.isPresent() && !waitForExit(node, process.get(), System.nanoTime() + KILL_TIMEOUT.toNanos())) {
       throw new IOException("node " + node.getNodeId() + " still runs " + Units.formatDuration(KILL_TIMEOUT)
           + " after SIGKILL; it may be blocked on a stalled disk");
     }
@@ -51,13 +58,26 @@ final class NodeShutdown {
     }
   }
 
-  private static boolean waitForExit(LocalNode node, long deadlineNanos) throws IOException {
-    while (node.findProcess().isPresent()) {
+  private static boolean waitForExit(LocalNode node, ProcessHandle process, long deadlineNanos) throws IOException {
+    while (node.findProcess().isPresent() || holdsFiles(process)) {
       if (System.nanoTime() - deadlineNanos > 0) {
         return false;
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
     return true;
+  }
+
+  /**
+   * On Linux a process loses its command line as soon as its first thread starts to exit, but it holds its ports and
+   * the lock of its data directory until it is a zombie with one thread. Nothing may ever reap that zombie.
+   */
+  private static boolean holdsFiles(ProcessHandle process) {
+    try {
+      List<String> status = Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status"));
+      return process.isAlive() && !status.containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
+    } catch (IOException _) {
+      return false;
+    }
   }
 }
