@@ -30,7 +30,7 @@ public enum Promise {
   SNAPSHOT_DURABILITY,
   /** Every cut, eviction and unregistration has a decision record, and only permitted evictions happen. */
   DECISIONS_RECORDED,
-  /** Without a majority nothing is acknowledged, confirmed or cut. */
+  /** Without a majority nothing is acknowledged or cut. */
   MAJORITY_REQUIRED,
   /** No node exits or reports an internal error, and the cluster serves again once the faults end. */
   RECOVERY,

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** Asks a cluster for the leader of the workload's log, and for the nodes that have rejoined. */
@@ -40,14 +41,19 @@ final class ClusterMonitor implements AutoCloseable {
 
   /** Returns whether there is a leader and {@code nodeCount} nodes are active before {@code timeout}. */
   boolean waitUntilActive(int nodeCount, Duration timeout) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (findLeader() == 0 || findActiveNodes().size() < nodeCount) {
-      if (System.nanoTime() - deadlineNanos > 0) {
+    return waitUntil(timeout, () -> findLeader() != 0 && findActiveNodes().size() >= nodeCount);
+  }
+
+  /** Returns whether the log commits an entry before {@code timeout}. Opening a session adds no record. */
+  boolean waitUntilCommit(Duration timeout) throws InterruptedException {
+    return waitUntil(timeout, () -> {
+      try {
+        client.openSession(logName).close();
+        return true;
+      } catch (TidemarkException _) {
         return false;
       }
-      Thread.sleep(POLL_INTERVAL);
-    }
-    return true;
+    });
   }
 
   String describeLogs() {
@@ -57,6 +63,17 @@ final class ClusterMonitor implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+  }
+
+  private static boolean waitUntil(Duration timeout, BooleanSupplier condition) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    return true;
   }
 
   private Set<Integer> findActiveReplicas(String name) {

@@ -42,6 +42,10 @@ final class DiskFaults {
     }
   }
 
+  boolean hasFaultyNode() {
+    return !damageByFaultyNode.isEmpty();
+  }
+
   /** Returns up to {@code count} of {@code candidates}, in their order, that the limit allows to be faulty. */
   List<Integer> selectNodes(FaultKind kind, List<Integer> candidates, int count) {
     List<Integer> selected = new ArrayList<>();

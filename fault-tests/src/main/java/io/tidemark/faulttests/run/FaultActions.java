@@ -48,8 +48,18 @@ final class FaultActions {
   /** Kills the nodes at the same time, runs {@code duringFault}, and restarts them. */
   void killNodes(String description, List<Integer> nodeIds, Action duringFault)
       throws IOException, InterruptedException {
+    killNodesWithoutRestart(description, nodeIds, duringFault);
+    restartNodes(nodeIds);
+  }
+
+  void killNodesWithoutRestart(String description, List<Integer> nodeIds, Action duringFault)
+      throws IOException, InterruptedException {
     runInParallel(nodeIds, injector::killNode);
     recordFault(description + " " + nodeIds, nodeIds.size() >= MAJORITY, duringFault);
+  }
+
+  /** Starts those of the nodes that do not run. */
+  void restartNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
     runInParallel(nodeIds, injector::restartNode);
   }
 
@@ -84,7 +94,7 @@ final class FaultActions {
     List<String> exits = injector.takeUnexpectedExits();
     exits.forEach(this::recordDefect);
     if (!exits.isEmpty()) {
-      runInParallel(cluster.getNodes().stream().map(LocalNode::getNodeId).toList(), injector::restartNode);
+      restartNodes(cluster.getNodes().stream().map(LocalNode::getNodeId).toList());
     }
   }
 

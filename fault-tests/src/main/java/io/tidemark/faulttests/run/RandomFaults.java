@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -24,6 +25,7 @@ final class RandomFaults {
   private static final int LONG_FAULT_MILLIS = 6_000;
   private static final int MAX_GAP_MILLIS = 1_000;
   private static final int MAJORITY = 3;
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
 
   private final LocalCluster cluster;
@@ -59,8 +61,10 @@ final class RandomFaults {
       SplittableRandom random = seeds.split();
       Thread.sleep(random.nextInt(MAX_GAP_MILLIS));
       actions.restartExitedNodes();
-      diskFaults.updateNodes(monitor.findActiveNodes());
-      injectOverlappingFaults(remainingKinds.removeLast(), random.split());
+      Set<Integer> activeNodeIds = monitor.findActiveNodes();
+      diskFaults.updateNodes(activeNodeIds);
+      injectOverlappingFaults(remainingKinds.removeLast(),
+          activeNodeIds.size() == nodes.size() && !diskFaults.hasFaultyNode(), random.split());
       // Sometimes the next fault hits while nodes are still electing a leader or recovering.
       int requiredNodeCount = List.of(0, MAJORITY, MAJORITY, nodes.size()).get(random.nextInt(4));
       if (requiredNodeCount > 0 && !waitForRecovery(requiredNodeCount)) {
@@ -81,7 +85,7 @@ final class RandomFaults {
   }
 
   /** Half of the faults happen while one follower is already killed, paused, cut off or stalled, and so is behind. */
-  private void injectOverlappingFaults(FaultKind kind, SplittableRandom random)
+  private void injectOverlappingFaults(FaultKind kind, boolean healthy, SplittableRandom random)
       throws IOException, InterruptedException {
     List<Integer> nodeIds = new ArrayList<>(nodes.stream().map(NodeStatus::nodeId).toList());
     Collections.shuffle(nodeIds, random);
@@ -90,46 +94,63 @@ final class RandomFaults {
     List<Integer> follower = List.of(nodeIds.getLast());
     FaultActions.Action delayedFault = () -> {
       Thread.sleep(random.nextInt(MAX_GAP_MILLIS));
-      injectFault(kind, nodeIds, random);
+      injectFault(kind, nodeIds, false, random);
     };
     switch (random.nextInt(8)) {
       case 0 -> actions.killNodes("kill", follower, delayedFault);
       case 1 -> actions.pauseNodes(follower, delayedFault);
       case 2 -> actions.isolateGroups(List.of(follower), Fault.Direction.BOTH, false, delayedFault);
       case 3 -> actions.stallFlushes(follower, delayedFault);
-      default -> injectFault(kind, nodeIds, random);
+      default -> injectFault(kind, nodeIds, healthy, random);
     }
   }
 
-  /** {@code nodeIds} has the leader first, and the other nodes in random order. */
-  private void injectFault(FaultKind kind, List<Integer> nodeIds, SplittableRandom random)
+  /**
+   * @param nodeIds the leader, and then the other nodes in random order
+   * @param healthy whether all nodes are intact, so that the log has to commit while a minority is affected
+   */
+  private void injectFault(FaultKind kind, List<Integer> nodeIds, boolean healthy, SplittableRandom random)
       throws IOException, InterruptedException {
     // A long fault outlasts the leader's stall timeout, and leaves a replica behind the floor.
     int durationMillis =
         random.nextInt(MIN_FAULT_MILLIS, random.nextInt(6) == 0 ? LONG_FAULT_MILLIS : MAX_FAULT_MILLIS);
     FaultActions.Action sleep = () -> Thread.sleep(durationMillis);
+    FaultActions.Action requireCommit = () -> {
+      sleep.run();
+      if (healthy && !monitor.waitUntilCommit(COMMIT_TIMEOUT)) {
+        actions.recordDefect("an intact majority committed nothing for " + COMMIT_TIMEOUT + " during " + kind + ":\n"
+            + monitor.describeLogs());
+      }
+    };
     List<Integer> leader = nodeIds.subList(0, 1);
     // With the leader left out, it has to notice by itself that it has no majority.
     List<Integer> rotated = new ArrayList<>(nodeIds);
     Collections.rotate(rotated, random.nextBoolean() ? 0 : -1);
     List<Integer> three = rotated.subList(0, MAJORITY);
     switch (kind) {
-      case KILL_LEADER -> actions.killNodes("kill leader", leader, sleep);
+      case KILL_LEADER -> actions.killNodes("kill leader", leader, requireCommit);
       case KILL_RACK -> actions.killNodes("kill rack",
-          listRacks().stream().filter(rack -> rack.contains(rotated.getFirst())).findAny().orElseThrow(), sleep);
-      case KILL_THREE -> actions.killNodes("kill", three, sleep);
+          listRacks().stream().filter(rack -> rack.contains(rotated.getFirst())).findAny().orElseThrow(),
+          requireCommit);
+      case KILL_THREE -> {
+        actions.killNodesWithoutRestart("kill", three, sleep);
+        actions.restartNodes(three.subList(0, 1));
+        // The witness lets one restarted node complete the majority.
+        actions.recordFault("still killed " + three.subList(1, MAJORITY), false, requireCommit);
+        actions.restartNodes(three);
+      }
       case KILL_ALL -> actions.killNodes("kill", nodeIds, sleep);
-      case PAUSE_LEADER -> actions.pauseNodes(leader, sleep);
+      case PAUSE_LEADER -> actions.pauseNodes(leader, requireCommit);
       case PAUSE_THREE -> actions.pauseNodes(three, sleep);
       case PARTITION_MINORITY -> actions.isolateGroups(List.of(nodeIds.subList(0, 2)), Fault.Direction.BOTH, false,
-          sleep);
+          requireCommit);
       case PARTITION_ONE_WAY -> actions.isolateGroups(List.of(leader),
-          random.nextBoolean() ? Fault.Direction.INBOUND : Fault.Direction.OUTBOUND, false, sleep);
+          random.nextBoolean() ? Fault.Direction.INBOUND : Fault.Direction.OUTBOUND, false, requireCommit);
       case PARTITION_RACKS -> actions.isolateGroups(listRacks(), Fault.Direction.BOTH, true, sleep);
-      case STALL_LEADER -> actions.stallFlushes(leader, sleep);
+      case STALL_LEADER -> actions.stallFlushes(leader, requireCommit);
       case STALL_THREE -> actions.stallFlushes(three, sleep);
       case EMPTY_DISK, RESTORE_OLD_DISK, CORRUPT_FILES -> damageDisks(kind, rotated, random, sleep);
-      case POWER_LOSS_ONE -> losePower(rotated.subList(0, 1), sleep);
+      case POWER_LOSS_ONE -> losePower(rotated.subList(0, 1), requireCommit);
       case POWER_LOSS_ALL -> losePower(nodeIds, sleep);
     }
   }
