@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 public final class DirectoryTrees {
   private static final int CORRUPTED_BYTES = 16;
   private static final int MAX_CORRUPTION_ATTEMPTS = 10_000;
+  /** A spare segment waits for reuse, so damage to it would test nothing. */
+  private static final String SPARE_SUFFIX = ".spare";
 
   private DirectoryTrees() {}
 
@@ -47,7 +49,8 @@ public final class DirectoryTrees {
   /** Inverts a few bytes at a random position that is not zero-filled, and returns a description of the position. */
   static String corruptRandomBytes(Path root, RandomGenerator random) throws IOException {
     List<Map.Entry<Path, Long>> files = listFileSizes(root).entrySet().stream()
-        .filter(file -> file.getValue() >= CORRUPTED_BYTES).toList();
+        .filter(file -> file.getValue() >= CORRUPTED_BYTES && !file.getKey().toString().endsWith(SPARE_SUFFIX))
+        .toList();
     WeightedSampler sampler = new WeightedSampler(files.stream().mapToDouble(Map.Entry::getValue).toArray());
     byte[] bytes = new byte[CORRUPTED_BYTES];
     for (int attempt = 0; attempt < MAX_CORRUPTION_ATTEMPTS && !files.isEmpty(); attempt++) {

@@ -15,6 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** One reading service: a client, its pauses and rate limit, and its statistics. Each of its logs has a thread. */
 final class Reader {
   private static final long PAUSE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final double MAX_BURST_NANOS = 10e6;
 
   final Workload.ReaderGroup group;
   final String consumerName;
@@ -29,7 +30,7 @@ final class Reader {
   private long receiveNanos;
   private long oldestSendNanos;
   private long newestSendNanos = -1;
-  private volatile long nextPollNanos;
+  private double nextRecordNanos;
   private volatile boolean paused;
 
   Reader(RunContext context, Workload.ReaderGroup group, String consumerName, String rack) {
@@ -43,12 +44,9 @@ final class Reader {
     paused = value;
   }
 
-  /** Waits out the rate limit and the pauses. Both end with the load, so that the reader can finish. */
-  void waitUntilAllowed() throws InterruptedException {
+  /** Waits out the pauses. They end with the load, so that the reader can finish. */
+  void waitWhilePaused() throws InterruptedException {
     RunClock clock = context.clock;
-    if (nextPollNanos > 0) {
-      clock.waitUntil(nextPollNanos);
-    }
     for (Workload.Pause pause : group.pauses()) {
       if (clock.getNanos() >= pause.startNanos()) {
         clock.waitUntil(pause.endNanos());
@@ -61,17 +59,11 @@ final class Reader {
 
   /** Verifies and measures a batch that was received at {@code nowNanos}. Only this reader's threads share the lock. */
   synchronized void processBatch(RecordBatch batch, ReadVerifier verifier, long nowNanos) {
-    receiveNanos = nowNanos;
+    receiveNanos = Math.max(receiveNanos, nowNanos);
     oldestSendNanos = Long.MAX_VALUE;
     CursorView.verifyBatch(batch, verifier, latencyRecorder);
     if (oldestSendNanos != Long.MAX_VALUE) {
       context.timeline.recordRead(oldestSendNanos, nowNanos - oldestSendNanos);
-    }
-    if (context.workload.isMeasured(nowNanos)) {
-      measuredReadCount += batch.size();
-    }
-    if (group.maxRecordsPerSecond() > 0) {
-      nextPollNanos = Math.max(nextPollNanos, nowNanos) + (long) (batch.size() * 1e9 / group.maxRecordsPerSecond());
     }
   }
 
@@ -91,10 +83,27 @@ final class Reader {
   }
 
   private void recordLatency(long intendedNanos) {
+    if (group.maxRecordsPerSecond() > 0) {
+      waitForRateLimit();
+    }
+    measuredReadCount += context.workload.isMeasured(receiveNanos) ? 1 : 0;
     oldestSendNanos = Math.min(oldestSendNanos, intendedNanos);
     newestSendNanos = Math.max(newestSendNanos, intendedNanos);
     if (context.workload.isMeasured(intendedNanos)) {
       Latencies.record(latencies, receiveNanos - intendedNanos);
+    }
+  }
+
+  /** Limits single records, because one poll can return many seconds' worth of them. The limit ends with the load. */
+  private void waitForRateLimit() {
+    nextRecordNanos = Math.max(nextRecordNanos + 1e9 / group.maxRecordsPerSecond(), receiveNanos - MAX_BURST_NANOS);
+    if (nextRecordNanos > receiveNanos) {
+      try {
+        context.clock.waitUntil((long) nextRecordNanos);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+      receiveNanos = context.clock.getNanos();
     }
   }
 }

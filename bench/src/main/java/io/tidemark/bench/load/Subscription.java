@@ -78,7 +78,7 @@ final class Subscription {
       if (consumer == null && logReader == null) {
         open();
       }
-      reader.waitUntilAllowed();
+      reader.waitWhilePaused();
       poll();
     } catch (MissingRangeException e) {
       close();

@@ -37,10 +37,9 @@ class WorkloadParserTest {
 
   @Test
   void warnsAboutEachIgnoredField() {
-    parse(
-        """
-               {"cold_cache": true, "logs": {"Count": 2},
-            "faults": [{"kind": "kill", "direction": "inbound", "at_s": 99}]}""");
+    parse("""
+        {"cold_cache": true, "logs": {"Count": 2},
+         "faults": [{"kind": "kill", "direction": "inbound", "at_s": 99}]}""");
 
     assertThat(String.join("\n", warnings)).contains("cold_cache", "logs.Count", "faults[0].direction", "at_s=99");
   }

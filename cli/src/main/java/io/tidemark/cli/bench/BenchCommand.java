@@ -67,6 +67,9 @@ public final class BenchCommand extends TemporaryClusterCommand {
   }
 
   private Workload readWorkload() throws IOException {
+    if (Files.isDirectory(workloadFile)) {
+      throw createUsageError("--workload " + workloadFile + " is a directory; name a JSON file");
+    }
     try {
       return WorkloadParser.parse(Files.readAllBytes(workloadFile), warning -> printNotice("warning: " + warning));
     } catch (IllegalArgumentException e) {
