@@ -23,10 +23,12 @@ final class DiskFaults {
 
   private final LocalCluster cluster;
   private final FaultInjector injector;
+  private final PowerLossDisks disks;
   private final Map<Integer, List<FileDamage>> damageByFaultyNode = new TreeMap<>();
   private final Map<Integer, Path> oldDisks = new TreeMap<>();
 
-  DiskFaults(LocalCluster cluster, FaultInjector injector) {
+  DiskFaults(LocalCluster cluster, FaultInjector injector, PowerLossDisks disks) {
+    this.disks = disks;
     this.cluster = cluster;
     this.injector = injector;
   }
@@ -38,6 +40,8 @@ final class DiskFaults {
     for (int nodeId : activeNodeIds) {
       if (!damageByFaultyNode.containsKey(nodeId) && !oldDisks.containsKey(nodeId)) {
         oldDisks.put(nodeId, injector.copyDisk(nodeId));
+        // The copy is on the node's disk, where a power loss would otherwise destroy it.
+        disks.flushDisk(nodeId);
       }
     }
   }

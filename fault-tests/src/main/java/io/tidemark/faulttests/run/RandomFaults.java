@@ -38,7 +38,7 @@ final class RandomFaults {
   RandomFaults(TemporaryCluster temporaryCluster, FaultActions actions, PowerLossDisks disks, ClusterMonitor monitor)
       throws IOException {
     cluster = temporaryCluster.getCluster();
-    diskFaults = new DiskFaults(cluster, temporaryCluster.getFaults());
+    diskFaults = new DiskFaults(cluster, temporaryCluster.getFaults(), disks);
     nodes = cluster.getStatus();
     this.actions = actions;
     this.disks = disks;
