@@ -91,10 +91,17 @@ public final class Demo {
 
   private void printStatusLines(LoadRun run) throws InterruptedException {
     RunClock clock = run.getClock();
+    long previousNanos = 0;
+    long previousCount = 0;
     for (int second = 0; clock.waitUntil(TimeUnit.SECONDS.toNanos(second + STATUS_INTERVAL_SECONDS));) {
       LogStatus status = run.getClient().getAdmin().getLogStatus(run.getFirstLogName());
-      second = Math.min((int) TimeUnit.NANOSECONDS.toSeconds(clock.getNanos()), run.getTimeline().getSecondCount());
-      narrator.printStatus(second, run.getTimeline().describeSecond(second - 1), status);
+      long nowNanos = clock.getNanos();
+      long count = run.getAppends().getAcknowledgedCount();
+      second = Math.min((int) TimeUnit.NANOSECONDS.toSeconds(nowNanos), run.getTimeline().getSecondCount());
+      narrator.printStatus(second, Math.round((count - previousCount) * 1e9 / (nowNanos - previousNanos)),
+          run.getTimeline().describeSecond(second - 1), status);
+      previousNanos = nowNanos;
+      previousCount = count;
     }
   }
 

@@ -180,7 +180,7 @@ final class DemoScenario {
     boolean noneAcknowledged = run.getAppends().getNewestAcknowledgedSendNanos() < startNanos;
     long pendingCount = run.getAppends().getPendingCount();
     narrator.check(Guarantee.MAJORITY, noneAcknowledged && pendingCount > 0, pendingCount + " appends are pending; "
-        + (noneAcknowledged ? "none" : "at least one") + " sent since then was acknowledged.");
+        + (noneAcknowledged ? "none" : "at least one") + " sent during the fault was acknowledged.");
     boolean noneRead = run.getNewestReadSendNanos() < startNanos;
     narrator.check(Guarantee.CONSISTENCY, noneRead, (noneRead ? "No" : "A") + " reader has seen one of them.");
   }

@@ -40,7 +40,7 @@ final class Narrator {
     emit(createEvent("check", "   " + (passed ? "ok: " : "FAILED: ") + observation).put("passed", passed));
   }
 
-  void printStatus(int second, JsonNode latencies, LogStatus status) {
+  void printStatus(int second, long acknowledgedPerSecond, JsonNode latencies, LogStatus status) {
     String durableOffsets = status.replicas().stream()
         .sorted(Comparator.comparingInt(replica -> replica.node().nodeId()))
         .map(replica -> replica.status().map(report -> Long.toString(report.durableOffset())).orElse("down"))
@@ -48,7 +48,7 @@ final class Narrator {
     JsonNode p99 = latencies.path("ack_ms").path("p99");
     String text = String.format(Locale.ROOT,
         "   %3d s | %5d acks/s, p99 %6s ms | leader %s | floor %6d | commit %6d | durable %s", second,
-        latencies.path("acknowledged").asLong(), p99.isNumber() ? "%.1f".formatted(p99.asDouble()) : "-",
+        acknowledgedPerSecond, p99.isNumber() ? String.format(Locale.ROOT, "%.1f", p99.asDouble()) : "-",
         status.leaderId() == 0 ? "-" : status.leaderId(), status.floorOffset(), status.commitOffset(), durableOffsets);
     emit(createEvent("status", text).put("second", second).put("leader_id", status.leaderId())
         .put("floor_offset", status.floorOffset()).put("commit_offset", status.commitOffset()));
