@@ -79,9 +79,10 @@ final class BlobKeeper {
     });
   }
 
+  /** Remembers the damage even if the blob is not required yet: after a start, replay has yet to reach its manifest. */
   void reportDamage(String name) {
-    if (replica.getState().getRequiredBlobNames().contains(name) && damagedNames.add(name)) {
-      fetchQueue.add(name);
+    if (damagedNames.add(name)) {
+      reconciledRequirements = null;
       LOGGER.warn("Blob {} of log {} is damaged; fetching it from peers", name, replica.context().descriptor().name());
     }
   }
@@ -98,8 +99,9 @@ final class BlobKeeper {
     BlobStore store = replica.getBlobStore();
     Set<String> requiredNames = state.getRequiredBlobNames();
     fetchQueue.retainAll(requiredNames);
-    damagedNames.retainAll(requiredNames);
-    requiredNames.stream().filter(name -> !store.containsBlob(name)).forEach(fetchQueue::add);
+    damagedNames.removeIf(name -> !store.containsBlob(name));
+    requiredNames.stream().filter(name -> !store.containsBlob(name) || damagedNames.contains(name))
+        .forEach(fetchQueue::add);
     store.listBlobs().stream().filter(name -> !requiredNames.contains(name) && replica.isBlobObsolete(name))
         .forEach(store::deleteBlob);
   }

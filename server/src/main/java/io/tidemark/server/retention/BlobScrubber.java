@@ -23,7 +23,7 @@ final class BlobScrubber {
     nextStepNanos = replica.getNanoTime();
   }
 
-  /** Reads at most one step. It waits for a current state, by which the keeper judges whether a blob is required. */
+  /** Reads at most one step. It waits until the replica serves reads, so that it does not slow down recovery. */
   void continueScrub() {
     long bytesPerSecond = replica.context().config().scrubBytesPerSecond();
     if (reading || bytesPerSecond == 0 || replica.getNanoTime() - nextStepNanos < 0

@@ -61,6 +61,20 @@ class CorruptionTest extends Scenario {
   }
 
   @Test
+  void repairsSnapshotThatScrubReadsBeforeReplayReachesItsManifest() {
+    nodeE.kill();
+    Path file = listFiles(nodeE, "snapshot-").getFirst();
+    ByteBuffer original = copyContent(file);
+    damageFile(nodeE, file);
+    // From the start of the log, replay is slower than the scrub.
+    listFiles(nodeE, ".checkpoint").forEach(checkpoint -> damageFile(nodeE, checkpoint));
+
+    startNode(nodeE);
+
+    runUntil("the repair of " + file, () -> hasContent(file, original));
+  }
+
+  @Test
   void repairsDamagedSegmentOfRunningNodeWithoutAnyReader() {
     Path file = listFiles(nodeE, ".segment").get(1);
     ByteBuffer original = copyContent(file);
