@@ -16,8 +16,13 @@ import java.util.stream.Stream;
 import javax.tools.SimpleJavaFileObject;
 import javax.tools.ToolProvider;
 
-/** A deliberate defect, as replacements in production sources. {@code simulation/mutants/README.md} has the format. */
-record Mutant(String name, List<Replacement> replacements) {
+/**
+ * A deliberate defect, as replacements in production sources. {@code simulation/mutants/README.md} has the format.
+ *
+ * @param detectingTest the scenario that must fail, as {@code Class.method}. Any defect changes the schedule, so a
+ *        failure of some other test or of a seed may be unrelated to it
+ */
+record Mutant(String name, String detectingTest, List<Replacement> replacements) {
   private static final String FILE_SUFFIX = ".mutant";
 
   /** Replaces the only occurrence of {@code original}, in which any whitespace matches any other. */
@@ -70,8 +75,11 @@ record Mutant(String name, List<Replacement> replacements) {
   private static Mutant readFile(Path home, Path file) throws IOException {
     List<Replacement> replacements = new ArrayList<>();
     Path source = home;
+    String detectingTest = "";
     for (String line : Files.readAllLines(file)) {
-      if (line.startsWith("@ ")) {
+      if (line.startsWith("! ")) {
+        detectingTest = line.substring(2).strip();
+      } else if (line.startsWith("@ ")) {
         source = home.resolve(line.substring(2).strip());
       } else if (line.startsWith("- ")) {
         replacements.add(new Replacement(source, line.substring(2).strip(), ""));
@@ -79,9 +87,9 @@ record Mutant(String name, List<Replacement> replacements) {
         Replacement last = replacements.removeLast();
         replacements.add(new Replacement(last.source(), last.original(), last.substitute() + line.substring(1)));
       } else if (!line.startsWith("#") && !line.isBlank()) {
-        throw new IllegalArgumentException(file + " has the line '" + line + "', expected one of #, @, - and +");
+        throw new IllegalArgumentException(file + " has the line '" + line + "', expected one of #, !, @, - and +");
       }
     }
-    return new Mutant(file.getFileName().toString().replace(FILE_SUFFIX, ""), replacements);
+    return new Mutant(file.getFileName().toString().replace(FILE_SUFFIX, ""), detectingTest, replacements);
   }
 }

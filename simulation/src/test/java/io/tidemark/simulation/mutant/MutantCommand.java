@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
 
 /** Runs the scenario tests and the simulator on the unchanged code, and then with each mutant's classes. */
 @Command(name = "simulation/mutants/run", mixinStandardHelpOptions = true, showDefaultValues = true,
-    description = "Fails unless the unchanged code passes and a scenario test or a seed detects every mutant.")
+    description = "Fails unless the unchanged code passes and every mutant fails the scenario that it names.")
 final class MutantCommand implements Callable<Integer> {
   private static final Duration PROCESS_TIMEOUT = Duration.ofMinutes(30);
   private static final String FAILURE_PREFIX = "FAILED ";
@@ -32,11 +32,13 @@ final class MutantCommand implements Callable<Integer> {
       return !testFailures.isEmpty() || !seedFailures.isEmpty();
     }
 
-    String formatFailures() {
-      List<String> tests = testFailures.stream().map(line -> line.split(" ", 2)[0]).distinct().sorted().toList();
-      String testText = tests.size() > 3 ? tests.size() + " tests" : String.join(", ", tests);
-      return "\n    scenarios: " + (tests.isEmpty() ? "none failed" : testText) + "\n    seeds:     "
-          + (seedFailures.isEmpty() ? "none failed" : seedFailures.getFirst().split(":", 2)[0]);
+    List<String> listFailedTests() {
+      return testFailures.stream().map(line -> line.split(" ", 2)[0]).distinct().sorted().toList();
+    }
+
+    /** Returns the first failing seed with the invariant that it violated. */
+    String formatFailedSeed() {
+      return seedFailures.isEmpty() ? "no seed" : seedFailures.getFirst().split(":", 2)[0];
     }
   }
 
@@ -73,20 +75,28 @@ final class MutantCommand implements Callable<Integer> {
       })).toList();
       if (control.get().hasFailure()) {
         outcomes.forEach(outcome -> outcome.cancel(true));
-        System.out.println("The unchanged code fails, so a failure proves nothing" + control.get().formatFailures());
+        System.out.println("The unchanged code fails, so a mutant's failure proves nothing: "
+            + control.get().listFailedTests() + ", " + control.get().formatFailedSeed());
         return 1;
       }
       System.out.println("passed   the unchanged code");
       int caughtCount = 0;
       for (int index = 0; index < mutants.size(); index++) {
-        Outcome outcome = outcomes.get(index).get();
-        caughtCount += outcome.hasFailure() ? 1 : 0;
-        System.out.println(
-            (outcome.hasFailure() ? "caught   " : "SURVIVED ") + mutants.get(index) + outcome.formatFailures());
+        caughtCount += reportOutcome(mutants.get(index), outcomes.get(index).get()) ? 1 : 0;
       }
       System.out.println("mutants=" + mutants.size() + " caught=" + caughtCount);
       return caughtCount == mutants.size() ? 0 : 1;
     }
+  }
+
+  /** Prints what detected the mutant, and returns whether that includes the scenario that it names. */
+  private static boolean reportOutcome(Mutant mutant, Outcome outcome) {
+    List<String> failedTests = outcome.listFailedTests();
+    boolean caught = failedTests.contains(mutant.detectingTest());
+    System.out.printf("%-8s %s%n           %s %s%n           %d other scenarios and %s failed%n",
+        caught ? "caught" : "SURVIVED", mutant, mutant.detectingTest(), caught ? "failed" : "passed",
+        failedTests.size() - (caught ? 1 : 0), outcome.formatFailedSeed());
+    return caught;
   }
 
   private Outcome runChecks(Path directory) throws IOException, InterruptedException {

@@ -21,4 +21,13 @@ class MutantTest {
 
     assertThat(outputDirectory).isDirectoryRecursivelyContaining("glob:**.class");
   }
+
+  @ParameterizedTest
+  @MethodSource("readMutants")
+  void namesAnExistingScenario(Mutant mutant) throws ClassNotFoundException {
+    String[] classAndMethod = mutant.detectingTest().split("\\.", 2);
+
+    assertThat(Class.forName(ScenarioLauncher.SCENARIO_PACKAGE + "." + classAndMethod[0]))
+        .hasDeclaredMethods(classAndMethod[1]);
+  }
 }

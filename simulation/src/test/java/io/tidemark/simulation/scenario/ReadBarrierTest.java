@@ -41,13 +41,17 @@ class ReadBarrierTest extends Scenario {
   void confirmsNoReadOnDeposedLeaderWithDelayedHeartbeatReplies() {
     long sessionId = openSession();
     cluster.awaitConvergence(logId);
+    // A late handover starts the election before the old leader's quorum check expires.
+    MessageRule handover = filter.holdMessagesTo(nodeB, ConsensusMessage.TimeoutNow.class);
+    callNode(nodeA, new LogRequest.TransferLeadership(logId, nodeB.getNodeId()));
+    runUntil("the handover", () -> handover.getMatchCount() == 1);
     MessageRule replies = filter.holdMessagesTo(nodeA, ConsensusMessage.Progress.class);
     queryOffsets(nodeA);
     cluster.runFor(ofMillis(60));
+    assertThat(replies.getMatchCount()).isGreaterThanOrEqualTo(4);
     filter.isolateNodes(nodeA);
     nodeA.pause();
-    // Closed connections start the election before the old leader's quorum check expires.
-    cluster.getNodes().forEach(node -> cluster.getNetwork().resetConnections(nodeA.getNodeId(), node.getNodeId()));
+    handover.deliverMessages();
     electLeader(nodeB);
     assertThat(cluster.awaitResult(sendBatch(nodeB, sessionId, 0, 100))).isEqualTo(new Response.Appended(0));
     nodeA.resume();

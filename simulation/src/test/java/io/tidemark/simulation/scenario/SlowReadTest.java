@@ -28,6 +28,7 @@ class SlowReadTest extends Scenario {
     nodeE.kill();
     writeRecordsToDiskOnly();
     Reader tailReader = new Reader(getCommittedLog().getCommitOffset());
+    tailReader.awaitServingNode();
     cluster.getNodes().forEach(SimulatedNode::stallReads);
     startNode(nodeE);
     Reader catchUpReader = new Reader(0);
