@@ -35,7 +35,7 @@ record LocalRun(Path outputDirectory, int basePort, long seed, Duration duration
         PowerLossDisks disks = new PowerLossDisks(Files.createTempDirectory(outputDirectory, "disks-"));
         TemporaryCluster cluster = new TemporaryCluster(outputDirectory)) {
       ClusterOptions options = ClusterOptions.DEFAULTS.withBasePort(basePort)
-          .withSettings(Map.of("witness-directory", "witness", "event-loops", "2"));
+          .withSettings(Map.of("witness-directory", disks.getWitnessDirectory().toString(), "event-loops", "2"));
       cluster.enableFlushStalls(options.nodeCount());
       cluster.start(options, true, START_TIMEOUT);
       try {

@@ -21,17 +21,23 @@ final class PowerLossDisks implements AutoCloseable {
   private final ExitAction removal = new ExitAction(this::removeDisks).register();
 
   PowerLossDisks(Path directory) {
-    this.directory = directory;
+    this.directory = directory.toAbsolutePath();
   }
 
-  /** Moves the data of a stopped node to a new disk. */
+  /** Returns a directory for witnesses that is outside the cluster's directory, and is removed with the disks. */
+  Path getWitnessDirectory() {
+    return directory.resolve("witness");
+  }
+
+  /** Moves the data of a stopped node to a new disk, and gives the node a witness directory of its own. */
   void attachDisk(LocalNode node, long sizeBytes) throws IOException {
     LoopDisk disk = new LoopDisk(directory.resolve("node-" + node.getNodeId()), sizeBytes);
     disks.put(node.getNodeId(), disk);
     Path dataDirectory = disk.getMountPoint().resolve("data");
     LoopDisk.runCommand("mv", node.loadConfig().dataDirectory().toString(), dataDirectory.toString());
     disk.flush();
-    node.updateSettings(Map.of("data-directory", dataDirectory.toString()));
+    node.updateSettings(Map.of("data-directory", dataDirectory.toString(), "witness-directory",
+        disk.getMountPoint().resolveSibling("witness").toString()));
   }
 
   /** Makes a change that the test made to a node's files durable. Does nothing if the node has no such disk. */
