@@ -31,6 +31,9 @@ final class TestCluster implements AutoCloseable {
   private static final int FIRST_PORT = 24_500;
   private static final int PORTS_PER_CLUSTER = 15;
   private static final int PORT_BLOCK_COUNT = 30;
+  /** No process of these tests runs long enough for the optimizing compiler to pay off. */
+  private static final Map<String, String> JVM_ENVIRONMENT =
+      Map.of("TIDEMARK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2");
 
   private final Path rootDirectory = Files.createTempDirectory("tidemark-cli-test").toRealPath();
   private final Path clusterDirectory = rootDirectory.resolve("cluster");
@@ -54,6 +57,7 @@ final class TestCluster implements AutoCloseable {
     runCommand("cluster start --json --disk-capacity 512MiB --set event-loops=1 --base-port " + findBasePort(),
         "--directory", clusterDirectory).expectSuccess();
     cluster = LocalCluster.open(clusterDirectory);
+    cluster.getNodes().forEach(node -> node.setEnvironment(JVM_ENVIRONMENT));
     client = TidemarkClient.connect(cluster.getBootstrap());
   }
 
@@ -124,6 +128,7 @@ final class TestCluster implements AutoCloseable {
     builder.environment().remove("TIDEMARK_BOOTSTRAP");
     builder.environment().putAll(
         Map.of("TIDEMARK_CLUSTER", clusterDirectory.toString(), "TIDEMARK_AUTO_BUILD", "false", "LC_ALL", "C"));
+    builder.environment().putAll(JVM_ENVIRONMENT);
     return builder;
   }
 
