@@ -99,7 +99,7 @@ public final class DataDirectory implements Closeable {
     return wasEmpty;
   }
 
-  /** Returns the total size of the file system that holds the directory. */
+  /** Returns the space that the directory occupied when it was opened, plus the free space at that time. */
   public long getCapacityBytes() {
     return capacityBytes;
   }

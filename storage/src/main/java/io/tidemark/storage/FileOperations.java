@@ -1,8 +1,8 @@
 package io.tidemark.storage;
 
 import io.tidemark.storage.fs.FileHandle;
-import io.tidemark.storage.fs.FileSystem.OpenOption;
 import io.tidemark.storage.fs.FileSystem;
+import io.tidemark.storage.fs.FileSystem.OpenOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;

@@ -55,6 +55,6 @@ public interface FileSystem {
   /** Creates the file if necessary and locks it until the result is closed or the process ends; empty if locked. */
   Optional<Closeable> tryLock(Path file) throws IOException;
 
-  /** Returns the total size of the file system that holds {@code directory}. */
+  /** Returns the size that {@code directory} can reach: its files, plus the free space that this user may allocate. */
   long getCapacityBytes(Path directory) throws IOException;
 }

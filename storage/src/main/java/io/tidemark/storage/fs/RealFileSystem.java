@@ -3,8 +3,13 @@ package io.tidemark.storage.fs;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileStore;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -108,7 +113,25 @@ public final class RealFileSystem implements FileSystem {
 
   @Override
   public long getCapacityBytes(Path directory) throws IOException {
-    return Files.getFileStore(directory).getTotalSpace();
+    var sizeCounter = new SimpleFileVisitor<Path>() {
+      long totalBytes;
+
+      @Override
+      public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+        totalBytes += attributes.size();
+        return FileVisitResult.CONTINUE;
+      }
+
+      // A directory that this user cannot read, such as lost+found, holds no space that the node can reuse.
+      @Override
+      public FileVisitResult visitFileFailed(Path file, IOException cause) throws IOException {
+        return cause instanceof AccessDeniedException ? FileVisitResult.CONTINUE : super.visitFileFailed(file, cause);
+      }
+    };
+    Files.walkFileTree(directory.toRealPath(), sizeCounter);
+    FileStore store = Files.getFileStore(directory);
+    // A sparse or compressed file occupies less than its size.
+    return Math.min(store.getTotalSpace(), store.getUsableSpace() + sizeCounter.totalBytes);
   }
 
   private RealFileHandle openHandle(Path path, int flags) throws IOException {

@@ -7,8 +7,11 @@ import io.tidemark.storage.fs.FileSystem.OpenOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,6 +21,23 @@ class RealFileSystemTest {
 
   @TempDir
   Path directory;
+
+  @Test
+  void countsOwnFilesAndFreeSpaceAsCapacity() throws IOException {
+    // Sparse files change the directory's size without changing the free space, which other processes also use.
+    FileStore store = Files.getFileStore(directory);
+    long occupiedBytes = store.getTotalSpace() - store.getUsableSpace();
+    Offset<Long> tolerance = Offset.offset(Math.max(occupiedBytes / 4, 64 << 20));
+    Path link = Files.createSymbolicLink(directory.resolve("link"), Files.createDirectory(directory.resolve("data")));
+    assertThat(store.getTotalSpace() - fileSystem.getCapacityBytes(link)).isCloseTo(occupiedBytes, tolerance);
+
+    Path segment = Files.createDirectories(link.resolve("logs/1")).resolve("0.segment");
+    try (FileHandle file = fileSystem.openFile(segment, OpenOption.CREATE)) {
+      file.truncate(occupiedBytes / 4 * 3);
+    }
+
+    assertThat(store.getTotalSpace() - fileSystem.getCapacityBytes(link)).isCloseTo(occupiedBytes / 4, tolerance);
+  }
 
   @Test
   void readsDirectlyUpToUnalignedEndOfFile() throws IOException {
