@@ -5,6 +5,7 @@ import io.tidemark.core.log.WitnessStore;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.storage.fs.RealFileSystem;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.net.URLEncoder;
@@ -42,12 +43,14 @@ public final class MappedWitnessStore implements WitnessStore {
   private static final int SLOT_BYTES = 84;
   private static final int FILE_BYTES = 3 * SLOT_STRIDE;
 
+  private final Path file;
   private final ByteBuffer memory;
   private final UUID bootId;
   private final ByteBuffer slot = ByteBuffer.allocate(SLOT_BYTES);
   private final CRC32C crc = new CRC32C();
 
-  MappedWitnessStore(ByteBuffer memory, UUID bootId) {
+  MappedWitnessStore(Path file, ByteBuffer memory, UUID bootId) {
+    this.file = file;
     this.memory = memory;
     this.bootId = bootId;
   }
@@ -57,30 +60,26 @@ public final class MappedWitnessStore implements WitnessStore {
     return Path.of("/dev/shm", "tidemark-" + escapeName(System.getProperty("user.name")));
   }
 
-  /** Opens a replica's witness. If that is impossible, logs one warning per process and returns an always empty one. */
+  /**
+   * Opens a replica's witness. If that is impossible, logs one warning per process and returns an always empty one.
+   *
+   * @throws UncheckedIOException if an earlier witness may exist that can be neither opened nor deleted
+   */
   public static WitnessStore open(Path witnessDirectory, String clusterId, int nodeId, long logId) {
+    Path file = getLogPath(witnessDirectory, clusterId, nodeId, logId);
     try {
       UUID bootId = UUID.fromString(Files.readString(BOOT_ID_PATH).strip());
       createPrivateDirectory(witnessDirectory);
       createPrivateDirectory(getClusterPath(witnessDirectory, clusterId));
-      return new MappedWitnessStore(mapFile(getLogPath(witnessDirectory, clusterId, nodeId, logId)), bootId);
+      return new MappedWitnessStore(file, mapFile(file), bootId);
     } catch (IOException e) {
+      deleteOutdatedFile(file, e);
       if (!WARNED.getAndSet(true)) {
         LOGGER.warn("Cannot keep witnesses in {}, so a restarted replica needs a majority of its peers to rejoin: {}",
             witnessDirectory, e.toString());
       }
-      // The replica now makes promises that an existing file does not record; a later start must not trust it.
-      Path stale = getLogPath(witnessDirectory, clusterId, nodeId, logId);
-      if (!stale.toFile().delete() && Files.exists(stale)) {
-        LOGGER.error("Cannot delete the outdated witness {}; delete it before this node restarts", stale);
-      }
       return new EmptyWitnessStore();
     }
-  }
-
-  /** Deletes the witness of a replica that is closed. */
-  public static void deleteLog(Path witnessDirectory, String clusterId, int nodeId, long logId) throws IOException {
-    Files.deleteIfExists(getLogPath(witnessDirectory, clusterId, nodeId, logId));
   }
 
   /** Deletes the witnesses of all nodes of a cluster that is stopped. */
@@ -127,6 +126,16 @@ public final class MappedWitnessStore implements WitnessStore {
     SELECTOR.setVolatile(memory, 0, NO_SLOT);
   }
 
+  @Override
+  public void deleteWitness() {
+    clearWitness();
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException e) {
+      LOGGER.warn("Cannot delete the cleared witness {}: {}", file, e.toString());
+    }
+  }
+
   private LogPosition readPosition() {
     return new LogPosition(slot.getLong(), slot.getLong(), slot.getLong());
   }
@@ -139,6 +148,17 @@ public final class MappedWitnessStore implements WitnessStore {
     crc.reset();
     crc.update(slot.array(), Integer.BYTES, SLOT_BYTES - Integer.BYTES);
     return (int) crc.getValue();
+  }
+
+  /** The replica is about to make promises that the file does not record, so a later start must not find it. */
+  private static void deleteOutdatedFile(Path file, IOException openFailure) {
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException("witness " + file + " can be neither opened (" + openFailure + ") nor deleted ("
+          + e + "), and a later start would trust its outdated content; delete it, or make witness-directory a"
+          + " directory that only this user can write to", e);
+    }
   }
 
   private static ByteBuffer mapFile(Path file) throws IOException {

@@ -1,11 +1,13 @@
 package io.tidemark.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.log.Witness;
 import io.tidemark.core.log.WitnessStore;
 import io.tidemark.protocol.model.LogPosition;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +40,7 @@ class MappedWitnessStoreTest {
   @Test
   void keepsPreviousWitnessWhenWriteIsInterrupted() {
     ByteBuffer memory = ByteBuffer.allocateDirect(384);
-    MappedWitnessStore store = new MappedWitnessStore(memory, BOOT_ID);
+    MappedWitnessStore store = new MappedWitnessStore(directory, memory, BOOT_ID);
     for (int term = 1; term <= 2; term++) {
       store.writeWitness(createWitness(term));
       int selector = memory.getInt(0);
@@ -52,10 +54,10 @@ class MappedWitnessStoreTest {
   @Test
   void neverFallsBackToOlderWitness() {
     ByteBuffer memory = ByteBuffer.allocateDirect(384);
-    MappedWitnessStore store = new MappedWitnessStore(memory, BOOT_ID);
+    MappedWitnessStore store = new MappedWitnessStore(directory, memory, BOOT_ID);
     store.writeWitness(createWitness(1));
     store.writeWitness(createWitness(2));
-    assertThat(new MappedWitnessStore(memory, new UUID(1, 3)).readWitness()).as("another boot").isEmpty();
+    assertThat(new MappedWitnessStore(directory, memory, new UUID(1, 3)).readWitness()).as("another boot").isEmpty();
 
     memory.putLong(128 * memory.getInt(0) + 40, -1);
     assertThat(store.readWitness()).as("a damaged slot").isEmpty();
@@ -77,11 +79,28 @@ class MappedWitnessStoreTest {
   @Test
   void deletesWitnessesOfLogAndCluster() throws IOException {
     openStore().writeWitness(createWitness(1));
-    MappedWitnessStore.deleteLog(directory, "../east", 1, 7);
+    assertThat(getWitnessFile()).exists();
+    openStore().deleteWitness();
+    assertThat(getWitnessFile()).doesNotExist();
     assertThat(openStore().readWitness()).isEmpty();
 
     MappedWitnessStore.deleteCluster(directory, "../east");
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void refusesToOpenWhenOldWitnessCanBeNeitherOpenedNorDeleted() throws IOException {
+    openStore();
+    // Permissions do not restrict root, but no user can open or unlink a directory that has entries.
+    Files.delete(getWitnessFile());
+    Files.createDirectories(getWitnessFile().resolve("entry"));
+
+    assertThatThrownBy(this::openStore).isInstanceOf(UncheckedIOException.class)
+        .hasMessageContainingAll(getWitnessFile().toString(), "neither opened", "witness-directory");
+  }
+
+  private Path getWitnessFile() {
+    return directory.resolve("cluster-..%2Feast/node-1-log-7");
   }
 
   private WitnessStore openStore() {

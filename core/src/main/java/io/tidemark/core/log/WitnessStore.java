@@ -10,4 +10,9 @@ public interface WitnessStore {
   void writeWitness(Witness witness);
 
   void clearWitness();
+
+  /** Clears the witness of a deleted replica and releases its memory. The store is not used afterwards. */
+  default void deleteWitness() {
+    clearWitness();
+  }
 }

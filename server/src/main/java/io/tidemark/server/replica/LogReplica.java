@@ -22,6 +22,7 @@ import io.tidemark.storage.ReplicaStore;
 import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.transport.EventLoop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -147,10 +148,10 @@ public final class LogReplica {
   void delete() {
     stop().thenRunAsync(() -> {
       try {
-        environment.witnessStores().apply(descriptor.logId()).clearWitness();
+        environment.witnessStores().apply(descriptor.logId()).deleteWitness();
         dataDirectory.deleteReplica(descriptor.logId());
         LOGGER.info("log {}: removed the files of the deleted log", descriptor.name());
-      } catch (IOException e) {
+      } catch (IOException | UncheckedIOException e) {
         LOGGER.warn("log {}: cannot remove its files until the next start: {}", descriptor.name(), e.toString());
       }
     }, environment.storage().maintenanceExecutor());
