@@ -11,6 +11,12 @@ public final class Limits {
   /** The largest frame on a connection, header included. */
   public static final int MAX_FRAME_BYTES = 64 << 20;
 
+  /**
+   * The largest message, payload excluded, that a node decodes on a connection that it accepted. Decoded elements take
+   * many times their encoded size. A state checkpoint, which is one byte array, is exempt.
+   */
+  public static final int MAX_REQUEST_MESSAGE_BYTES = 128 << 10;
+
   /** The number of batches per session whose offsets a log remembers; a client has at most this many unanswered. */
   public static final int SESSION_WINDOW_BATCHES = 8;
 

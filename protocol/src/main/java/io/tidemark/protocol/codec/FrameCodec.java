@@ -5,7 +5,9 @@ import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.PeerMessage;
 
 /**
  * The framing of a connection. A payload carries its own checksums, so that it is never copied or scanned here.
@@ -27,6 +29,8 @@ public final class FrameCodec {
   private static final int VERSION_INDEX = 8;
   private static final int MESSAGE_LENGTH_INDEX = 12;
   private static final int REQUEST_ID_INDEX = 16;
+  /** In a {@link PeerMessage.Consensus}, the body follows the tag, the length, three longs and a boolean. */
+  private static final int CONSENSUS_BODY_INDEX = 1 + Integer.BYTES + 3 * Long.BYTES + 1;
   private static final Codec<Message> MESSAGE_CODEC = Codec.of(Message.class);
 
   /** A decoded frame. {@code payload} is an unretained slice of the frame's buffer. */
@@ -73,13 +77,43 @@ public final class FrameCodec {
    * @throws MalformedDataException if the frame is invalid
    */
   public static Frame readFrame(ByteBuf input, int index) {
-    int length = readFrameLength(input, index);
+    verifyFrame(input, index);
+    return decodeFrame(input, index);
+  }
+
+  /**
+   * Like {@link #readFrame}, for a connection that this process accepted.
+   *
+   * @throws OversizedMessageException if the message exceeds {@link Limits#MAX_REQUEST_MESSAGE_BYTES}
+   */
+  public static Frame readRequestFrame(ByteBuf input, int index) {
+    verifyFrame(input, index);
     int messageLength = input.getInt(index + MESSAGE_LENGTH_INDEX);
-    int payloadStart = HEADER_BYTES + messageLength;
+    if (messageLength > Limits.MAX_REQUEST_MESSAGE_BYTES && !isInstallCheckpoint(input, index + HEADER_BYTES)) {
+      throw new OversizedMessageException(input.getLong(index + REQUEST_ID_INDEX), messageLength);
+    }
+    return decodeFrame(input, index);
+  }
+
+  private static boolean isInstallCheckpoint(ByteBuf input, int messageIndex) {
+    return input.getUnsignedByte(messageIndex) == PeerMessage.Consensus.class.getAnnotation(WireTag.class).value()
+        && input.getUnsignedByte(messageIndex + CONSENSUS_BODY_INDEX) == ConsensusMessage.InstallCheckpoint.class
+            .getAnnotation(WireTag.class).value();
+  }
+
+  private static void verifyFrame(ByteBuf input, int index) {
+    int length = readFrameLength(input, index);
+    int payloadStart = HEADER_BYTES + input.getInt(index + MESSAGE_LENGTH_INDEX);
     int crc = Checksums.computeCrc(input, index + VERSION_INDEX, payloadStart - VERSION_INDEX);
     if (crc != input.getInt(index + CRC_INDEX)) {
       throw new MalformedDataException("the checksum of a frame of " + length + " bytes does not match");
     }
+  }
+
+  private static Frame decodeFrame(ByteBuf input, int index) {
+    int length = input.getInt(index);
+    int messageLength = input.getInt(index + MESSAGE_LENGTH_INDEX);
+    int payloadStart = HEADER_BYTES + messageLength;
     Message message = MESSAGE_CODEC.decode(input.slice(index + HEADER_BYTES, messageLength));
     ByteBuf payload = length == payloadStart
         ? Unpooled.EMPTY_BUFFER

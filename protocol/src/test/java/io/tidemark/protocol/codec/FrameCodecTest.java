@@ -9,8 +9,16 @@ import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.codec.FrameCodec.Frame;
+import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LogPosition;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -68,6 +76,40 @@ class FrameCodecTest {
 
     assertThatThrownBy(() -> FrameCodec.readFrameLength(header, 0))
         .isInstanceOf(MalformedDataException.class).hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void acceptsARequestMessageOfTheLargestLengthAndNoLonger() {
+    int emptyMessageBytes = encodeFrame(new NodeRequest.ResolveLog("")).readableBytes() - FrameCodec.HEADER_BYTES;
+    String name = "n".repeat(Limits.MAX_REQUEST_MESSAGE_BYTES - emptyMessageBytes);
+
+    assertThat(FrameCodec.readRequestFrame(encodeFrame(new NodeRequest.ResolveLog(name)), 0).message())
+        .isEqualTo(new NodeRequest.ResolveLog(name));
+    assertThatThrownBy(() -> FrameCodec.readRequestFrame(encodeFrame(new NodeRequest.ResolveLog(name + "n")), 0))
+        .isInstanceOf(OversizedMessageException.class).hasMessageContainingAll("131073", "131072");
+  }
+
+  @Test
+  void exemptsOnlyAStateCheckpointFromTheRequestLimit() {
+    var checkpoint = new ConsensusMessage.InstallCheckpoint(new byte[1 << 20]);
+    var heartbeat = new ConsensusMessage.Heartbeat(new LogPosition(0, 0, 0), 0, false,
+        IntStream.range(0, 20_000).boxed().collect(Collectors.toMap(nodeId -> nodeId, nodeId -> 0L)));
+    Message response = new Response.LogList(Collections.nCopies(20_000, new Response.LogLocation(1, "", List.of(), 0)));
+
+    Message install = new PeerMessage.Consensus(1, 2, true, 3, checkpoint);
+    assertThat(FrameCodec.readRequestFrame(encodeFrame(install), 0).message()).usingRecursiveComparison()
+        .isEqualTo(install);
+    for (Message message : List.of(new PeerMessage.Consensus(1, 2, true, 3, heartbeat), response)) {
+      assertThatThrownBy(() -> FrameCodec.readRequestFrame(encodeFrame(message), 0))
+          .isInstanceOf(OversizedMessageException.class);
+    }
+    assertThat(FrameCodec.readFrame(encodeFrame(response), 0).message()).isEqualTo(response);
+  }
+
+  private static ByteBuf encodeFrame(Message message) {
+    ByteBuf buffer = Unpooled.buffer();
+    FrameCodec.writeFrameStart(buffer, 7, message, 0);
+    return buffer;
   }
 
   private static ByteBuf encodeFrameStart(int payloadBytes) {

@@ -3,8 +3,7 @@ package io.tidemark.transport.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.protocol.codec.FrameCodec;
-import io.tidemark.protocol.codec.FrameCodec.Frame;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +21,13 @@ final class FrameDecoder {
   private static final int MIN_DIRECT_READ_BYTES = 64 << 10;
 
   private final ByteBufAllocator allocator;
-  private final Consumer<Frame> frameConsumer;
+  private final ObjIntConsumer<ByteBuf> frameConsumer;
 
   /** The received part of an incomplete frame. Its capacity never exceeds the frame's length. */
   private @Nullable ByteBuf partialFrame;
 
-  FrameDecoder(ByteBufAllocator allocator, Consumer<Frame> frameConsumer) {
+  /** {@code frameConsumer} receives the buffer and the start index of each complete frame. */
+  FrameDecoder(ByteBufAllocator allocator, ObjIntConsumer<ByteBuf> frameConsumer) {
     this.allocator = allocator;
     this.frameConsumer = frameConsumer;
   }
@@ -76,7 +76,7 @@ final class FrameDecoder {
         : FrameCodec.readFrameLength(input, index);
     if (requiredBytes <= input.readableBytes()) {
       input.skipBytes(requiredBytes);
-      frameConsumer.accept(FrameCodec.readFrame(input, index));
+      frameConsumer.accept(input, index);
     } else {
       partialFrame = allocator.directBuffer(Math.min(requiredBytes, MAX_INITIAL_FRAME_BUFFER_BYTES));
     }
@@ -94,7 +94,7 @@ final class FrameDecoder {
       return;
     }
     try {
-      frameConsumer.accept(FrameCodec.readFrame(buffer, 0));
+      frameConsumer.accept(buffer, 0);
     } finally {
       releasePartialFrame();
     }

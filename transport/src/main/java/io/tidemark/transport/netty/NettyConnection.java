@@ -8,7 +8,9 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannelConfig;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.codec.FrameCodec;
 import io.tidemark.protocol.codec.FrameCodec.Frame;
+import io.tidemark.protocol.codec.OversizedMessageException;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.transport.Connection;
@@ -44,6 +46,8 @@ final class NettyConnection implements Connection {
 
   private @Nullable ConnectionListener listener;
   private @Nullable Channel channel;
+  /** Whether this process opened the connection. Only then can large responses arrive. */
+  private boolean outgoing;
   private boolean flushScheduled;
   private boolean closed;
 
@@ -129,6 +133,7 @@ final class NettyConnection implements Connection {
   }
 
   void handleConnected() {
+    outgoing = true;
     scheduleFlush();
     try {
       if (!isClosing()) {
@@ -215,7 +220,15 @@ final class NettyConnection implements Connection {
     });
   }
 
-  private void deliverFrame(Frame frame) {
+  private void deliverFrame(ByteBuf input, int index) {
+    Frame frame;
+    try {
+      frame = outgoing ? FrameCodec.readFrame(input, index) : FrameCodec.readRequestFrame(input, index);
+    } catch (OversizedMessageException e) {
+      // The framing is intact, so the other requests on this connection continue.
+      send(e.getRequestId(), Failure.of(ErrorCode.LIMIT_EXCEEDED, Objects.requireNonNull(e.getMessage())));
+      return;
+    }
     if (!isClosing()) {
       Objects.requireNonNull(listener).onMessage(this, frame.requestId(), frame.message(), frame.payload());
     }

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.codec.FrameCodec;
 import io.tidemark.protocol.codec.FrameCodec.Frame;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,7 +80,8 @@ class FrameDecoderTest {
   }
 
   private FrameDecoder createRetainingDecoder(List<Frame> frames) {
-    return new FrameDecoder(allocator, frame -> {
+    return new FrameDecoder(allocator, (input, index) -> {
+      Frame frame = FrameCodec.readFrame(input, index);
       frame.payload().retain();
       frames.add(frame);
     });

@@ -9,8 +9,10 @@ import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.codec.FrameCodec;
 import io.tidemark.protocol.codec.FrameCodec.Frame;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
 class MalformedInputTest extends LoopbackTest {
@@ -41,6 +43,36 @@ class MalformedInputTest extends LoopbackTest {
     RecordingListener server = fixture.acceptedEndpoints.take().listener();
     assertThat(server.closeReason.get()).isEqualTo("closed by the peer");
     assertThat(server.frames).isEmpty();
+  }
+
+  @Test
+  void refusesAMessageOfManySmallElementsAndKeepsTheConnection() throws Exception {
+    ByteBuf oversized = Unpooled.buffer();
+    FrameCodec.writeFrameStart(oversized, 9,
+        new LogRequest.ReserveSpace(0, "orders", Collections.nCopies(1_000_000, 1), 0), 0);
+    try (Socket socket = fixture.connectSocket()) {
+      oversized.readBytes(socket.getOutputStream(), oversized.readableBytes());
+      socket.getOutputStream().write(TestFrames.encodeFrame(1, 10));
+      fixture.acceptedEndpoints.take().listener().expectFrame(1, 10);
+      socket.shutdownOutput();
+
+      Frame reply = FrameCodec.readFrame(Unpooled.wrappedBuffer(socket.getInputStream().readAllBytes()), 0);
+      assertThat(reply.requestId()).isEqualTo(9);
+      assertThat(reply.message()).isInstanceOfSatisfying(Failure.class, failure -> {
+        assertThat(failure.code()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+        assertThat(failure.message()).contains("limit of " + Limits.MAX_REQUEST_MESSAGE_BYTES);
+      });
+    }
+  }
+
+  @Test
+  void deliversAResponseAboveTheRequestLimit() throws Exception {
+    Failure response = Failure.of(ErrorCode.INVALID_ARGUMENT, "m".repeat(2 * Limits.MAX_REQUEST_MESSAGE_BYTES));
+    RecordingListener client = fixture.connect(fixture.listen()).listener();
+
+    fixture.acceptedEndpoints.take().connection().send(1, response);
+
+    assertThat(client.frames.take().message()).isEqualTo(response);
   }
 
   private void expectRefusal(byte[] malformedInput, String expectedMessage) throws Exception {
