@@ -28,7 +28,7 @@ import org.junit.jupiter.api.extension.ParameterResolver;
 final class TestCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  private static final int NODE_COUNT = 3;
+  private static final int CLUSTER_SIZE = 3;
 
   final TidemarkClient client;
   final TidemarkAdmin admin;
@@ -52,8 +52,8 @@ final class TestCluster implements AutoCloseable {
 
   TestCluster() throws IOException {
     Integer basePort = Integer.getInteger("tidemark.base-port");
-    cluster.start(new ClusterOptions(NODE_COUNT, NODE_COUNT,
-        basePort != null ? basePort : TemporaryCluster.findFreeBasePort(NODE_COUNT), Map.of()), false, TIMEOUT);
+    cluster.start(new ClusterOptions(CLUSTER_SIZE, CLUSTER_SIZE,
+        basePort != null ? basePort : TemporaryCluster.findFreeBasePort(CLUSTER_SIZE), Map.of()), false, TIMEOUT);
     bootstrap = cluster.getCluster().getBootstrap();
     client = TidemarkClient.connect(bootstrap);
     admin = client.getAdmin();
