@@ -78,6 +78,12 @@ final class BudgetController {
     }
   }
 
+  /** Takes note of a log as soon as it is created, so that its reservation ends even if it is deleted at once. */
+  void trackLog(LogDescriptor log) {
+    logsById.computeIfAbsent(log.logId(), _ -> new TrackedLog(log, replicas.locateForNode(log),
+        reservations.consumeReservation(log), eventLoop.getNanoTime()));
+  }
+
   void close() {
     closed = true;
     reservations.failAll(Failure.of(ErrorCode.NOT_LEADER, "the controller has changed"));
@@ -107,13 +113,9 @@ final class BudgetController {
   }
 
   private CompletableFuture<Void> pollLogs(Catalog catalog) {
-    long now = eventLoop.getNanoTime();
     logsById.keySet().removeIf(logId -> catalog.findById(logId).isEmpty());
-    for (Catalog.Item item : catalog.getItems()) {
-      LogDescriptor log = item.descriptor();
-      logsById.computeIfAbsent(log.logId(),
-          _ -> new TrackedLog(log, replicas.locateForNode(log), reservations.consumeReservation(log), now));
-    }
+    catalog.getItems().forEach(item -> trackLog(item.descriptor()));
+    long now = eventLoop.getNanoTime();
     long intervalNanos = Math.max(ROUND_INTERVAL_NANOS, logsById.size() * POLL_INTERVAL_PER_LOG_NANOS);
     return awaitAll(logsById.values().stream().filter(log -> log.isPollDue(now))
         .map(log -> client.queryLog(log.getLocation(), new Query.GetUsage(), CALL_TIMEOUT).handle((response, _) -> {

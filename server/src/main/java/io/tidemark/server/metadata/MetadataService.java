@@ -188,6 +188,9 @@ public final class MetadataService {
 
   private void reconcileReplica(long logId) {
     Optional<Catalog.Item> item = metadataLog.getCatalog().findById(logId);
+    if (controller != null && item.isPresent()) {
+      controller.trackLog(item.get().descriptor());
+    }
     if (item.isEmpty()) {
       replicas.deleteReplica(logId);
     } else if (item.get().descriptor().voters().contains(description.nodeId())) {
