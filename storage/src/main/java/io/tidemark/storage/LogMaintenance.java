@@ -41,7 +41,7 @@ final class LogMaintenance {
     });
   }
 
-  void deleteSegmentsBefore(LogDirectory directory, long startIndex) {
+  void deleteSegmentsBefore(LogDirectory directory, long startIndex, Runnable onDeleted) {
     scope.submitTask(queue, () -> {
       long oldStartIndex = directory.getStartIndex();
       if (startIndex <= oldStartIndex) {
@@ -56,6 +56,7 @@ final class LogMaintenance {
       }
       spares.disposeFiles(directory, removed.stream().map(directory::getPath).toList());
     });
+    scope.submitTask(queue, () -> scope.postCallback(onDeleted));
   }
 
   void deleteGeneration(LogDirectory directory) {

@@ -28,12 +28,14 @@ public final class ReplicaStore implements LogStorage {
   private final FileBlobStore blobStore;
   /** The end of the log once all queued operations are done. */
   private LogTail queuedTail;
+  private long undeletedBytePosition;
 
   ReplicaStore(ReplicaDirectory directory, RecoveredReplica replica, IndexCache indexCache, boolean reuseSegments,
       Executor eventLoop, StorageListener listener) throws IOException {
     context = directory.context();
     recoveredLog = replica.log();
     queuedTail = recoveredLog.tail();
+    undeletedBytePosition = recoveredLog.segmentStarts().getFirst().bytePosition();
     scope = new TaskScope(eventLoop, listener);
     Executor maintenanceQueue = new SerialExecutor(context.maintenanceExecutor());
     spares = new SparePool(context.fileSystem(), reuseSegments);
@@ -81,6 +83,7 @@ public final class ReplicaStore implements LogStorage {
         "the installed checkpoint %s is not after checkpoint %s", checkpoint.tail(), reader.getLastCheckpointIndex());
     LogDirectory successor = reader.getDirectory().createSuccessor(checkpoint.tail().getIndex());
     queuedTail = checkpoint.tail();
+    undeletedBytePosition = queuedTail.bytePosition();
     reader.handleInstallation(successor);
     writeQueue.addOperation(new WriteOperation.Install(successor, checkpoint));
     writeQueue.addOperation(new WriteOperation.Flush(reader.registerUnwrittenCheckpoint(checkpoint)));
@@ -101,7 +104,13 @@ public final class ReplicaStore implements LogStorage {
     checkInvariant(start.getIndex() <= reader.getLastCheckpointIndex(), "the new start %s is after checkpoint %s",
         start, reader.getLastCheckpointIndex());
     reader.handleDeletion(start.getIndex());
-    maintenance.deleteSegmentsBefore(reader.getDirectory(), start.getIndex());
+    maintenance.deleteSegmentsBefore(reader.getDirectory(), start.getIndex(),
+        () -> undeletedBytePosition = Math.max(undeletedBytePosition, start.bytePosition()));
+  }
+
+  @Override
+  public long getUndeletedBytePosition() {
+    return undeletedBytePosition;
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tidemark.core.consensus;
 
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.log.StateCheckpoint;
@@ -81,6 +82,24 @@ final class Applier {
       context.host().reportEvent(ReplicaEvent.SEGMENTS_DELETED, obsoleteCount + " segments below offset "
           + segments.getFirstStart().getEndOffset() + ", with the floor at " + watermarks.getFloor().offset());
     }
+  }
+
+  /**
+   * Returns whether records that end at {@code endBytePosition} must wait until this replica has deleted segments. The
+   * leader admits records against the floor, but the disk has room for them only once the files below it are gone. The
+   * wait always ends, because it lasts only while this replica has work to do that needs no further entry.
+   *
+   * @param commitIndex the leader's commit index; an entry up to it that is held but not applied may move the floor
+   */
+  boolean mustReclaimBefore(long endBytePosition, long commitIndex) {
+    long undeletedPosition = log.getStorage().getUndeletedBytePosition();
+    if (!stateMachine.exceedsBudget(endBytePosition - undeletedPosition)) {
+      return false;
+    }
+    SegmentTable segments = log.getSegments();
+    LogTail firstNeeded = segments.getStarts().get(segments.findSegment(watermarks.getFloor().offset()));
+    return undeletedPosition < firstNeeded.bytePosition()
+        || getNextIndex() <= Math.min(commitIndex, log.getTail().getIndex());
   }
 
   private long getNextIndex() {

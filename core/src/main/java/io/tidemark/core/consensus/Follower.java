@@ -1,6 +1,7 @@
 package io.tidemark.core.consensus;
 
 import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.StateCheckpoint;
 import io.tidemark.core.watermark.CommitPoint;
@@ -26,6 +27,8 @@ final class Follower {
   private long unreportedBytes;
   private boolean reportRequired;
   private long readRound;
+  /** The end of the entry that was last dropped for lack of space, or 0. */
+  private long droppedBytePosition;
 
   Follower(ConsensusContext context, Applier applier, int leaderId) {
     this.context = context;
@@ -45,6 +48,12 @@ final class Follower {
   }
 
   void onAppendEntries(ConsensusMessage.AppendEntries message, List<Entry> entries) {
+    if (droppedBytePosition > 0 && applier.mustReclaimBefore(droppedBytePosition, message.commit().index())) {
+      // A rejection would make the leader send its whole window again, once per round trip.
+      log.advanceCommit(new CommitPoint(message.commit()), matched);
+      return;
+    }
+    droppedBytePosition = 0;
     if (!log.contains(message.previous())) {
       rejectAppend(message.previous());
       return;
@@ -62,6 +71,13 @@ final class Follower {
       }
       if (end.index() <= log.getTail().getIndex()) {
         truncateAfter(entry.header().getTailBefore());
+      }
+      if (entry.header().type() == EntryType.DATA
+          && applier.mustReclaimBefore(entry.header().getTailAfter().bytePosition(), message.commit().index())) {
+        // To the leader this is a lost message, and it sends the rest again.
+        droppedBytePosition = entry.header().getTailAfter().bytePosition();
+        end = entry.header().getTailBefore().position();
+        break;
       }
       context.appendEntry(entry);
       unreportedBytes += entry.getSize();

@@ -62,6 +62,11 @@ public final class RaftReplica {
     return log.getSegments();
   }
 
+  /** Returns whether records that end at {@code endBytePosition} must wait for the deletion of segments. */
+  public boolean mustReclaimBefore(long endBytePosition) {
+    return applier.mustReclaimBefore(endBytePosition, 0);
+  }
+
   public LogTail getTail() {
     return log.getTail();
   }

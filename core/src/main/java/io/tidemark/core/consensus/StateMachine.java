@@ -14,4 +14,7 @@ public interface StateMachine {
   void restoreState(byte[] encoded);
 
   Floor getFloor();
+
+  /** Returns whether entries of this total size leave less than the reserve of the log's budget. */
+  boolean exceedsBudget(long entryBytes);
 }

@@ -39,6 +39,9 @@ public interface LogStorage {
   /** Removes the segments and checkpoints before {@code start}, whose checkpoint was saved or installed earlier. */
   void deleteSegmentsBefore(LogTail start);
 
+  /** Returns the byte position of the first entry whose file {@link #deleteSegmentsBefore} has not yet removed. */
+  long getUndeletedBytePosition();
+
   /** Tells the storage the size of future segments, so that it can prepare files. */
   void setSegmentBytes(long segmentBytes);
 

@@ -58,6 +58,11 @@ final class LogState implements StateMachine {
   }
 
   @Override
+  public boolean exceedsBudget(long entryBytes) {
+    return retention.exceedsBudget(entryBytes);
+  }
+
+  @Override
   public void applyEntry(Entry entry) {
     Response response = switch (entry.header().type()) {
       case DATA -> {

@@ -182,7 +182,11 @@ final class Sequencer {
     }
     long endPosition = leader.getTail().bytePosition() + EntryHeader.BYTES
         + DataEntries.computePayloadBytes(openBatches.size() + 1, openBatchBytes + batch.getSize());
-    return retention.checkAppend(raft.getSegments(), endPosition).orElse(null);
+    Optional<Failure> failure = retention.checkAppend(raft.getSegments(), endPosition);
+    if (failure.isEmpty() && raft.mustReclaimBefore(endPosition)) {
+      return Failure.of(ErrorCode.OVERLOADED, "the leader is deleting segments to make room; retry the append");
+    }
+    return failure.orElse(null);
   }
 
   private void appendOpenBatches() {

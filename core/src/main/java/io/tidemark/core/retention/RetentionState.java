@@ -197,6 +197,11 @@ public final class RetentionState {
         : new Admission(data, segments, endBytePosition).checkCommand(command);
   }
 
+  /** Returns whether entries of this total size, with the log's blobs, exceed the refusal threshold. */
+  public boolean exceedsBudget(long entryBytes) {
+    return !data.isMetadataLog() && entryBytes + data.getBlobBytes() > data.budget.getRefusalBytes();
+  }
+
   /** Returns the highest position that {@link #checkAppend} has rejected since the previous call, or 0. */
   public long takeBlockedBytePosition() {
     long position = blockedBytePosition;
