@@ -1,0 +1,5 @@
+/** Retention on clusters of real processes. */
+@NullMarked
+package io.tidemark.faulttests.retention;
+
+import org.jspecify.annotations.NullMarked;
