@@ -6,6 +6,7 @@ import io.tidemark.cli.admin.RetentionCommands;
 import io.tidemark.cli.admin.SnapshotCommands;
 import io.tidemark.cli.bench.BenchCommand;
 import io.tidemark.cli.bench.DemoCommand;
+import io.tidemark.cli.bench.RetentionDayCommand;
 import io.tidemark.cli.cluster.ClusterCommands;
 import io.tidemark.cli.cluster.FormatCommand;
 import io.tidemark.cli.cluster.ServerCommand;
@@ -38,6 +39,7 @@ final class RootCommand {
       SnapshotCommands.class,
       RetentionCommands.class,
       BenchCommand.class,
+      RetentionDayCommand.class,
       DemoCommand.class);
 
   private final Output output;
