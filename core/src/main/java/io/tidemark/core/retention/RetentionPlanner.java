@@ -13,6 +13,8 @@ public final class RetentionPlanner {
 
   /** A routine cut frees at least this fraction of retain-bytes, which bounds the rate of decision records. */
   private static final int MIN_CUT_DIVISOR = 32;
+  /** Covers the entry that ends a refusal, which would otherwise be able to start the next one. */
+  private static final int REFUSAL_END_MARGIN_BYTES = 1 << 10;
 
   /**
    * What the leader knows beyond the replicated state.
@@ -117,7 +119,7 @@ public final class RetentionPlanner {
   }
 
   private Optional<LeaderCommand> planRefusalStart() {
-    return data.refusal.isEmpty() && exceedsRefusalThreshold()
+    return data.refusal.isEmpty() && exceedsRefusalThreshold(0)
         ? Optional.of(new LeaderCommand.StartRefusal(getHeadroomBytes(),
             describeUse() + ", and the next append exceeds the refusal threshold of 95%"))
         : Optional.empty();
@@ -126,15 +128,15 @@ public final class RetentionPlanner {
   /** A refusal ends when space was freed, or when smaller appends show that only an oversized one caused it. */
   private Optional<LeaderCommand> planRefusalEnd() {
     return data.refusal
-        .filter(refusal -> !exceedsRefusalThreshold()
+        .filter(refusal -> !exceedsRefusalThreshold(REFUSAL_END_MARGIN_BYTES)
             && (getHeadroomBytes() > refusal.headroomBytes()
                 || !isUnderPressure() && extent.getEndOffset() > refusal.endOffset()))
         .map(_ -> new LeaderCommand.EndRefusal(describeUse() + ", below the refusal threshold of 95%"));
   }
 
-  private boolean exceedsRefusalThreshold() {
-    return getUsedBytes(Math.max(facts.tailBytePosition(), facts.blockedBytePosition())) > data.budget
-        .getRefusalBytes();
+  private boolean exceedsRefusalThreshold(int marginBytes) {
+    long endBytePosition = Math.max(facts.tailBytePosition(), facts.blockedBytePosition());
+    return getUsedBytes(endBytePosition) + marginBytes > data.budget.getRefusalBytes();
   }
 
   /** Returns the lowest segment start at which a floor brings the log below the eviction threshold. */

@@ -84,13 +84,14 @@ final class RetentionFixture {
     return Optional.empty();
   }
 
-  /** Appends one batch, and retries it once after the planner has run, as a client does. */
+  /** Appends one batch, and retries as a client does. The planner's own entries can make a second retry necessary. */
   Optional<Failure> appendBatch(int recordCount) {
     long frameBytes = (long) recordCount * RECORD_BYTES;
-    if (state.checkAppend(segments, tail.bytePosition() + frameBytes).isPresent()) {
-      runPlanner();
-    }
     Optional<Failure> failure = state.checkAppend(segments, tail.bytePosition() + frameBytes);
+    for (int retryCount = 0; retryCount < 2 && failure.isPresent(); retryCount++) {
+      runPlanner();
+      failure = state.checkAppend(segments, tail.bytePosition() + frameBytes);
+    }
     if (failure.isEmpty()) {
       appendEntry(EntryType.DATA, recordCount, recordCount * RECORD_BYTES - EntryHeader.BYTES);
       runPlanner();

@@ -79,7 +79,9 @@ class RetentionPropertyTest {
       case 9 -> log.publishStored(offset, kind, random.nextInt(200_000));
       case 10 -> log.applyCommand(new Command.Trim(offset));
       default -> log.appendRecords(random.nextInt(800)).ifPresent(failure -> {
-        assertThat(failure.code()).isEqualTo(ErrorCode.DISK_FULL);
+        assertThat(failure.code())
+            .as(() -> log.createExplainer(0).explainRetention() + " after " + log.listDecisions().getLast())
+            .isEqualTo(ErrorCode.DISK_FULL);
         assertThat(log.listDecisions(Decision.Type.REFUSAL_START))
             .hasSize(log.listDecisions(Decision.Type.REFUSAL_END).size() + 1);
         log.state.takeBlockedBytePosition();
