@@ -139,6 +139,11 @@ public final class RaftReplica {
     guard.trustDisk();
   }
 
+  /** Lets the effect of {@link #trustDisk} survive a restart, once its decision record is committed. */
+  public void onTrustRecorded() {
+    guard.onTrustRecorded();
+  }
+
   /** Handles a message. {@code entries} is its verified payload. */
   public void onMessage(int senderId, PeerMessage.Consensus envelope, List<Entry> entries) {
     if (senderId == config.nodeId() || !config.voters().contains(senderId)) {

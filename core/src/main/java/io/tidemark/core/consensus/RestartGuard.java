@@ -23,6 +23,8 @@ final class RestartGuard {
   private final WitnessStore witnessStore;
 
   private boolean active;
+  /** A witness would carry the trust into the next run, which does not know that it has yet to be recorded. */
+  private boolean trustUnrecorded;
   private long unanimousEntryIndex = NONE;
   private long committedRejoinIndex = NONE;
   private LogPosition witnessedCommit = LogPosition.START;
@@ -95,8 +97,14 @@ final class RestartGuard {
   /** Activates the replica on an operator's word. */
   void trustDisk() {
     if (!active) {
+      trustUnrecorded = true;
       activate(ReplicaEvent.ACTIVE_BY_TRUST);
     }
+  }
+
+  void onTrustRecorded() {
+    trustUnrecorded = false;
+    host.requestDrain();
   }
 
   private void activate(ReplicaEvent event) {
@@ -120,7 +128,7 @@ final class RestartGuard {
   }
 
   private void writeWitness() {
-    if (!active) {
+    if (!active || trustUnrecorded) {
       return;
     }
     LogPosition durable = log.getWatermarks().getDurable().position();

@@ -61,6 +61,7 @@ final class TrustService implements ReplicaService {
         recording = false;
         if (error == null) {
           unrecordedDecision = null;
+          raft.onTrustRecorded();
         }
       });
     }

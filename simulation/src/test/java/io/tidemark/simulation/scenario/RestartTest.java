@@ -5,8 +5,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.simulation.cluster.SimulatedNode;
@@ -203,15 +205,44 @@ class RestartTest extends Scenario {
   }
 
   @Test
+  void keepsTrustThroughRestartOnlyOnceItIsRecorded() {
+    LogRequest trust = new LogRequest.TrustDisk(logId, "alice", "the host lost power");
+    filter.isolateNodes(nodeC);
+    nodeC.losePower();
+    startNode(nodeC);
+    cluster.getNetwork().resetConnections(client.getHostId(), nodeC.getNodeId());
+    cluster.runFor(RECONNECT_TIME);
+    MessageRule decisionRecord = cluster.getNetwork()
+        .addRule(frame -> frame.message() instanceof LogRequest.Control control
+            && control.command() instanceof Command.RecordTrustedDisk);
+    callNode(nodeC, trust);
+    runUntil("the attempt to record the decision", () -> decisionRecord.getMatchCount() > 0);
+
+    restartNode(nodeC);
+    assertThat(getStatus(nodeC).state()).isEqualTo(ReplicaStatus.State.RECOVERING);
+
+    decisionRecord.remove();
+    cluster.runFor(RECONNECT_TIME);
+    callNode(nodeC, trust);
+    cluster.runFor(OBSERVATION_TIME);
+    restartNode(nodeC);
+    assertThat(getStatus(nodeC).state()).isEqualTo(ReplicaStatus.State.ACTIVE);
+    assertThat(getCommittedLog().getDecisions()).extracting(Decision::type).containsExactly(Decision.Type.DISK_TRUSTED);
+  }
+
+  @Test
   void doesNotTrustDiskOfReplicaThatIsRejoiningLeader() {
     filter.holdMessagesTo(nodeC, ConsensusMessage.AppendEntries.class);
     nodeC.losePower();
     startNode(nodeC);
+    cluster.getNetwork().resetConnections(client.getHostId(), nodeC.getNodeId());
+    cluster.runFor(RECONNECT_TIME);
     runUntil("contact with the leader", () -> getStatus(nodeC).leaderId() != 0);
 
-    callNode(nodeC, new LogRequest.TrustDisk(logId, "alice", "the replica is slow"));
+    Response response = callNode(nodeC, new LogRequest.TrustDisk(logId, "alice", "the replica is slow"));
 
-    assertThat(getStatus(nodeC).state()).isEqualTo(ReplicaStatus.State.RECOVERING);
+    assertThat(response).isInstanceOfSatisfying(Response.ReplicaReport.class,
+        report -> assertThat(report.status().state()).isEqualTo(ReplicaStatus.State.RECOVERING));
   }
 
   /** It watches the metadata log, because emptied nodes learn of other logs only from that one. */
