@@ -13,24 +13,25 @@ import java.util.Random;
 import java.util.stream.Stream;
 
 /** Generates random values from Java types, so that a new message is tested without a change to the tests. */
-final class MessageGenerator {
+public class MessageGenerator {
   private static final List<String> STRINGS = List.of("", "orders", "a\0b\n", "größe", "日志 \uD83C\uDF0A");
   private static final long[] EXTREME_LONGS = {0, -1, 1, Long.MIN_VALUE, Long.MAX_VALUE};
 
-  private final Random random;
+  protected final Random random;
 
-  MessageGenerator(long seed) {
+  public MessageGenerator(long seed) {
     random = new Random(seed);
   }
 
   /** Returns the records that implement a sealed interface, directly or through other interfaces. */
-  static List<Class<?>> findVariants(Class<?> type) {
+  public static List<Class<?>> findVariants(Class<?> type) {
     return type.isSealed()
         ? Arrays.stream(type.getPermittedSubclasses()).flatMap(child -> findVariants(child).stream()).toList()
         : List.of(type);
   }
 
-  Object generateValue(Type type) {
+  /** Returns a random instance of {@code type}. */
+  public Object generateValue(Type type) {
     if (type instanceof ParameterizedType generic) {
       return generateContainer(generic);
     }
@@ -45,6 +46,11 @@ final class MessageGenerator {
       return new Address(chooseElement(STRINGS), random.nextInt(1, 65_536));
     }
     return rawType.isRecord() ? generateRecord(rawType) : generateScalar(rawType);
+  }
+
+  /** Returns the value of one component of a record. A subclass can choose it by the component's name. */
+  protected Object generateComponent(RecordComponent component) {
+    return generateValue(component.getGenericType());
   }
 
   private Object generateScalar(Class<?> type) {
@@ -81,13 +87,13 @@ final class MessageGenerator {
     List<RecordComponent> components = List.of(type.getRecordComponents());
     try {
       return type.getDeclaredConstructor(components.stream().map(RecordComponent::getType).toArray(Class<?>[]::new))
-          .newInstance(components.stream().map(component -> generateValue(component.getGenericType())).toArray());
+          .newInstance(components.stream().map(this::generateComponent).toArray());
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(type + " rejects random components; give it a case in generateValue", e);
     }
   }
 
-  private <T> T chooseElement(List<T> elements) {
+  protected final <T> T chooseElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
   }
 }
