@@ -1,6 +1,7 @@
 package io.tidemark.server;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.replica.Proposal;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MalformedDataException;
@@ -77,6 +78,9 @@ final class ClientConnection implements ConnectionListener {
     int largestRecordBytes;
     try {
       largestRecordBytes = RecordBatches.validateBatch(batch);
+      if (append.logId() == LogDescriptor.METADATA_LOG_ID) {
+        MetadataService.validateCatalogRecords(batch);
+      }
     } catch (MalformedDataException e) {
       responder.respond(Failure.of(ErrorCode.MALFORMED_REQUEST, Objects.requireNonNull(e.getMessage())));
       return;

@@ -1,5 +1,6 @@
 package io.tidemark.server.metadata;
 
+import io.netty.buffer.ByteBuf;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.LogDescriptor;
@@ -7,6 +8,8 @@ import io.tidemark.core.placement.RackAwarePlacement;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.core.retention.Budget;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -14,6 +17,7 @@ import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.record.RecordCursor;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.replica.Responder;
@@ -70,6 +74,21 @@ public final class MetadataService {
         RackAwarePlacement.chooseVoters(nodes, _ -> 0),
         LogSettings.DEFAULTS.withChanges(Map.of("segment-bytes", "1MiB")),
         METADATA_BUDGET_BYTES);
+  }
+
+  /**
+   * Checks a valid batch for the metadata log. One record that no node can decode would block every node's catalog.
+   *
+   * @throws MalformedDataException if a value is not a catalog record
+   */
+  public static void validateCatalogRecords(ByteBuf batch) {
+    for (RecordCursor cursor = new RecordCursor(batch.nioBuffer()); cursor.advance();) {
+      if (cursor.getValueLength() < 0 || cursor.getValueLength() > Limits.MAX_REQUEST_MESSAGE_BYTES) {
+        throw new MalformedDataException(
+            "a value of length " + cursor.getValueLength() + " is not a record of log " + METADATA_LOG_NAME);
+      }
+      CatalogRecord.CODEC.decode(Objects.requireNonNull(cursor.copyValue()));
+    }
   }
 
   public void start() {
