@@ -96,7 +96,7 @@ public final class ClientOptions {
     private Duration appendTimeout = Duration.ofSeconds(30);
     private int appendBufferBytes = 32 << 20;
     private int batchBytes = 512 << 10;
-    private int batchesInFlight = 2;
+    private int batchesInFlight = 1;
     private int readWindowBytes = 8 << 20;
     private @Nullable Network network;
 
@@ -138,7 +138,7 @@ public final class ClientOptions {
       return this;
     }
 
-    /** Sets the unanswered batches per session at which only full batches are still sent. Default: 2. */
+    /** Sets the unanswered batches per session at which only full batches are still sent. Default: 1. */
     public Builder batchesInFlight(int value) {
       batchesInFlight = checkRange("batchesInFlight", value, 1, Limits.SESSION_WINDOW_BATCHES);
       return this;

@@ -34,6 +34,7 @@ final class ClientConnection implements ConnectionListener {
   private final ReplicaManager replicas;
   private final MetadataService metadata;
   private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
+  private boolean moveRequested;
 
   ClientConnection(ReplicaManager replicas, MetadataService metadata) {
     this.replicas = replicas;
@@ -56,6 +57,7 @@ final class ClientConnection implements ConnectionListener {
         if (replica == null) {
           metadata.explainMissingReplica(request.logId(), responder);
         } else if (request instanceof LogRequest.Append append) {
+          moveToIngestLoop(connection, append.logId());
           submitAppend(replica, append, payload, responder);
         } else if (request instanceof LogRequest.Subscribe subscribe) {
           openSubscription(replica, connection, requestId, subscribe);
@@ -72,6 +74,14 @@ final class ClientConnection implements ConnectionListener {
   @Override
   public void onClosed(Connection connection, String reason) {
     List.copyOf(subscriptions.values()).forEach(Subscription::close);
+  }
+
+  /** A subscription belongs to the loop on which it was opened, so a connection that has one stays there. */
+  private void moveToIngestLoop(Connection connection, long logId) {
+    if (!moveRequested) {
+      moveRequested = true;
+      connection.moveTo(replicas.chooseIngestLoop(logId), subscriptions::isEmpty);
+    }
   }
 
   private static void submitAppend(LogReplica replica, LogRequest.Append append, ByteBuf batch, Responder responder) {

@@ -49,7 +49,10 @@ final class PeerReceiver implements ConnectionListener {
     if (replica == null) {
       return;
     }
-    logIds.add(envelope.logId());
+    if (logIds.add(envelope.logId()) && logIds.size() == 1) {
+      // Between nodes with equal numbers of loops, all logs of one sending loop share one receiving loop.
+      connection.moveTo(replicas.getShard(envelope.logId()).eventLoop(), () -> true);
+    }
     int size = payload.readableBytes();
     ByteBuf frames = size == 0 || size >= MIN_SHARED_PAYLOAD_BYTES ? payload.retain() : payload.copy();
     try {

@@ -18,14 +18,16 @@ import org.jspecify.annotations.Nullable;
  * is the faster kind: overwriting it changes no file system metadata.
  */
 final class SparePool {
-  private static final int MAX_SPARE_COUNT = 2;
+  private static final int MIN_SPARE_LIMIT = 2;
+  private static final int MAX_SPARE_LIMIT = 8;
   /** A segment ends at the first entry boundary beyond its nominal size, so a spare is larger by this fraction. */
   private static final int SLACK_DIVISOR = 64;
 
   private final FileSystem fileSystem;
   private final boolean reuseSegments;
   private final Deque<Path> spares = new ArrayDeque<>();
-  private boolean rolledSinceDeletion;
+  private int rollCount;
+  private int previousRollCount;
   private volatile long segmentBytes;
   /** Used only on the maintenance queue. */
   private long nextSpareNumber;
@@ -46,7 +48,7 @@ final class SparePool {
 
   /** Returns a file for the next segment of {@code directory}, if one is ready. */
   synchronized Optional<Path> takeSpare(LogDirectory directory) {
-    rolledSinceDeletion = true;
+    rollCount++;
     dropForeignSpares(directory);
     return Optional.ofNullable(spares.poll());
   }
@@ -60,9 +62,10 @@ final class SparePool {
 
   /** Deletes segment files that are before the durable start index; an actively rolling log keeps some as spares. */
   void disposeFiles(LogDirectory directory, List<Path> files) throws IOException {
-    boolean reusing = takeRolledFlag() && reuseSegments && segmentBytes > 0;
+    int spareLimit = takeSpareLimit();
+    boolean reusing = reuseSegments && segmentBytes > 0;
     for (Path file : files) {
-      if (reusing && countSpares(directory) < MAX_SPARE_COUNT && fileSystem.exists(file)) {
+      if (reusing && countSpares(directory) < spareLimit && fileSystem.exists(file)) {
         prepareSpare(directory, file);
       }
       fileSystem.delete(file);
@@ -112,10 +115,14 @@ final class SparePool {
     return (int) spares.stream().filter(spare -> spare.startsWith(directory.getPath())).count();
   }
 
-  private synchronized boolean takeRolledFlag() {
-    boolean rolled = rolledSinceDeletion;
-    rolledSinceDeletion = false;
-    return rolled;
+  /** A log that starts several segments between any two deletions keeps that many; a single cut frees its space. */
+  private synchronized int takeSpareLimit() {
+    int limit = rollCount == 0
+        ? 0
+        : Math.clamp(Math.min(rollCount, previousRollCount), MIN_SPARE_LIMIT, MAX_SPARE_LIMIT);
+    previousRollCount = rollCount;
+    rollCount = 0;
+    return limit;
   }
 
   /** The spares of a replaced generation are deleted with it. */

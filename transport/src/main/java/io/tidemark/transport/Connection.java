@@ -3,6 +3,7 @@ package io.tidemark.transport;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.message.Message;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** An ordered stream of frames in each direction. All methods may be called from any thread and never block. */
 public interface Connection {
@@ -26,6 +27,13 @@ public interface Connection {
 
   /** Stops or resumes reading from the socket. Frames that were already read are still delivered. */
   void setReading(boolean reading);
+
+  /**
+   * Asks for the connection to continue on another event loop, which saves a thread handoff per message if that loop
+   * consumes them. Call it from the listener. The move happens between two calls of the listener, and only if
+   * {@code isAllowed} still holds then; an implementation may ignore the request.
+   */
+  default void moveTo(EventLoop target, BooleanSupplier isAllowed) {}
 
   /** Tries once to write the queued frames, then closes. The listener's {@code onClosed} follows in a later task. */
   void close();

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * sum of their rates, with each arrival assigned by weight, equals independent processes and needs only one thread.
  */
 final class Pacer {
-  private static final double RECORDS_PER_SECOND_PER_THREAD = 20_000;
+  private static final double RECORDS_PER_SECOND_PER_THREAD = 75_000;
   private static final long MAX_PARK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final RunContext context;

@@ -33,7 +33,7 @@ final class RunContext {
   final List<BenchLog> logs = new CopyOnWriteArrayList<>();
 
   private final Network network = NettyNetwork.create("bench-client",
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16));
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6));
   private final List<TidemarkClient> clients = new CopyOnWriteArrayList<>();
   private final Map<String, LongAdder> errorCounts = new ConcurrentHashMap<>();
   private final List<String> failures = new CopyOnWriteArrayList<>();

@@ -30,7 +30,7 @@ class AsyncSessionTest {
 
   private final ScriptedCluster cluster = new ScriptedCluster();
   private final AsyncClient client = cluster
-      .connectClient(ClientOptions.builder().batchBytes(1024).appendBufferBytes(16 << 10).build());
+      .connectClient(ClientOptions.builder().batchesInFlight(2).batchBytes(1024).appendBufferBytes(16 << 10).build());
   private final AsyncSession session = openSession();
 
   @AfterEach

@@ -10,6 +10,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.server.replica.ReplicaContext;
 import io.tidemark.transport.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +24,11 @@ import java.util.SequencedMap;
  */
 public final class FanOut {
   private static final int READ_BYTES = 1 << 20;
+  /**
+   * Each push costs a system call and a wakeup per reader, so commits that follow one closely share the next. The first
+   * commit after a pause is pushed at once. See journal/09.
+   */
+  private static final long PUBLISH_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
 
   private final ReplicaContext context;
   private final Replica replica;
@@ -32,6 +38,8 @@ public final class FanOut {
   private final SequencedMap<Subscription, Long> readStartNanos = new LinkedHashMap<>();
   private List<RecordChunk> unpublished = new ArrayList<>();
   private long publishedOffset;
+  private long nextPublishNanos;
+  private boolean publishScheduled;
   private long lastVisibleIndex;
   /** When the visible point last advanced, or had nothing committed to advance to. */
   private long lastProgressNanos;
@@ -40,6 +48,7 @@ public final class FanOut {
     this.context = context;
     replica = context.replica();
     raft = replica.getRaft();
+    nextPublishNanos = context.eventLoop().getNanoTime();
     lastProgressNanos = context.eventLoop().getNanoTime();
   }
 
@@ -63,6 +72,18 @@ public final class FanOut {
     if (visibleOffset == publishedOffset) {
       return;
     }
+    long now = context.eventLoop().getNanoTime();
+    if (now - nextPublishNanos < 0) {
+      if (!publishScheduled) {
+        publishScheduled = true;
+        context.eventLoop().schedule(nextPublishNanos - now, () -> context.guardedExecutor().execute(() -> {
+          publishScheduled = false;
+          publishRecords();
+        }));
+      }
+      return;
+    }
+    nextPublishNanos = groups.isEmpty() ? now : now + PUBLISH_INTERVAL_NANOS;
     publishedOffset = visibleOffset;
     List<RecordChunk> chunks = unpublished;
     unpublished = new ArrayList<>();

@@ -7,14 +7,19 @@ import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.shard.Shard;
 import io.tidemark.storage.DataDirectory;
+import io.tidemark.transport.EventLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas of a node, by log id. Thread-safe. */
 public final class ReplicaManager {
+  private static final int INGEST_LOOPS_PER_LOG = 2;
+
+  private final AtomicInteger ingestConnectionCount = new AtomicInteger();
   private final NodeConfig config;
   private final NodeEnvironment environment;
   private final DataDirectory dataDirectory;
@@ -37,6 +42,15 @@ public final class ReplicaManager {
   /** Returns the shard that owns the log's replica. */
   public Shard getShard(long logId) {
     return shards.get((int) (logId % shards.size()));
+  }
+
+  /**
+   * Returns a loop for a connection that appends to the log. The log's own loop is the busiest, so it is spared; few
+   * others are used, so that one wakeup serves the acknowledgements of many connections.
+   */
+  public EventLoop chooseIngestLoop(long logId) {
+    int loopCount = Math.clamp(shards.size() - 1, 1, INGEST_LOOPS_PER_LOG);
+    return getShard(logId + 1 + Math.floorMod(ingestConnectionCount.getAndIncrement(), loopCount)).eventLoop();
   }
 
   public @Nullable LogReplica findReplica(long logId) {

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +35,6 @@ final class NettyConnection implements Connection {
   /** {@link #getQueuedBytes} decreases in steps of about this size, since each step allocates a promise. */
   private static final int WRITE_PROGRESS_BYTES = 64 << 10;
 
-  private final NettyEventLoop eventLoop;
   private final ByteBufAllocator allocator;
   private final String peerName;
   private final OutboundQueue outboundQueue;
@@ -43,12 +43,14 @@ final class NettyConnection implements Connection {
   /** The first reason for closing. Once it is set, no frame is delivered. */
   private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
   private volatile boolean reading = true;
+  private volatile NettyEventLoop eventLoop;
 
   private @Nullable ConnectionListener listener;
   private @Nullable Channel channel;
   /** Whether this process opened the connection. Only then can large responses arrive. */
   private boolean outgoing;
   private boolean flushScheduled;
+  private boolean moving;
   private boolean closed;
 
   NettyConnection(NettyEventLoop eventLoop, ByteBufAllocator allocator, String peerName) {
@@ -70,7 +72,7 @@ final class NettyConnection implements Connection {
     if (eventLoop.inEventLoop()) {
       scheduleFlush();
     } else if (isFirstFrame) {
-      eventLoop.execute(this::scheduleFlush);
+      executeOnLoop(this::scheduleFlush);
     }
   }
 
@@ -82,11 +84,19 @@ final class NettyConnection implements Connection {
   @Override
   public void setReading(boolean reading) {
     this.reading = reading;
-    eventLoop.dispatch(() -> {
-      if (channel != null) {
-        channel.config().setAutoRead(this.reading);
-      }
-    });
+    if (eventLoop.inEventLoop()) {
+      applyReading();
+    } else {
+      executeOnLoop(this::applyReading);
+    }
+  }
+
+  @Override
+  public void moveTo(EventLoop target, BooleanSupplier isAllowed) {
+    if (!moving && !target.equals(eventLoop) && target instanceof NettyEventLoop nettyTarget) {
+      moving = true;
+      eventLoop.execute(() -> detachChannel(nettyTarget, isAllowed));
+    }
   }
 
   @Override
@@ -152,7 +162,7 @@ final class NettyConnection implements Connection {
   void closeLater(String reason) {
     if (closeReason.compareAndSet(null, reason)) {
       outboundQueue.close();
-      eventLoop.execute(() -> closeNow(reason));
+      executeOnLoop(() -> closeNow(reason));
     }
   }
 
@@ -185,10 +195,63 @@ final class NettyConnection implements Connection {
   }
 
   void scheduleFlush() {
-    if (!flushScheduled) {
+    if (!flushScheduled && channel != null) {
       flushScheduled = true;
       eventLoop.addFlushTask(flushTask);
     }
+  }
+
+  /** Queues a task that follows the connection if it moves first. */
+  private void executeOnLoop(Runnable task) {
+    eventLoop.execute(() -> {
+      if (eventLoop.inEventLoop()) {
+        task.run();
+      } else {
+        executeOnLoop(task);
+      }
+    });
+  }
+
+  private void applyReading() {
+    if (channel != null) {
+      channel.config().setAutoRead(reading);
+    }
+  }
+
+  private void detachChannel(NettyEventLoop target, BooleanSupplier isAllowed) {
+    Channel detached = channel;
+    flushFrames();
+    // A partly written frame waits for an event of the old loop.
+    if (detached == null || isClosing() || !isAllowed.getAsBoolean() || detached.unsafe().outboundBuffer() == null
+        || !detached.unsafe().outboundBuffer().isEmpty()) {
+      moving = false;
+      return;
+    }
+    channel = null;
+    detached.config().setAutoRead(false);
+    // The change of owner is the last thing that the old loop does with this connection in its iteration.
+    detached.deregister().addListener(unused -> eventLoop.addFlushTask(() -> {
+      eventLoop.removeConnection(this);
+      eventLoop = target;
+      if (!target.tryExecute(() -> reattachChannel(detached))) {
+        detached.unsafe().closeForcibly();
+        closeNow(NETWORK_CLOSED_REASON);
+      }
+    }));
+  }
+
+  private void reattachChannel(Channel detached) {
+    eventLoop.registerChannel(detached).addListener(registration -> {
+      moving = false;
+      if (closed || !registration.isSuccess() || !eventLoop.addConnection(this)) {
+        detached.close();
+        closeNow("cannot move the connection to another event loop");
+        return;
+      }
+      channel = detached;
+      applyReading();
+      scheduleFlush();
+    });
   }
 
   private void flushFrames() {

@@ -36,6 +36,28 @@ class FrameDeliveryTest extends LoopbackTest {
   }
 
   @Test
+  void keepsOrderInBothDirectionsWhileConnectionMovesBetweenLoops() throws Exception {
+    Endpoint client = fixture.connect(fixture.listen());
+    Endpoint server = fixture.acceptedEndpoints.take();
+    Connection connection = server.connection();
+    for (int requestId = 0, moveCount = 0; moveCount < 50; requestId++) {
+      EventLoop source = connection.getEventLoop();
+      EventLoop target = fixture.network.getEventLoops().get(1 - fixture.network.getEventLoops().indexOf(source));
+      source.execute(() -> {
+        if (connection.getEventLoop().inEventLoop()) {
+          connection.moveTo(target, () -> true);
+        }
+      });
+      int size = requestId % 7 * 40_000;
+      fixture.sendFrame(client.connection(), requestId, size);
+      fixture.sendFrame(connection, requestId, size);
+      server.listener().expectFrame(requestId, size);
+      client.listener().expectFrame(requestId, size);
+      moveCount += connection.getEventLoop().equals(target) ? 1 : 0;
+    }
+  }
+
+  @Test
   void assemblesFramesThatArriveOneByteAtATime() throws Exception {
     try (Socket socket = fixture.connectSocket()) {
       RecordingListener server = fixture.acceptedEndpoints.take().listener();
