@@ -36,8 +36,8 @@ record ConsumerChecks(History history, Observations observed, Report report) {
       long timeMicros = index < attempts.size() ? attempts.get(index).time().start() : Long.MAX_VALUE;
       long floorOffset = Math.min(releaseFloor, observed.floorOffsets.getMaximumBefore(timeMicros));
       report.require(floorOffset <= upperBound, Promise.CHECKPOINT_HOLDS_FLOOR,
-          "the floor was %d before time %d, while %s was registered with a checkpoint of at most %d", floorOffset,
-          timeMicros, register.consumer(), upperBound);
+          "the floor reached %d while %s was registered with a checkpoint of at most %d", floorOffset,
+          register.consumer(), upperBound);
       if (index < attempts.size()) {
         upperBound = Math.max(upperBound, attempts.get(index).offset());
       }

@@ -7,7 +7,10 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.faulttests.history.Event;
 import java.util.function.BooleanSupplier;
 
-/** Registers an evictable consumer that never reads, and waits until the log or an operator evicts it. */
+/**
+ * Registers a consumer that never reads, and waits until the log or an operator evicts it. One in three is protected,
+ * so the log has to refuse appends instead.
+ */
 final class LaggingConsumer extends TemporaryConsumer {
   private static final int MAX_GAP_MILLIS = 8_000;
   private static final int MAX_LAG_MILLIS = 20_000;
@@ -18,7 +21,7 @@ final class LaggingConsumer extends TemporaryConsumer {
     // The gap lets the floor follow the other consumers for a while.
     waitUntil(client, MAX_GAP_MILLIS, () -> !isRunning.getAsBoolean());
     String name = client.createId();
-    registerConsumer(client, ConsumerRegistration.fromFloor(name).withEvictable(true));
+    registerConsumer(client, ConsumerRegistration.fromFloor(name).withEvictable(client.random.nextInt(3) > 0));
     if (!waitUntil(client, MAX_LAG_MILLIS, () -> !isRunning.getAsBoolean() || pollEviction(client, name))) {
       client.recordChange(() -> client.admin.evictConsumer(client.logName, name, "fault test"),
           (time, outcome) -> new Event.Release(time, name, Event.Decision.EVICTION, outcome));
