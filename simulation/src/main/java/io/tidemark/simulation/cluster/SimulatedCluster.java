@@ -57,7 +57,8 @@ public final class SimulatedCluster {
       nodes.add(new SimulatedNode(world, NodeConfig.parse(settings)));
     }
     nodes.forEach(SimulatedNode::start);
-    createClient(ClientOptions.builder());
+    // Scripts rely on a second batch being sent while the first is unanswered.
+    createClient(ClientOptions.builder().batchesInFlight(2));
   }
 
   public static ClusterBuilder builder() {
