@@ -1,0 +1,67 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.message.Response;
+import io.tidemark.simulation.disk.SimulatedFileSystem;
+import io.tidemark.simulation.invariant.InvariantViolation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Shows that the checks notice faults beyond the limits of the promises, and keeps the bugs that campaigns found. */
+class SimulatedClusterTest {
+  private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(3).seed(1).start();
+  private final Response.LogLocation log = cluster.createLog("events", Map.of());
+
+  @Test
+  void detectsTheLossThatRollingBackEveryDiskCauses() {
+    List<SimulatedFileSystem.Image> images = cluster.getNodes().stream().map(node -> node.getFileSystem().copyImage())
+        .toList();
+    appendRecord();
+    cluster.getNodes().forEach(node -> node.restoreDisk(images.get(node.getNodeId() - 1)));
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(5))).isInstanceOf(InvariantViolation.class)
+        .hasMessageStartingWith("SingleHistory");
+  }
+
+  @Test
+  void detectsLackOfProgressWithoutMajority() {
+    cluster.getNode(1).eraseDisk();
+    cluster.getNode(2).eraseDisk();
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertThatThrownBy(() -> cluster.awaitConvergence(log.logId())).isInstanceOf(InvariantViolation.class)
+        .hasMessageStartingWith("Progress");
+  }
+
+  @Test
+  void detectsLeakedBuffer() {
+    cluster.getClient().getAsyncClient().getAllocator().buffer();
+
+    assertThatThrownBy(cluster::stopAndCheckLeaks).isInstanceOf(InvariantViolation.class)
+        .hasMessageStartingWith("NoLeak");
+  }
+
+  @Test
+  void dataDirectorySurvivesPowerLossWhereverAnEarlierStartWasKilled() {
+    SimulatedNode node = cluster.getNode(1);
+    for (int operationCount = 0; operationCount < 8; operationCount++) {
+      node.eraseDisk();
+      node.crashAfterDiskOperations(operationCount, false);
+      node.start();
+      assertThat(node.isRunning()).isFalse();
+      node.start();
+      cluster.awaitConvergence(log.logId());
+
+      assertThat(node.getFileSystem().readDurable(node.getReplicaPath(log.logId()).resolve("hard-state"))).isPresent();
+    }
+  }
+
+  private void appendRecord() {
+    cluster.awaitResult(cluster.awaitResult(cluster.getClient().openSession(log, "")).append("record"));
+  }
+}
