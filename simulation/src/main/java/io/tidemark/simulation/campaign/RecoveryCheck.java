@@ -7,6 +7,7 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
@@ -16,6 +17,7 @@ import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.invariant.CommittedLog;
 import io.tidemark.simulation.invariant.InvariantViolation;
+import io.tidemark.simulation.invariant.RarePath;
 import io.tidemark.simulation.invariant.RetentionView;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ import java.util.concurrent.CompletionException;
  */
 final class RecoveryCheck {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private final SimulatedCluster cluster;
   private final Response.LogLocation log;
@@ -43,6 +46,18 @@ final class RecoveryCheck {
     client = cluster.createClient(ClientOptions.builder());
   }
 
+  /** An active majority whose members reach each other accepts appends, whatever faults the other nodes keep. */
+  void checkMajorityMakesProgress(List<SimulatedNode> majority) {
+    // A node without files of the log learns of it only from the metadata log, which may have no quorum.
+    cluster.runUntil("the replicas to start", () -> majority.stream().allMatch(
+        node -> node.findStatus(log.logId()).isEmpty() || node.findReplica(log.logId()).isPresent()), TIMEOUT);
+    if (majority.stream().allMatch(node -> node.isActive(log.logId()))) {
+      cluster.getCoverage().recordEvent(RarePath.PROGRESS_WITH_MAJORITY_ONLY);
+      awaitSuccess("an append with a healthy majority", appendRecord(), ErrorCode.DISK_FULL);
+      awaitSuccess("a query with a healthy majority", client.queryLog(log, new Query.GetOffsets()));
+    }
+  }
+
   void checkRecovery() {
     cluster.awaitConvergence(LogDescriptor.METADATA_LOG_ID);
     cluster.awaitConvergence(log.logId());
@@ -52,6 +67,7 @@ final class RecoveryCheck {
     checkSnapshots();
     checkDecisions();
     checkAppend();
+    checkOtherLogs();
   }
 
   /** The invariants compare what is read with the committed records. */
@@ -66,17 +82,58 @@ final class RecoveryCheck {
 
   private void checkSnapshots() {
     cluster.runUntil("every replica to hold every snapshot and decision archive",
-        () -> committed.getRetention().listBlobFiles().stream().allMatch(file -> cluster.getNodes().stream()
-            .allMatch(node -> node.getFileSystem().readDurable(node.getReplicaPath(log.logId()).resolve(file))
-                .isPresent())),
-        TIMEOUT);
-    committed.getRetention().snapshots().stream().filter(snapshot -> snapshot.form() == SnapshotInfo.Form.STORED)
-        .map(snapshot -> client.downloadSnapshot(log, snapshot).handle((_, error) -> {
-          if (error != null && committed.getRetention().snapshots().contains(snapshot)) {
-            throw new CompletionException(error.getCause());
-          }
-          return snapshot;
-        })).toList().forEach(download -> awaitSuccess("downloading a retained snapshot", download));
+        () -> cluster.getNodes().stream().allMatch(node -> node.holdsBlobs(committed)), TIMEOUT);
+    List<CompletableFuture<?>> downloads = new ArrayList<>();
+    for (SnapshotInfo snapshot : committed.getRetention().snapshots()) {
+      if (snapshot.form() == SnapshotInfo.Form.STORED) {
+        downloads.add(client.downloadSnapshot(log, snapshot).exceptionallyCompose(error -> isRetained(snapshot)
+            ? CompletableFuture.failedFuture(error)
+            : CompletableFuture.completedFuture(new byte[0])));
+        cluster.getNodes().stream().filter(node -> node.getLastDamageNanos() >= 0)
+            .forEach(node -> awaitRepair(node, snapshot));
+      }
+    }
+    downloads.forEach(download -> awaitSuccess("downloading a retained snapshot", download));
+  }
+
+  private void awaitRepair(SimulatedNode node, SnapshotInfo snapshot) {
+    LogRequest read = new LogRequest.ReadSnapshotChunk(log.logId(), snapshot.snapshotId(), 0,
+        (int) snapshot.sizeBytes());
+    for (long attempt = 0; isRetained(snapshot); attempt++) {
+      Response response = cluster.awaitResult(client.getAsyncClient().callNode(node.getInfo(), read, TIMEOUT));
+      if (response instanceof Response.Done) {
+        return;
+      }
+      if (attempt == TIMEOUT.dividedBy(RETRY_DELAY)) {
+        throw new InvariantViolation("Progress", "node " + node.getNodeId() + " does not repair " + snapshot + ": "
+            + response, null);
+      }
+      cluster.runFor(RETRY_DELAY);
+    }
+  }
+
+  private boolean isRetained(SnapshotInfo snapshot) {
+    return committed.getRetention().snapshots().contains(snapshot);
+  }
+
+  /** Every listed log recovers, and the files of the others are removed. */
+  private void checkOtherLogs() {
+    for (CommittedLog other : List.copyOf(cluster.getCommittedLogs())) {
+      long logId = other.getLogId();
+      if (logId == log.logId() || logId == LogDescriptor.METADATA_LOG_ID) {
+        continue;
+      }
+      if (other.isDeleted()) {
+        awaitSuccess("completing a deletion",
+            client.getAsyncClient().callAnyNode(new NodeRequest.DeleteLog(logId, "operator"), TIMEOUT));
+        cluster.runUntil("the removal of the files of log " + logId, () -> cluster.getNodes().stream().allMatch(
+            node -> node.getFileSystem().readDurable(node.getReplicaPath(logId).resolve("hard-state")).isEmpty()),
+            TIMEOUT);
+      } else {
+        cluster.runUntil("the replicas of log " + logId + " to become active",
+            () -> other.isDeleted() || cluster.getNodes().stream().allMatch(node -> node.isActive(logId)), TIMEOUT);
+      }
+    }
   }
 
   private void checkDecisions() {

@@ -3,7 +3,9 @@ package io.tidemark.simulation.campaign;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.cluster.ClusterBuilder;
 import io.tidemark.simulation.cluster.SimulatedCluster;
+import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.fault.FaultGenerator;
+import io.tidemark.simulation.fault.FaultParameters;
 import io.tidemark.simulation.network.NetworkConditions;
 import io.tidemark.simulation.runtime.SeededRandom;
 import io.tidemark.simulation.workload.Workload;
@@ -21,22 +23,31 @@ public final class SimulationRun {
   /** Runs a seed. Unless {@code traceOutput} is null, it gets a line for every frame, fault and log message. */
   public static RunResult runSeed(long seed, @Nullable Consumer<String> traceOutput) {
     SeededRandom random = new SeededRandom(seed);
-    SimulatedCluster cluster = drawCluster(random).trace(traceOutput).start();
+    FaultParameters faultParameters = FaultParameters.draw(random);
+    SimulatedCluster cluster = drawCluster(faultParameters, random).trace(traceOutput).start();
     Throwable failure = null;
     long committedRecordCount = 0;
     try {
       WorkloadParameters parameters = WorkloadParameters.draw(random);
-      cluster.getTrace().writeLine(parameters::toString);
+      cluster.getTrace().writeLine(() -> parameters + " " + faultParameters);
       Response.LogLocation log = cluster.createLog("events", parameters.logSettings());
       // Every cluster starts with a unanimous election, which would hide how often the faults cause one.
       cluster.getCoverage().clear();
       cluster.getNetwork().setConditions(drawMessageFaults(cluster.getNetwork().getConditions(), random));
       Workload workload = new Workload(cluster, log, parameters, random.createChild());
-      FaultGenerator faults = new FaultGenerator(cluster, log.logId(), random.createChild());
-      cluster.runFor(Duration.ofNanos(random.drawNanos(1500, 6000)));
+      FaultGenerator faults = new FaultGenerator(cluster, log.logId(), faultParameters, random.createChild());
+      cluster.runFor(Duration.ofNanos(random.drawChance(0.03) ? random.drawNanos(6000, 20_000) : random.drawNanos(1000, 5000)));
       workload.stop();
-      faults.heal();
-      new RecoveryCheck(cluster, log).checkRecovery();
+      RecoveryCheck recovery = new RecoveryCheck(cluster, log);
+      if (random.drawChance(0.4)) {
+        List<SimulatedNode> majority = random.drawElements(cluster.getNodes(), cluster.getNodes().size() / 2 + 1);
+        faults.healNodes(majority);
+        if (majority.stream().noneMatch(faults::isCorrupted)) {
+          recovery.checkMajorityMakesProgress(majority);
+        }
+      }
+      faults.healNodes(cluster.getNodes());
+      recovery.checkRecovery();
       committedRecordCount = cluster.getCommittedLog(log.logId()).getCommitOffset();
       cluster.stopAndCheckLeaks();
     } catch (RuntimeException | AssertionError e) {
@@ -47,7 +58,9 @@ public final class SimulationRun {
         cluster.getCoverage());
   }
 
-  private static ClusterBuilder drawCluster(SeededRandom random) {
+  private static ClusterBuilder drawCluster(FaultParameters faults, SeededRandom random) {
+    // One cluster in ten has disks or links that take a large part of the election timeout.
+    double latencyScale = random.drawChance(0.1) ? 5 : 1;
     return SimulatedCluster.builder().seed(random.nextLong()).nodeCount(random.nextBoolean() ? 3 : 5)
         .nodeSetting("event-loops", Integer.toString(random.nextInt(1, 4)))
         .nodeSetting("election-timeout", random.drawElement(List.of("150ms", "300ms")))
@@ -55,8 +68,10 @@ public final class SimulationRun {
         .nodeSetting("tail-cache-bytes", random.drawElement(List.of("64KiB", "128MiB")))
         .nodeSetting("max-unflushed-bytes", random.drawElement(List.of("64KiB", "128MiB")))
         .nodeSetting("reuse-segments", Boolean.toString(random.drawChance(0.8)))
-        .networkConditions(new NetworkConditions(random.drawNanos(0.1, 10), 1 << random.nextInt(10, 20), 0, 0, 0, 0))
-        .maxDiskLatency(Duration.ofNanos(random.drawNanos(0.1, 20)))
+        .nodeSetting("disk-capacity", random.drawElement(List.of("8MiB", "1GiB")))
+        .nodeSetting("trust-disks-after", faults.damagesDisks() || random.drawChance(0.8) ? "off" : "400ms")
+        .networkConditions(new NetworkConditions(random.drawNanos(0.1, 10 * latencyScale), 1 << random.nextInt(10, 20), 0, 0, 0, 0))
+        .maxDiskLatency(Duration.ofNanos(random.drawNanos(0.1, 20 * latencyScale)))
         .maxTaskDelay(Duration.ofNanos(random.drawNanos(0.002, 0.3)))
         .maxClockDriftPartsPerMillion(random.drawElement(List.of(100, 100_000)));
   }

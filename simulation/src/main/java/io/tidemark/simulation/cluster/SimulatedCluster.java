@@ -98,6 +98,10 @@ public final class SimulatedCluster {
     return world.scheduler();
   }
 
+  public Duration getMaxDiskLatency() {
+    return Duration.ofNanos(world.parameters().maxDiskLatencyNanos);
+  }
+
   public Trace getTrace() {
     return world.trace();
   }
@@ -108,6 +112,11 @@ public final class SimulatedCluster {
 
   public CommittedLog getCommittedLog(long logId) {
     return world.checker().getLog(logId);
+  }
+
+  /** Returns every log that a frame has named, the metadata log and deleted logs included. */
+  public Collection<CommittedLog> getCommittedLogs() {
+    return world.checker().getLogs();
   }
 
   /** Creates a log, and runs until all its replicas are active. */
@@ -182,10 +191,9 @@ public final class SimulatedCluster {
   /** Closes the clients, stops the running nodes in order, and checks that they leak no buffer and no file. */
   public void stopAndCheckLeaks() {
     clients.forEach(client -> client.getAsyncClient().close());
-    List<SimulatedNode> running = nodes.stream().filter(SimulatedNode::isRunning).toList();
-    awaitResult(CompletableFuture.allOf(running.stream().map(SimulatedNode::stop).toArray(CompletableFuture[]::new)));
+    nodes.forEach(SimulatedNode::stop);
+    runUntil("the nodes to stop", () -> nodes.stream().noneMatch(SimulatedNode::isRunning), DEFAULT_TIMEOUT);
     runFor(Duration.ofSeconds(1));
-    running.forEach(SimulatedNode::checkNoLeak);
     clients.forEach(SimulatedClient::checkNoLeak);
   }
 

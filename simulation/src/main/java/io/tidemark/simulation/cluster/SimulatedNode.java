@@ -9,6 +9,7 @@ import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
+import io.tidemark.simulation.invariant.CommittedLog;
 import io.tidemark.simulation.invariant.InvariantViolation;
 import io.tidemark.simulation.invariant.NodeDisk;
 import io.tidemark.simulation.invariant.RarePath;
@@ -20,9 +21,12 @@ import io.tidemark.simulation.runtime.SimulatedEventLoop;
 import io.tidemark.simulation.runtime.SimulatedProcess;
 import io.tidemark.storage.StorageContext;
 import io.tidemark.storage.fs.DiskFullException;
+import io.tidemark.storage.fs.FileHandle;
+import io.tidemark.storage.fs.FileSystem;
 import io.tidemark.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A host with a disk, on which the production node starts and fails. A fault on a stopped node affects its disk. */
 public final class SimulatedNode implements NodeDisk {
+  private static final long STOP_POLL_NANOS = 10_000_000;
+
   private final World world;
   private final NodeConfig config;
   private final String hostName;
@@ -50,6 +56,8 @@ public final class SimulatedNode implements NodeDisk {
   private @Nullable Network sockets;
   private @Nullable Node node;
   private @Nullable Throwable fatalError;
+  private List<SimulatedEventLoop> eventLoops = List.of();
+  private boolean stopping;
   private boolean crashLosesPower;
   private long lastDamageNanos = -1;
 
@@ -120,6 +128,12 @@ public final class SimulatedNode implements NodeDisk {
     return findReplica(logId).filter(replica -> replica.getRaft().getState() == ReplicaStatus.State.ACTIVE).isPresent();
   }
 
+  /** Returns whether the disk has a durable file for each stored snapshot and decision archive of the log. */
+  public boolean holdsBlobs(CommittedLog log) {
+    return log.getRetention().listBlobFiles().stream()
+        .allMatch(file -> fileSystem.readDurable(getReplicaPath(log.getLogId()).resolve(file)).isPresent());
+  }
+
   /** Starts the process unless it is running. An injected disk fault can end it again at once. */
   public void start() {
     if (process != null) {
@@ -128,8 +142,9 @@ public final class SimulatedNode implements NodeDisk {
     traceAction("starts");
     SimulatedProcess started = new SimulatedProcess(world.scheduler(), clock, this::runTask);
     process = started;
-    sockets = world.network().attachProcess(getNodeId(), started, IntStream.range(0, config.eventLoopCount())
-        .mapToObj(_ -> new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos)).toList());
+    eventLoops = IntStream.range(0, config.eventLoopCount())
+        .mapToObj(_ -> new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos)).toList();
+    sockets = world.network().attachProcess(getNodeId(), started, eventLoops);
     NodeEnvironment environment = new NodeEnvironment(sockets, createStorage(started),
         logId -> witnessStores.computeIfAbsent(logId, _ -> new MemoryWitnessStore()), random.createChild(),
         error -> fatalError = Objects.requireNonNullElse(fatalError, error), world.coverage()::recordEvent);
@@ -236,13 +251,55 @@ public final class SimulatedNode implements NodeDisk {
     fileSystem.flipBit(file, position);
   }
 
-  /** Begins an orderly stop, after which {@link #checkNoLeak} applies. */
-  CompletableFuture<Void> stop() {
-    return Objects.requireNonNull(node).stop().thenRun(Objects.requireNonNull(sockets)::close);
+  /** Kills the process, and then deletes, shortens or partly overwrites one file. */
+  public void damageFile(Path file) {
+    kill();
+    fileSystem.cancelFaults();
+    int sizeBytes = (int) fileSystem.getFileSize(file);
+    int position = random.nextInt(sizeBytes + 1) >> random.nextInt(4);
+    int form = random.nextInt(3);
+    recordDamage("has a " + List.of("deleted", "shortened", "zeroed").get(form) + " file " + file + " at " + position);
+    try (FileHandle handle = fileSystem.openFile(file, FileSystem.OpenOption.WRITE)) {
+      switch (form) {
+        case 0 -> fileSystem.delete(file);
+        case 1 -> handle.truncate(position);
+        default -> handle.write(ByteBuffer.allocate(Math.min(sizeBytes - position, FileSystem.BLOCK_BYTES)), position);
+      }
+      handle.flush();
+      fileSystem.flushDirectory(Objects.requireNonNull(file.getParent()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  void checkNoLeak() {
-    world.checkNoBufferLeak(hostName, Objects.requireNonNull(process));
+  /** Begins an orderly stop. When all work has ended, the process is checked for leaks and ends. */
+  public void stop() {
+    if (node != null && process != null && !stopping) {
+      traceAction("is told to stop");
+      stopping = true;
+      awaitStop(process, node.stop().thenRun(Objects.requireNonNull(sockets)::close));
+    }
+  }
+
+  public boolean isStopping() {
+    return stopping;
+  }
+
+  private void awaitStop(SimulatedProcess stopped, CompletableFuture<Void> completion) {
+    stopped.schedule(STOP_POLL_NANOS, () -> {
+      if (completion.isDone() && eventLoops.stream().allMatch(SimulatedEventLoop::isIdle)
+          && diskExecutors.stream().allMatch(DiskExecutor::isIdle)) {
+        completion.join();
+        checkNoLeak(stopped);
+        kill();
+      } else {
+        awaitStop(stopped, completion);
+      }
+    });
+  }
+
+  private void checkNoLeak(SimulatedProcess stopped) {
+    world.checkNoBufferLeak(hostName, stopped);
     if (fileSystem.getOpenHandleCount() != 0) {
       throw new InvariantViolation("NoLeak",
           hostName + " has " + fileSystem.getOpenHandleCount() + " open files after it stopped", null);
@@ -287,6 +344,7 @@ public final class SimulatedNode implements NodeDisk {
     process = null;
     node = null;
     fatalError = null;
+    stopping = false;
     world.network().detachProcess(getNodeId(), powerLoss);
   }
 

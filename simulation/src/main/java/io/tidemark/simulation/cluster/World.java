@@ -11,6 +11,8 @@ import io.tidemark.simulation.runtime.SimulatedProcess;
 import io.tidemark.simulation.runtime.Trace;
 import io.tidemark.simulation.runtime.TraceLoggerProvider;
 import io.tidemark.simulation.runtime.TrackingAllocator;
+import java.util.ArrayList;
+import java.util.List;
 
 /** What the nodes and clients of one simulation share. */
 record World(ClusterBuilder parameters, Scheduler scheduler, Trace trace, SimulatedNetwork network,
@@ -23,16 +25,17 @@ record World(ClusterBuilder parameters, Scheduler scheduler, Trace trace, Simula
         random.nextLong(-parameters.maxDriftPartsPerMillion, parameters.maxDriftPartsPerMillion + 1));
   }
 
-  /** Runs a task of a process. An exception that escapes from it is a violation. */
+  /** Runs a task of a process. An exception that escapes from it, or that it logs as an error, is a violation. */
   void runTask(String hostName, Runnable task) {
+    List<Throwable> errors = new ArrayList<>();
     try {
-      if (trace.isEnabled()) {
-        TraceLoggerProvider.runWithOutput(line -> trace.writeLine(() -> hostName + " " + line), task);
-      } else {
-        task.run();
-      }
+      TraceLoggerProvider.runWithOutput(new TraceLoggerProvider.Output(trace, hostName, errors::add), task);
     } catch (RuntimeException e) {
-      throw new InvariantViolation("NoUnexpectedError", "a task of " + hostName + " threw " + e, e);
+      errors.add(e);
+    }
+    if (!errors.isEmpty()) {
+      throw new InvariantViolation("NoUnexpectedError", "a task of " + hostName + " failed with " + errors.getFirst(),
+          errors.getFirst());
     }
   }
 

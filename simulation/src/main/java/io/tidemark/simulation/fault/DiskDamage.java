@@ -16,21 +16,19 @@ import java.util.TreeSet;
 
 /**
  * Empties, rolls back and corrupts disks, so that at most a minority of the nodes is faulty at any time. A node with an
- * emptied or old disk is faulty until it has rejoined every log; one with a flipped bit stays faulty.
+ * emptied or old disk is faulty until it has rejoined every log; one with a damaged file stays faulty.
  */
 final class DiskDamage {
   private static final int MAX_POSITION_DRAWS = 20;
 
   private final SimulatedCluster cluster;
-  private final List<Long> logIds;
   private final SeededRandom random;
   private final Set<Integer> rejoiningNodeIds = new TreeSet<>();
   private final Set<Integer> corruptedNodeIds = new TreeSet<>();
   private final Map<Integer, List<SimulatedFileSystem.Image>> images = new TreeMap<>();
 
-  DiskDamage(SimulatedCluster cluster, List<Long> logIds, SeededRandom random) {
+  DiskDamage(SimulatedCluster cluster, SeededRandom random) {
     this.cluster = cluster;
-    this.logIds = logIds;
     this.random = random;
   }
 
@@ -59,6 +57,19 @@ final class DiskDamage {
     node.restoreDisk(random.drawElement(Objects.requireNonNull(images.get(node.getNodeId()))));
   }
 
+  boolean isCorrupted(SimulatedNode node) {
+    return corruptedNodeIds.contains(node.getNodeId());
+  }
+
+  /** Spares the identity, without which a node refuses to start by design. */
+  void damageFile(SimulatedNode node) {
+    List<Path> files = node.getFileSystem().listFiles().stream().filter(file -> !file.endsWith("identity")).toList();
+    if (!files.isEmpty()) {
+      corruptedNodeIds.add(node.getNodeId());
+      node.damageFile(random.drawElement(files));
+    }
+  }
+
   /** Prefers nonzero bytes, since much of each file is padding. */
   void flipBit(SimulatedNode node) {
     SimulatedFileSystem fileSystem = node.getFileSystem();
@@ -84,8 +95,7 @@ final class DiskDamage {
 
   /** An idle write queue shows that the replica's flag for lost state has been cleared on the disk too. */
   private boolean hasRejoined(SimulatedNode node) {
-    return node.isWriteQueueIdle() && logIds.stream().allMatch(logId -> node.isActive(logId)
-        && cluster.getCommittedLog(logId).getRetention().listBlobFiles().stream()
-            .allMatch(file -> node.getFileSystem().readDurable(node.getReplicaPath(logId).resolve(file)).isPresent()));
+    return node.isWriteQueueIdle() && cluster.getCommittedLogs().stream().filter(log -> !log.isDeleted())
+        .allMatch(log -> node.isActive(log.getLogId()) && node.holdsBlobs(log));
   }
 }

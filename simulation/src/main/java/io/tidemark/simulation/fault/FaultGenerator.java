@@ -27,33 +27,27 @@ import java.util.stream.Stream;
 public final class FaultGenerator {
   private static final long UNLIMITED_CAPACITY_BYTES = 1L << 40;
   private static final long SUPERVISOR_INTERVAL_NANOS = 200_000_000;
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
   private final long logId;
   private final SeededRandom random;
   private final DiskDamage damage;
-  private final List<FaultKind> kinds;
-  private final long meanIntervalNanos;
-  private final double maxDurationMillis;
-  private final double triggerProbability;
+  private final FaultParameters parameters;
   private final Map<Integer, Long> restartNanosByNodeId = new TreeMap<>();
-  private int remainingTriggerCount = 12;
+  private int remainingTriggerCount = 25;
   private boolean stopped;
 
   /** Starts to inject faults. They favor the leader of the log. */
-  public FaultGenerator(SimulatedCluster cluster, long logId, SeededRandom random) {
+  public FaultGenerator(SimulatedCluster cluster, long logId, FaultParameters parameters, SeededRandom random) {
     this.cluster = cluster;
     this.logId = logId;
     this.random = random;
     network = cluster.getNetwork();
-    damage = new DiskDamage(cluster, List.of(LogDescriptor.METADATA_LOG_ID, logId), random);
-    kinds = random.drawElements(List.of(FaultKind.values()), (int) random.drawLogUniform(2, FaultKind.values().length));
-    meanIntervalNanos = random.drawNanos(80, 800);
-    maxDurationMillis = random.drawElement(List.of(300, 1000, 3000));
-    triggerProbability = random.drawElement(List.of(0.0, 0.03, 0.2));
-    cluster.getTrace().writeLine(() -> "faults " + kinds + ", meanIntervalNanos=" + meanIntervalNanos);
-    if (kinds.contains(FaultKind.ROLLED_BACK_DISK)) {
+    this.parameters = parameters;
+    damage = new DiskDamage(cluster, random);
+    if (parameters.kinds().contains(FaultKind.ROLLED_BACK_DISK)) {
       cluster.getNodes().forEach(damage::copyDisk);
     }
     network.addObserver(this::triggerFault);
@@ -61,26 +55,37 @@ public final class FaultGenerator {
     restartStoppedNodes();
   }
 
-  /** Ends all faults, and starts the nodes that are stopped. Damage stays on the disks. */
-  public void heal() {
+  /** Returns whether a file of the node was damaged, so that it may need any of its peers for the repair. */
+  public boolean isCorrupted(SimulatedNode node) {
+    return damage.isCorrupted(node);
+  }
+
+  /**
+   * Injects no more faults, ends those of the given nodes and of the links between them, and starts those nodes. The
+   * other nodes keep their current faults until a later call. Damage stays on the disks.
+   */
+  public void healNodes(List<SimulatedNode> nodes) {
     stopped = true;
-    cluster.getTrace().writeLine(() -> "all faults end");
+    List<Integer> hostIds = new ArrayList<>(nodes.stream().map(SimulatedNode::getNodeId).toList());
+    cluster.getTrace().writeLine(() -> "the faults of the nodes " + hostIds + " end");
+    cluster.getClients().forEach(client -> hostIds.add(client.getHostId()));
+    hostIds.forEach(sender -> hostIds.forEach(receiver -> network.restoreLink(sender, receiver)));
     network.setConditions(network.getConditions().withoutFaults());
-    network.restoreAllLinks();
-    for (SimulatedNode node : cluster.getNodes()) {
+    for (SimulatedNode node : nodes) {
       node.getFileSystem().cancelFaults();
       node.getFileSystem().setCapacityBytes(UNLIMITED_CAPACITY_BYTES);
       node.resumeDisk();
       node.resume();
     }
-    // A node whose flush has just failed stops within the next few tasks.
-    cluster.runFor(Duration.ofMillis(50));
-    cluster.getNodes().forEach(SimulatedNode::start);
+    // A disk task that has just failed stops its node or replica when it completes.
+    cluster.runFor(cluster.getMaxDiskLatency().multipliedBy(2).plusMillis(50));
+    cluster.runUntil("the nodes to stop", () -> nodes.stream().noneMatch(SimulatedNode::isStopping), STOP_TIMEOUT);
+    nodes.forEach(SimulatedNode::start);
   }
 
   private void scheduleRandomFault() {
-    schedule(random.nextLong(2 * meanIntervalNanos), () -> {
-      if (kinds.contains(FaultKind.ROLLED_BACK_DISK)) {
+    schedule(random.nextLong(2 * parameters.meanIntervalNanos()), () -> {
+      if (parameters.kinds().contains(FaultKind.ROLLED_BACK_DISK)) {
         damage.copyDisk(random.drawElement(cluster.getNodes()));
       }
       injectFault(cluster.findLeader(logId).filter(_ -> random.drawChance(0.4))
@@ -90,7 +95,7 @@ public final class FaultGenerator {
   }
 
   private void triggerFault(Envelope envelope) {
-    if (!stopped && remainingTriggerCount > 0 && random.drawChance(triggerProbability * getHazard(envelope))) {
+    if (!stopped && remainingTriggerCount > 0 && random.drawChance(parameters.triggerProbability() * getHazard(envelope))) {
       remainingTriggerCount--;
       int nodeId = random.nextBoolean() || envelope.receiverId() > cluster.getNodes().size()
           ? envelope.senderId()
@@ -116,9 +121,10 @@ public final class FaultGenerator {
   }
 
   private void injectFault(SimulatedNode target) {
-    FaultKind kind = random.drawElement(kinds);
+    FaultKind kind = random.drawElement(parameters.kinds());
     cluster.getCoverage().recordEvent(kind);
     switch (kind) {
+      case ORDERLY_STOP -> selectGroup(target).forEach(node -> stopNode(node, node::stop));
       case KILL -> selectGroup(target).forEach(node -> stopNode(node, node::kill));
       case POWER_LOSS -> selectGroup(target).forEach(node -> stopNode(node, node::losePower));
       case CRASH_AT_DISK_OPERATION -> target.crashAfterDiskOperations(random.drawLogUniform(1, 40) - 1,
@@ -126,11 +132,13 @@ public final class FaultGenerator {
       case PAUSE -> selectGroup(target).forEach(node -> injectTemporarily(node::pause, node::resume));
       case DISK_STALL -> selectGroup(target).forEach(node -> injectTemporarily(node::stallDisk, node::resumeDisk));
       case MAINTENANCE_STALL -> injectTemporarily(target::stallMaintenance, target::resumeDisk);
+      case READ_STALL -> injectTemporarily(target::stallReads, target::resumeDisk);
       case FAILED_FLUSH -> target.getFileSystem().failNextFlush();
       case DISK_FULL -> selectGroup(target).forEach(this::fillDisk);
       case ERASED_DISK -> replaceDisk(damage.selectNode(target), damage::eraseDisk);
       case ROLLED_BACK_DISK -> replaceDisk(damage.selectNode(target), damage::rollBackDisk);
       case BIT_FLIP -> damage.flipBit(damage.selectNode(target));
+      case DAMAGED_FILE -> replaceDisk(damage.selectNode(target), damage::damageFile);
       case PARTITION -> partitionNodes(selectGroup(target), true, true);
       case ONE_WAY_PARTITION -> {
         boolean outbound = random.nextBoolean();
@@ -222,8 +230,8 @@ public final class FaultGenerator {
 
   private long drawDurationNanos() {
     return random.nextBoolean()
-        ? random.drawNanos(1, maxDurationMillis)
-        : random.drawNanos(maxDurationMillis / 3, maxDurationMillis);
+        ? random.drawNanos(1, parameters.maxDurationMillis())
+        : random.drawNanos(parameters.maxDurationMillis() / 3, parameters.maxDurationMillis());
   }
 
   private void schedule(long delayNanos, Runnable action) {

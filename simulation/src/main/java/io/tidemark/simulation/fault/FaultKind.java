@@ -2,17 +2,20 @@ package io.tidemark.simulation.fault;
 
 /** What the {@link FaultGenerator} can inject. Each run uses a random subset. */
 public enum FaultKind {
+  ORDERLY_STOP,
   KILL,
   POWER_LOSS,
   CRASH_AT_DISK_OPERATION,
   PAUSE,
   DISK_STALL,
   MAINTENANCE_STALL,
+  READ_STALL,
   FAILED_FLUSH,
   DISK_FULL,
   ERASED_DISK,
   ROLLED_BACK_DISK,
   BIT_FLIP,
+  DAMAGED_FILE,
   PARTITION,
   ONE_WAY_PARTITION,
   CUT_LINK,

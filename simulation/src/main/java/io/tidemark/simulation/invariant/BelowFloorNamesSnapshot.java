@@ -23,7 +23,8 @@ final class BelowFloorNamesSnapshot extends Invariant {
 
   private static boolean isJustified(CommittedLog log, SentRequest request, MissingRange range) {
     // A refused command can name a snapshot that the same task published and then replaced, which no check has seen.
-    boolean isCommand = request.message() instanceof LogRequest.Control;
+    boolean isCommand = request.message() instanceof LogRequest.Control
+        || request.message() instanceof LogRequest.FinishSnapshot;
     return range.fromOffset() < range.floorOffset() && range.floorOffset() <= log.getRetention().floorOffset()
         && range.snapshot().filter(snapshot -> snapshot.offset() >= range.floorOffset()
             && (isCommand || log.wasPublished(snapshot))).isPresent();

@@ -26,6 +26,10 @@ final class CommitIsDurable extends Invariant {
 
   @Override
   void onEntryCommitted(CommittedLog log, Entry entry) {
+    if (log.isDeleted()) {
+      // A replica may have removed its files since it reported the entry.
+      return;
+    }
     long filePosition = SEGMENT_HEADER_BYTES + entry.header().bytePosition()
         - log.getSegmentStart(entry.getIndex()).bytePosition();
     ByteBuffer content = entry.frame().nioBuffer(SALTED_BYTES, entry.getSize() - SALTED_BYTES);

@@ -44,6 +44,7 @@ public final class CommittedLog {
   private final TreeSet<Long> commandIndexes = new TreeSet<>(Set.of(0L));
   private final List<Decision> decisions = new ArrayList<>();
   private final Map<Long, SnapshotInfo> publishedSnapshots = new HashMap<>();
+  private boolean deleted;
 
   CommittedLog(long logId) {
     this.logId = logId;
@@ -83,6 +84,10 @@ public final class CommittedLog {
 
   public List<Decision> getDecisions() {
     return Collections.unmodifiableList(decisions);
+  }
+
+  public boolean isDeleted() {
+    return deleted;
   }
 
   /** Records an entry on the wire, and returns the first one that was sent with its index and term. */
@@ -160,6 +165,7 @@ public final class CommittedLog {
 
   void addRetentionChange(RetentionView current, List<Decision> addedDecisions) {
     decisions.addAll(addedDecisions);
+    deleted |= addedDecisions.stream().anyMatch(decision -> decision.type() == Decision.Type.LOG_DELETION);
     current.snapshots().forEach(snapshot -> publishedSnapshots.put(snapshot.snapshotId(), snapshot));
   }
 

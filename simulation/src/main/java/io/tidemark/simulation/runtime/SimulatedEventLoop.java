@@ -71,6 +71,10 @@ public final class SimulatedEventLoop implements EventLoop {
     return process.getClock().getTimeMillis();
   }
 
+  public boolean isIdle() {
+    return tasks.isEmpty();
+  }
+
   private void enqueueTask(Runnable task) {
     tasks.add(task);
     scheduleNextTask();

@@ -15,7 +15,10 @@ import org.slf4j.spi.SLF4JServiceProvider;
 
 /** Sends what the production code logs to the trace of the simulation that runs on the calling thread. */
 public final class TraceLoggerProvider implements SLF4JServiceProvider {
-  private static final ScopedValue<Consumer<String>> OUTPUT = ScopedValue.newInstance();
+  private static final ScopedValue<Output> OUTPUT = ScopedValue.newInstance();
+
+  /** Receives what a task logs. {@code onException} gets the exception of each message at the level ERROR. */
+  public record Output(Trace trace, String hostName, Consumer<Throwable> onException) {}
 
   private static final class TraceLogger extends LegacyAbstractLogger {
     private static final long serialVersionUID = 1;
@@ -53,13 +56,17 @@ public final class TraceLoggerProvider implements SLF4JServiceProvider {
     @Override
     protected void handleNormalizedLoggingCall(Level level, Marker marker, String pattern, Object[] arguments,
         @Nullable Throwable throwable) {
-      OUTPUT.get().accept(level + " " + MessageFormatter.basicArrayFormat(pattern, arguments)
-          + (throwable == null ? "" : ": " + throwable));
+      Output output = OUTPUT.get();
+      output.trace().writeLine(() -> output.hostName() + " " + level + " "
+          + MessageFormatter.basicArrayFormat(pattern, arguments) + (throwable == null ? "" : ": " + throwable));
+      if (level == Level.ERROR && throwable != null) {
+        output.onException().accept(throwable);
+      }
     }
   }
 
-  /** Runs {@code task}, and passes the lines that it logs to {@code output}. */
-  public static void runWithOutput(Consumer<String> output, Runnable task) {
+  /** Runs {@code task}, and passes what it logs to {@code output}. */
+  public static void runWithOutput(Output output, Runnable task) {
     ScopedValue.where(OUTPUT, output).run(task);
   }
 

@@ -28,6 +28,9 @@ public final class Workload {
     IntStream.range(0, parameters.producerCount()).forEach(_ -> actors.add(new Producer(context)));
     IntStream.range(0, parameters.readerCount()).forEach(_ -> actors.add(new Reader(context)));
     IntStream.range(0, parameters.consumerCount()).forEach(index -> actors.add(new Projection(context, index)));
+    if (parameters.createsLogs()) {
+      actors.add(new LogAdministrator(context));
+    }
     actors.forEach(actor -> actor.scheduleStep(actor::start));
   }
 
