@@ -39,6 +39,7 @@ public final class DataDirectory implements Closeable {
   private final boolean wasEmpty;
   private final boolean reuseSegments;
   private final long capacityBytes;
+  private final ReplicaHistory history;
   private final IndexCache indexCache = new IndexCache();
 
   private DataDirectory(StorageContext context, Path root, Identity identity, Closeable lock, boolean reuseSegments)
@@ -60,6 +61,7 @@ public final class DataDirectory implements Closeable {
     fileSystem.flushDirectory(root);
     FileOperations.createDirectories(fileSystem, logsPath);
     FileOperations.recoverDirectory(fileSystem, logsPath);
+    this.history = new ReplicaHistory(fileSystem, root.resolve("highest-log-id"));
     this.capacityBytes = fileSystem.getCapacityBytes(root);
   }
 
@@ -129,18 +131,20 @@ public final class DataDirectory implements Closeable {
       throw new FileAlreadyExistsException(replica.path().toString(), null, "the log already has a replica here");
     }
     replica.createFiles(descriptor, hardState);
+    history.recordFounding(descriptor.logId());
   }
 
   /**
-   * Recovers a replica. One that is missing, or has no readable hard state or no usable checkpoint, durably gets
-   * {@link HardState#LOST} and keeps whatever log is intact.
+   * Recovers a replica. One that has no readable hard state or no usable checkpoint durably gets {@link HardState#LOST}
+   * and keeps whatever log is intact. So does a missing one, unless this directory is known never to have had it.
    */
   public ReplicaStore openReplica(LogDescriptor descriptor, Executor eventLoop, StorageListener listener)
       throws IOException {
     ReplicaDirectory replica = getReplicaDirectory(descriptor.logId());
     if (!context.fileSystem().exists(replica.path())) {
-      replica.createFiles(descriptor, HardState.LOST);
+      replica.createFiles(descriptor, history.isNew(descriptor.logId()) ? HardState.FOUNDING : HardState.LOST);
     }
+    history.recordOpening(descriptor.logId());
     RecoveredReplica recovered = replica.recoverFiles(descriptor);
     // The context's random generator need not be thread-safe.
     synchronized (this) {
