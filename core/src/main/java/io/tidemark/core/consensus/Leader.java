@@ -41,6 +41,9 @@ public final class Leader {
   private int transferTargetId;
   private boolean transferRequested;
   private long transferDeadlineNanos;
+  /** A sum of indexes that grows whenever this leader gets closer to applying its entries. */
+  private long progress;
+  private long lastProgressNanos;
 
   Leader(ConsensusContext context, ReadBarriers ownBarriers, List<Long> unanimousNonces) {
     this.context = context;
@@ -51,6 +54,7 @@ public final class Leader {
     lastConfirmationNanos = context.getNanoTime();
     nextHeartbeatNanos = lastConfirmationNanos;
     transferDeadlineNanos = lastConfirmationNanos;
+    lastProgressNanos = lastConfirmationNanos;
     termStartIndex = appendNonces(EntryType.TERM_START, unanimousNonces);
     if (!context.guard().isActive()) {
       appendNonces(EntryType.REJOIN, List.of(config.nonce()));
@@ -124,6 +128,23 @@ public final class Leader {
   /** Returns whether an active majority has answered recently. */
   boolean hasQuorum() {
     return context.getNanoTime() - lastConfirmationNanos < 2 * config.electionTimeoutNanos();
+  }
+
+  /**
+   * Returns whether entries have waited for long while nothing was flushed or applied. Replicas answer heartbeats with
+   * a hung disk, so this leader may keep a quorum that cannot commit, and keep one that can from electing another.
+   */
+  boolean isBlocked() {
+    long visibleIndex = log.getWatermarks().getVisible().getIndex();
+    long newProgress = visibleIndex;
+    for (Replicator replicator : replicators.values()) {
+      newProgress += replicator.getDurable().getIndex();
+    }
+    if (newProgress != progress || visibleIndex == log.getTail().getIndex()) {
+      progress = newProgress;
+      lastProgressNanos = context.getNanoTime();
+    }
+    return context.getNanoTime() - lastProgressNanos > 2 * (config.leaderStallNanos() + config.electionTimeoutNanos());
   }
 
   void onMessage(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.ToLeader message) {

@@ -211,6 +211,8 @@ public final class RaftReplica {
   private void updateRole() {
     if (leader != null && !leader.hasQuorum()) {
       stepDown("no majority of active replicas answers");
+    } else if (leader != null && leader.isBlocked()) {
+      stepDown("its entries are neither committed nor applied; a disk may be hung");
     }
     if (leader != null) {
       return;
