@@ -22,7 +22,6 @@ import io.tidemark.storage.ReplicaStore;
 import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.transport.EventLoop;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -143,18 +142,6 @@ public final class LogReplica {
       }
     });
     return stopped;
-  }
-
-  void delete() {
-    stop().thenRunAsync(() -> {
-      try {
-        environment.witnessStores().apply(descriptor.logId()).deleteWitness();
-        dataDirectory.deleteReplica(descriptor.logId());
-        LOGGER.info("log {}: removed the files of the deleted log", descriptor.name());
-      } catch (IOException | UncheckedIOException e) {
-        LOGGER.warn("log {}: cannot remove its files until the next start: {}", descriptor.name(), e.toString());
-      }
-    }, environment.storage().maintenanceExecutor());
   }
 
   void setLeaderId(int nodeId) {

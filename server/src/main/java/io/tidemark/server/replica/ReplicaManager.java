@@ -8,15 +8,22 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.shard.Shard;
 import io.tidemark.storage.DataDirectory;
 import io.tidemark.transport.EventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The replicas of a node, by log id. Thread-safe. */
 public final class ReplicaManager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaManager.class);
   private static final int INGEST_LOOPS_PER_LOG = 2;
 
   private final AtomicInteger ingestConnectionCount = new AtomicInteger();
@@ -25,6 +32,7 @@ public final class ReplicaManager {
   private final DataDirectory dataDirectory;
   private final List<Shard> shards;
   private final Map<Long, LogReplica> replicas = new ConcurrentHashMap<>();
+  private final Set<Long> deletedLogIds = new HashSet<>();
   private boolean stopped;
 
   public ReplicaManager(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory,
@@ -78,12 +86,25 @@ public final class ReplicaManager {
     }
   }
 
-  /** Stops the replica of a deleted log, if there is one, and removes its files. */
+  /** Stops the replica of a deleted log and removes its files. Damaged files may exist without a replica. */
   public synchronized void deleteReplica(long logId) {
-    LogReplica replica = stopped ? null : replicas.remove(logId);
-    if (replica != null) {
-      replica.delete();
+    if (stopped || !deletedLogIds.add(logId)) {
+      return;
     }
+    LogReplica replica = replicas.remove(logId);
+    CompletableFuture<Void> closed = replica == null ? CompletableFuture.completedFuture(null) : replica.stop();
+    closed.thenRunAsync(() -> {
+      try {
+        if (replica != null) {
+          environment.witnessStores().apply(logId).deleteWitness();
+          LOGGER.info("removing the files of the deleted log with id {}", logId);
+        }
+        dataDirectory.deleteReplica(logId);
+      } catch (IOException | UncheckedIOException e) {
+        LOGGER.warn("cannot remove the files of the deleted log with id {} until the next start: {}", logId,
+            e.toString());
+      }
+    }, environment.storage().maintenanceExecutor());
   }
 
   public synchronized CompletableFuture<Void> stopAll() {
