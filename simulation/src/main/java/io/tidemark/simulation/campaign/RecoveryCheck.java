@@ -24,8 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-
 /**
  * After the faults have ended, and with no operator command but those that release the floor: every replica becomes
  * active, serves all records from the floor, holds every snapshot, and the log accepts appends.

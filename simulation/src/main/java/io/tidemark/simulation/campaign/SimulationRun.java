@@ -36,7 +36,8 @@ public final class SimulationRun {
       cluster.getNetwork().setConditions(drawMessageFaults(cluster.getNetwork().getConditions(), random));
       Workload workload = new Workload(cluster, log, parameters, random.createChild());
       FaultGenerator faults = new FaultGenerator(cluster, log.logId(), faultParameters, random.createChild());
-      cluster.runFor(Duration.ofNanos(random.drawChance(0.03) ? random.drawNanos(6000, 20_000) : random.drawNanos(1000, 5000)));
+      cluster.runFor(
+          Duration.ofNanos(random.drawChance(0.03) ? random.drawNanos(6000, 20_000) : random.drawNanos(1000, 5000)));
       workload.stop();
       RecoveryCheck recovery = new RecoveryCheck(cluster, log);
       if (random.drawChance(0.4)) {
@@ -70,7 +71,8 @@ public final class SimulationRun {
         .nodeSetting("reuse-segments", Boolean.toString(random.drawChance(0.8)))
         .nodeSetting("disk-capacity", random.drawElement(List.of("8MiB", "1GiB")))
         .nodeSetting("trust-disks-after", faults.damagesDisks() || random.drawChance(0.8) ? "off" : "400ms")
-        .networkConditions(new NetworkConditions(random.drawNanos(0.1, 10 * latencyScale), 1 << random.nextInt(10, 20), 0, 0, 0, 0))
+        .networkConditions(
+            new NetworkConditions(random.drawNanos(0.1, 10 * latencyScale), 1 << random.nextInt(10, 20), 0, 0, 0, 0))
         .maxDiskLatency(Duration.ofNanos(random.drawNanos(0.1, 20 * latencyScale)))
         .maxTaskDelay(Duration.ofNanos(random.drawNanos(0.002, 0.3)))
         .maxClockDriftPartsPerMillion(random.drawElement(List.of(100, 100_000)));

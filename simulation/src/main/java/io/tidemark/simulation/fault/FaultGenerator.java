@@ -95,7 +95,8 @@ public final class FaultGenerator {
   }
 
   private void triggerFault(Envelope envelope) {
-    if (!stopped && remainingTriggerCount > 0 && random.drawChance(parameters.triggerProbability() * getHazard(envelope))) {
+    if (!stopped && remainingTriggerCount > 0
+        && random.drawChance(parameters.triggerProbability() * getHazard(envelope))) {
       remainingTriggerCount--;
       int nodeId = random.nextBoolean() || envelope.receiverId() > cluster.getNodes().size()
           ? envelope.senderId()

@@ -20,8 +20,10 @@ class SimulationRunTest {
     LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(seed -> SimulationRun.runSeed(seed, null))
         .forEach(result -> {
           result.failure().ifPresent(failure -> {
-            throw new AssertionError("seed " + result.seed() + " failed; replay it with simulation/run-campaign --seeds "
-                + result.seed() + " --trace", failure);
+            throw new AssertionError(
+                "seed " + result.seed() + " failed; replay it with simulation/run-campaign --seeds "
+                    + result.seed() + " --trace",
+                failure);
           });
           report.addResult(result);
         });

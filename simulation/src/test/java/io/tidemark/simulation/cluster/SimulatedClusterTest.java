@@ -3,12 +3,17 @@ package io.tidemark.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
+import io.tidemark.simulation.invariant.CommittedLog;
 import io.tidemark.simulation.invariant.InvariantViolation;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Shows that the checks notice faults beyond the limits of the promises, and keeps the bugs that campaigns found. */
@@ -59,6 +64,48 @@ class SimulatedClusterTest {
 
       assertThat(node.getFileSystem().readDurable(node.getReplicaPath(log.logId()).resolve("hard-state"))).isPresent();
     }
+  }
+
+  @Test
+  void logRecoversWhenEveryNodeLosesPowerBeforeItCreatesItsReplica() {
+    cluster.getNodes().forEach(SimulatedNode::stallMaintenance);
+    CompletableFuture<Response.LogLocation> creation = cluster.getClient().getAsyncClient().createLog("second",
+        Map.of(), Duration.ofSeconds(30));
+    CommittedLog metadataLog = cluster.getCommittedLog(LogDescriptor.METADATA_LOG_ID);
+    cluster.runUntil("the record of the log", () -> metadataLog.getCommitOffset() == 2, Duration.ofSeconds(10));
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.losePower();
+      node.resumeDisk();
+      node.start();
+    }
+
+    cluster.awaitConvergence(cluster.awaitResult(creation).logId());
+  }
+
+  @Test
+  void leaderWithHungDiskYieldsWhenItsOnlyFollowerCannotCommitAlone() {
+    SimulatedNode leader = cluster.awaitLeader(log.logId());
+    int followerId = leader.getNodeId() % 3 + 1;
+    cluster.getNetwork().cutLink(leader.getNodeId(), followerId);
+    cluster.getNetwork().cutLink(followerId, leader.getNodeId());
+    leader.stallDisk();
+
+    appendRecord();
+    assertThat(cluster.awaitLeader(log.logId())).isNotSameAs(leader);
+  }
+
+  @Test
+  void filesOfDeletedLogAreRemovedEvenIfItsDescriptorIsUnreadable() {
+    SimulatedNode node = cluster.getNode(1);
+    Path descriptor = node.getReplicaPath(log.logId()).resolve("descriptor");
+    node.kill();
+    node.flipBit(descriptor, 0);
+    cluster.awaitResult(cluster.getClient().getAsyncClient()
+        .callAnyNode(new NodeRequest.DeleteLog(log.logId(), "operator"), Duration.ofSeconds(30)));
+    node.start();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(node.getFileSystem().listFiles()).noneMatch(file -> file.startsWith(descriptor.getParent()));
   }
 
   private void appendRecord() {
