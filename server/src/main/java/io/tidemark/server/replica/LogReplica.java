@@ -52,6 +52,7 @@ public final class LogReplica {
   /** Whether a store is being opened, is open or is being closed. */
   private boolean filesInUse;
   private boolean stopping;
+  private volatile boolean discardingFiles;
   private String failureReason = "";
   private volatile int leaderId;
 
@@ -148,6 +149,12 @@ public final class LogReplica {
     leaderId = nodeId;
   }
 
+  /** Like {@link #restart}, but the next run starts empty, as a replica that has lost its state. */
+  void discardFiles(String reason) {
+    discardingFiles = true;
+    restart(reason);
+  }
+
   /** Ends the current run, and starts another after a delay. */
   void restart(String reason) {
     reportFailure(reason);
@@ -188,6 +195,10 @@ public final class LogReplica {
     StoreEvents events = new StoreEvents(this, eventLoop, environment.onFatalError());
     environment.storage().maintenanceExecutor().execute(() -> {
       try {
+        if (discardingFiles) {
+          dataDirectory.deleteReplica(descriptor.logId());
+          discardingFiles = false;
+        }
         if (founding) {
           dataDirectory.createReplica(descriptor, HardState.FOUNDING);
         }

@@ -65,7 +65,8 @@ final class ReplicaRun implements ReplicaHost {
     ReplicaContext context = new ReplicaContext(config, descriptor, setup.location(), replica, setup.store(), eventLoop,
         task -> eventLoop.execute(() -> runGuarded(task)), getAllocator(), setup.shard().client());
     repairService = new RepairService(context, owner::restart);
-    services = List.of(new RetentionService(context), repairService, new TrustService(context));
+    services = List.of(new RetentionService(context), repairService, new GapService(context, owner::discardFiles),
+        new TrustService(context));
     fanOut = new FanOut(context);
     requests = new ReplicaRequests(context, services);
     nextTickNanos = getNanoTime();

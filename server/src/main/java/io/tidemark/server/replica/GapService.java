@@ -1,0 +1,60 @@
+package io.tidemark.server.replica;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ReplicaStatus;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/**
+ * Notices that a replica's oldest files were removed although the floor has not passed them. Such a replica cannot tell
+ * where its log began, so no repair restores the records, and it would never serve reads again. It is copied anew.
+ */
+final class GapService implements ReplicaService {
+  private static final Duration QUERY_INTERVAL = Duration.ofSeconds(1);
+
+  private final ReplicaContext context;
+  private final RaftReplica raft;
+  private final Consumer<String> discardReplica;
+  private long nextQueryNanos;
+
+  GapService(ReplicaContext context, Consumer<String> discardReplica) {
+    this.context = context;
+    this.discardReplica = discardReplica;
+    raft = context.replica().getRaft();
+    nextQueryNanos = context.eventLoop().getNanoTime();
+  }
+
+  @Override
+  public boolean handleRequest(LogRequest request, ByteBuf payload, Responder responder) {
+    return false;
+  }
+
+  /**
+   * The applied floor also lags after a restart or an install, so only the current floor proves a gap. The replica that
+   * answers stores every record from that floor, so the files here are not the last copy.
+   */
+  @Override
+  public void onTick() {
+    long nowNanos = context.eventLoop().getNanoTime();
+    if (raft.getState() != ReplicaStatus.State.ACTIVE || raft.canServeReads() || nowNanos - nextQueryNanos < 0) {
+      return;
+    }
+    nextQueryNanos = nowNanos + QUERY_INTERVAL.toNanos();
+    long storedOffset = raft.getSegments().getFirstStart().getEndOffset();
+    context.client().queryLog(context.location(), new Query.GetOffsets(), QUERY_INTERVAL).thenAcceptAsync(response -> {
+      if (response instanceof Response.Offsets offsets && offsets.floorOffset() < storedOffset) {
+        discardReplica.accept("the files for offsets [" + offsets.floorOffset() + ", " + storedOffset
+            + ") are missing; copying the log from its peers");
+      }
+    }, context.guardedExecutor());
+  }
+
+  @Override
+  public void close() {
+    // The guarded executor drops the answer to an open query.
+  }
+}
