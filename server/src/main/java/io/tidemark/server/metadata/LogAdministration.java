@@ -75,6 +75,10 @@ final class LogAdministration {
       }
       var markDeleted = new LogRequest.Control(request.logId(), 0, request.actor(), new Command.MarkDeleted());
       return client.callLeader(replicas.locateForNode(item.get().descriptor()), markDeleted, STEP_TIMEOUT)
+          // A concurrent deletion may have removed the replicas since the catalog was read.
+          .exceptionallyCompose(error -> error instanceof TidemarkException e && e.getCode() == ErrorCode.UNKNOWN_LOG
+              ? CompletableFuture.completedFuture(Response.DONE)
+              : CompletableFuture.failedFuture(error))
           .thenCompose(_ -> metadataLog.appendRecord(new CatalogRecord.LogDeleted(request.logId()), STEP_TIMEOUT));
     });
   }
