@@ -11,6 +11,7 @@ import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedCluster;
@@ -24,6 +25,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
 /**
  * After the faults have ended, and with no operator command but those that release the floor: every replica becomes
  * active, serves all records from the floor, holds every snapshot, and the log accepts appends.
@@ -128,10 +131,30 @@ final class RecoveryCheck {
             node -> node.getFileSystem().readDurable(node.getReplicaPath(logId).resolve("hard-state")).isEmpty()),
             TIMEOUT);
       } else {
-        cluster.runUntil("the replicas of log " + logId + " to become active",
-            () -> other.isDeleted() || cluster.getNodes().stream().allMatch(node -> node.isActive(logId)), TIMEOUT);
+        BooleanSupplier hasRecovered = () -> other.isDeleted()
+            || cluster.getNodes().stream().allMatch(node -> node.isActive(logId));
+        String goal = "the replicas of log " + logId + " to become active";
+        cluster.runUntil(goal, () -> hasRecovered.getAsBoolean() || needsOperator(other), TIMEOUT);
+        if (needsOperator(other)) {
+          cluster.getNodes().forEach(node -> client.getAsyncClient().callNode(node.getInfo(),
+              new LogRequest.TrustDisk(logId, "operator", "the log has no entries"), TIMEOUT));
+          cluster.runUntil(goal, hasRecovered, TIMEOUT);
+        }
       }
     }
+  }
+
+  /**
+   * Returns whether the log is in the one state that needs an operator: a majority of its voters had their disks
+   * damaged at different times, stopped before they created its files, and so take themselves to have lost them.
+   */
+  private boolean needsOperator(CommittedLog other) {
+    long logId = other.getLogId();
+    return other.getCommitIndex() == 0
+        && cluster.getNodes().stream().allMatch(node -> node.findReplica(logId).isPresent())
+        && cluster.getNodes().stream().filter(node -> node.getLastDamageNanos() >= 0
+            && node.findStatus(logId).orElseThrow().state() == ReplicaStatus.State.LOST)
+            .count() > cluster.getNodes().size() / 2;
   }
 
   private void checkDecisions() {

@@ -41,6 +41,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A host with a disk, on which the production node starts and fails. A fault on a stopped node affects its disk. */
 public final class SimulatedNode implements NodeDisk {
+  /** What {@link #damageFile} does. */
+  public enum FileDamage {
+    DELETED, TRUNCATED, BLOCK_ZEROED
+  }
+
   private static final long STOP_POLL_NANOS = 10_000_000;
 
   private final World world;
@@ -251,19 +256,19 @@ public final class SimulatedNode implements NodeDisk {
     fileSystem.flipBit(file, position);
   }
 
-  /** Kills the process, and then deletes, shortens or partly overwrites one file. */
-  public void damageFile(Path file) {
+  /** Kills the process, and then damages one file from a random position. */
+  public void damageFile(Path file, FileDamage damage) {
     kill();
     fileSystem.cancelFaults();
     int sizeBytes = (int) fileSystem.getFileSize(file);
     int position = random.nextInt(sizeBytes + 1) >> random.nextInt(4);
-    int form = random.nextInt(3);
-    recordDamage("has a " + List.of("deleted", "shortened", "zeroed").get(form) + " file " + file + " at " + position);
+    recordDamage("has a damaged file " + file + ": " + damage + " at " + position);
     try (FileHandle handle = fileSystem.openFile(file, FileSystem.OpenOption.WRITE)) {
-      switch (form) {
-        case 0 -> fileSystem.delete(file);
-        case 1 -> handle.truncate(position);
-        default -> handle.write(ByteBuffer.allocate(Math.min(sizeBytes - position, FileSystem.BLOCK_BYTES)), position);
+      switch (damage) {
+        case DELETED -> fileSystem.delete(file);
+        case TRUNCATED -> handle.truncate(position);
+        case BLOCK_ZEROED ->
+            handle.write(ByteBuffer.allocate(Math.min(sizeBytes - position, FileSystem.BLOCK_BYTES)), position);
       }
       handle.flush();
       fileSystem.flushDirectory(Objects.requireNonNull(file.getParent()));

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -26,6 +27,7 @@ final class DiskDamage {
   private final Set<Integer> rejoiningNodeIds = new TreeSet<>();
   private final Set<Integer> corruptedNodeIds = new TreeSet<>();
   private final Map<Integer, List<SimulatedFileSystem.Image>> images = new TreeMap<>();
+  private int knownLogCount;
 
   DiskDamage(SimulatedCluster cluster, SeededRandom random) {
     this.cluster = cluster;
@@ -37,14 +39,24 @@ final class DiskDamage {
     images.computeIfAbsent(node.getNodeId(), _ -> new ArrayList<>()).add(node.getFileSystem().copyImage());
   }
 
-  /** Returns {@code preferred} if it may become faulty now, and otherwise a node that already is. */
-  SimulatedNode selectNode(SimulatedNode preferred) {
+  /** Returns {@code preferred} if it may become faulty now, and otherwise a node that already is, if that is safe. */
+  Optional<SimulatedNode> selectNode(SimulatedNode preferred) {
+    if (knownLogCount != cluster.getCommittedLogs().size()) {
+      // A node that was once emptied cannot tell that it never had a new log, so it starts as lost.
+      knownLogCount = cluster.getCommittedLogs().size();
+      cluster.getNodes().stream().filter(node -> node.getLastDamageNanos() >= 0)
+          .forEach(node -> rejoiningNodeIds.add(node.getNodeId()));
+    }
     rejoiningNodeIds.removeIf(nodeId -> hasRejoined(cluster.getNode(nodeId)));
     Set<Integer> faultyNodeIds = new TreeSet<>(rejoiningNodeIds);
     faultyNodeIds.addAll(corruptedNodeIds);
-    return faultyNodeIds.size() < (cluster.getNodes().size() - 1) / 2 || faultyNodeIds.contains(preferred.getNodeId())
+    int spareCount = (cluster.getNodes().size() - 1) / 2 - faultyNodeIds.size();
+    if (spareCount < 0) {
+      return Optional.empty();
+    }
+    return Optional.of(spareCount > 0 || faultyNodeIds.contains(preferred.getNodeId())
         ? preferred
-        : cluster.getNode(random.drawElement(List.copyOf(faultyNodeIds)));
+        : cluster.getNode(random.drawElement(List.copyOf(faultyNodeIds))));
   }
 
   void eraseDisk(SimulatedNode node) {
@@ -66,7 +78,7 @@ final class DiskDamage {
     List<Path> files = node.getFileSystem().listFiles().stream().filter(file -> !file.endsWith("identity")).toList();
     if (!files.isEmpty()) {
       corruptedNodeIds.add(node.getNodeId());
-      node.damageFile(random.drawElement(files));
+      node.damageFile(random.drawElement(files), random.drawElement(List.of(SimulatedNode.FileDamage.values())));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.simulation.fault;
 
-import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
@@ -136,10 +135,10 @@ public final class FaultGenerator {
       case READ_STALL -> injectTemporarily(target::stallReads, target::resumeDisk);
       case FAILED_FLUSH -> target.getFileSystem().failNextFlush();
       case DISK_FULL -> selectGroup(target).forEach(this::fillDisk);
-      case ERASED_DISK -> replaceDisk(damage.selectNode(target), damage::eraseDisk);
-      case ROLLED_BACK_DISK -> replaceDisk(damage.selectNode(target), damage::rollBackDisk);
-      case BIT_FLIP -> damage.flipBit(damage.selectNode(target));
-      case DAMAGED_FILE -> replaceDisk(damage.selectNode(target), damage::damageFile);
+      case ERASED_DISK -> replaceDisk(target, damage::eraseDisk);
+      case ROLLED_BACK_DISK -> replaceDisk(target, damage::rollBackDisk);
+      case BIT_FLIP -> damage.selectNode(target).ifPresent(damage::flipBit);
+      case DAMAGED_FILE -> replaceDisk(target, damage::damageFile);
       case PARTITION -> partitionNodes(selectGroup(target), true, true);
       case ONE_WAY_PARTITION -> {
         boolean outbound = random.nextBoolean();
@@ -166,9 +165,11 @@ public final class FaultGenerator {
     schedule(downtimeNanos, node::start);
   }
 
-  private void replaceDisk(SimulatedNode node, Consumer<SimulatedNode> replacement) {
-    stopNode(node, random.nextBoolean() ? node::kill : node::losePower);
-    replacement.accept(node);
+  private void replaceDisk(SimulatedNode target, Consumer<SimulatedNode> replacement) {
+    damage.selectNode(target).ifPresent(node -> {
+      stopNode(node, random.nextBoolean() ? node::kill : node::losePower);
+      replacement.accept(node);
+    });
   }
 
   private void fillDisk(SimulatedNode node) {

@@ -33,7 +33,7 @@ final class CommitIsDurable extends Invariant {
     long filePosition = SEGMENT_HEADER_BYTES + entry.header().bytePosition()
         - log.getSegmentStart(entry.getIndex()).bytePosition();
     ByteBuffer content = entry.frame().nioBuffer(SALTED_BYTES, entry.getSize() - SALTED_BYTES);
-    requireMajority(log, entry.header(), disk -> disk.getLastDamageNanos() >= log.getFirstSentNanos(entry) || disk
+    requireMajority(log, entry.header(), disk -> disk.getLastDamageNanos() >= log.getAppendNanos(entry) || disk
         .getFileSystem().containsDurably(disk.getReplicaPath(log.getLogId()), filePosition + SALTED_BYTES, content));
   }
 
@@ -43,7 +43,7 @@ final class CommitIsDurable extends Invariant {
       if (snapshot.form() == SnapshotInfo.Form.STORED && !previous.snapshots().contains(snapshot)) {
         Path file = RetentionView.getBlobFile(BlobNames.formatSnapshotName(snapshot.snapshotId()));
         // A snapshot's id is the index of the entry that began its upload.
-        long uploadNanos = log.getFirstSentNanos(log.getEntry(snapshot.snapshotId()));
+        long uploadNanos = log.getAppendNanos(log.getEntry(snapshot.snapshotId()));
         requireMajority(log, snapshot, disk -> disk.getLastDamageNanos() >= uploadNanos
             || disk.getFileSystem().readDurable(disk.getReplicaPath(log.getLogId()).resolve(file)).isPresent());
       }

@@ -13,6 +13,7 @@ import io.tidemark.protocol.record.RecordCursor;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,10 +34,10 @@ public final class CommittedLog {
 
   private record EntryId(long index, long term) {}
 
-  private record SentEntry(Entry entry, long firstSentNanos) {}
-
   private final long logId;
-  private final Map<EntryId, SentEntry> sentEntries = new HashMap<>();
+  private final Map<EntryId, Entry> sentEntries = new HashMap<>();
+  private final NavigableMap<EntryId, Long> leaderTailNanos = new TreeMap<>(
+      Comparator.comparingLong(EntryId::term).thenComparingLong(EntryId::index));
   private final List<Entry> entries = new ArrayList<>();
   private final NavigableMap<Long, ByteBuf> batchesByOffset = new TreeMap<>();
   private final NavigableMap<Long, LogTail> segmentStartsByIndex = new TreeMap<>(Map.of(0L, LogTail.START));
@@ -91,18 +92,22 @@ public final class CommittedLog {
   }
 
   /** Records an entry on the wire, and returns the first one that was sent with its index and term. */
-  Entry addSentEntry(Entry entry, long nowNanos) {
-    return sentEntries.computeIfAbsent(identify(entry), _ -> new SentEntry(entry, nowNanos)).entry();
+  Entry addSentEntry(Entry entry) {
+    return sentEntries.computeIfAbsent(identify(entry), _ -> entry);
   }
 
   @Nullable
   Entry findSentEntry(long index, long term) {
-    SentEntry sent = sentEntries.get(new EntryId(index, term));
-    return sent == null ? null : sent.entry();
+    return sentEntries.get(new EntryId(index, term));
   }
 
-  long getFirstSentNanos(Entry entry) {
-    return Objects.requireNonNull(sentEntries.get(identify(entry))).firstSentNanos();
+  void addLeaderTail(LogPosition tail, long nowNanos) {
+    leaderTailNanos.putIfAbsent(new EntryId(tail.index(), tail.term()), nowNanos);
+  }
+
+  /** Returns when the leader appended the entry. */
+  long getAppendNanos(Entry entry) {
+    return Objects.requireNonNull(leaderTailNanos.ceilingEntry(identify(entry))).getValue();
   }
 
   void commitEntry(Entry entry) {

@@ -36,7 +36,7 @@ public final class InvariantChecker {
 
   public InvariantChecker(Scheduler scheduler, List<? extends NodeDisk> disks, Coverage coverage) {
     this.scheduler = scheduler;
-    invariants = List.of(new OneLeaderPerTerm(), new OrderedWatermarks(), new CommitIsDurable(disks),
+    invariants = List.of(new OneLeaderPerTerm(), new OrderedWatermarks(disks), new CommitIsDurable(disks),
         new AcknowledgedIsCommitted(), new ReadsAreCommitted(), new ReadsAreCurrent(), sessions, new FloorIsSafe(),
         new BelowFloorNamesSnapshot(), new DecisionsAreRecorded(), new EvictionsAreJustified(), new NoInternalErrors(),
         new CoverageRecorder(coverage));
@@ -81,7 +81,7 @@ public final class InvariantChecker {
     for (Envelope frame : uncheckedFrames) {
       if (frame.message() instanceof PeerMessage.Consensus consensus) {
         for (Entry entry : Entry.readAll(frame.payload())) {
-          history.onEntrySent(getLog(consensus.logId()), entry, scheduler.getNowNanos());
+          history.onEntrySent(getLog(consensus.logId()), entry);
         }
       }
     }
@@ -105,6 +105,9 @@ public final class InvariantChecker {
     ReplicaView last = views.put(new ReplicaId(current.nodeId(), log.getLogId()), current);
     if (!current.equals(last)) {
       ReplicaView previous = last != null && last.replica() == current.replica() ? last : null;
+      if (current.leader()) {
+        log.addLeaderTail(current.tail().position(), scheduler.getNowNanos());
+      }
       history.onReplicaChanged(log, previous, current);
       invariants.forEach(invariant -> invariant.onReplicaChanged(log, previous, current));
     }

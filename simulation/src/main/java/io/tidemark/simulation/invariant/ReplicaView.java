@@ -12,13 +12,13 @@ import io.tidemark.protocol.model.ReplicaStatus;
 
 /** One run of a replica between two tasks. */
 record ReplicaView(int nodeId, Replica replica, long term, boolean leader, boolean active, DurablePoint durable,
-    CommitPoint commit, VisiblePoint visible, Floor floor, LogTail firstStored) {
+    CommitPoint commit, VisiblePoint visible, Floor floor, LogTail firstStored, LogTail tail) {
   static ReplicaView capture(int nodeId, Replica replica) {
     RaftReplica raft = replica.getRaft();
     Watermarks watermarks = raft.getWatermarks();
     return new ReplicaView(nodeId, replica, raft.getTerm(), raft.getLeader() != null,
         raft.getState() == ReplicaStatus.State.ACTIVE, watermarks.getDurable(), watermarks.getCommit(),
-        watermarks.getVisible(), watermarks.getFloor(), raft.getSegments().getFirstStart());
+        watermarks.getVisible(), watermarks.getFloor(), raft.getSegments().getFirstStart(), raft.getTail());
   }
 
   @Override

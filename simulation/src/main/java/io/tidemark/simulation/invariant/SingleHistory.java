@@ -21,8 +21,8 @@ final class SingleHistory extends Invariant {
     this.invariants = invariants;
   }
 
-  void onEntrySent(CommittedLog log, Entry entry, long nowNanos) {
-    Entry first = log.addSentEntry(entry, nowNanos);
+  void onEntrySent(CommittedLog log, Entry entry) {
+    Entry first = log.addSentEntry(entry);
     require(first == entry || ByteBufUtil.equals(first.frame(), entry.frame()),
         "log %s has two entries with one index and term: %s and %s", log.getLogId(), first.header(), entry.header());
   }

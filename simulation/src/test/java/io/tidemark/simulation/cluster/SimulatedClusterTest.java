@@ -3,7 +3,9 @@ package io.tidemark.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
@@ -106,6 +108,26 @@ class SimulatedClusterTest {
     cluster.runFor(Duration.ofSeconds(5));
 
     assertThat(node.getFileSystem().listFiles()).noneMatch(file -> file.startsWith(descriptor.getParent()));
+  }
+
+  @Test
+  void replicaServesAllRecordsAgainAfterItsOldestFilesWereRemoved() {
+    cluster.awaitResult(cluster.getClient().commitCommand(log,
+        new Command.UpdateSettings(Map.of("segment-bytes", "4KiB"))));
+    for (int count = 0; count < 40; count++) {
+      appendRecord();
+    }
+    SimulatedNode node = cluster.getNode(1);
+    node.kill();
+    for (Path file : node.getFileSystem().listFiles()) {
+      if (file.startsWith(node.getReplicaPath(log.logId())) && file.getFileName().toString().matches("0{19}[._].*")) {
+        node.damageFile(file, SimulatedNode.FileDamage.DELETED);
+      }
+    }
+    node.start();
+
+    assertThat(cluster.awaitResult(cluster.getClient().readRecords(log,
+        new SubscriptionSpec(0, false, false, node.getNodeId(), "", Duration.ofSeconds(30))))).hasSize(40);
   }
 
   private void appendRecord() {
