@@ -134,6 +134,13 @@ public final class RaftReplica {
     log.readEntries(target, getWatermarks().getVisible().getIndex(), maxBytes, onRead);
   }
 
+  /** Like {@link #readVisibleEntries}, but up to {@code committed} if this log holds that committed position. */
+  public void readCommittedEntries(ReadTarget target, LogPosition committed, int maxBytes,
+      Consumer<List<Entry>> onRead) {
+    long maxIndex = Math.max(getWatermarks().getVisible().getIndex(), log.contains(committed) ? committed.index() : 0);
+    log.readEntries(target, maxIndex, maxBytes, onRead);
+  }
+
   /** Makes the replica active without proof that its disk is current. */
   public void trustDisk() {
     guard.trustDisk();

@@ -2,6 +2,7 @@ package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.LogPosition;
 import java.util.List;
 
 /** A request to one replica of a log. Each names its response; any may be answered with a {@link Failure}. */
@@ -72,9 +73,14 @@ public sealed interface LogRequest extends Message {
   @WireTag(26)
   record TransferLeadership(long logId, int nodeId) implements LogRequest {}
 
-  /** Reads committed entries for a peer's repair. Answered with {@link Response.Done} and their frames as payload. */
+  /**
+   * Reads committed entries for a peer's repair. Answered with {@link Response.Done} and their frames as payload.
+   *
+   * @param committed a position that the peer knows to be committed; a replica that holds it serves the entries up to
+   *        there, even if it does not know that itself
+   */
   @WireTag(50)
-  record FetchEntries(long logId, long fromIndex) implements LogRequest {}
+  record FetchEntries(long logId, long fromIndex, LogPosition committed) implements LogRequest {}
 
   /** Reads a state checkpoint for a peer's repair. Answered with {@link Response.Done} and its encoding as payload. */
   @WireTag(51)

@@ -9,6 +9,7 @@ import io.tidemark.core.log.StateCheckpoint;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.NodeInfo;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -51,7 +52,9 @@ final class RepairService implements ReplicaService {
     if (index > raft.getCommittedPrefix().index()) {
       // A peer may hold a different entry at this index. Recovery cuts the log here instead.
       restartReplica.accept("uncommitted entry " + index + " is damaged");
-    } else if (pendingFetches.add(new LogRequest.FetchEntries(context.descriptor().logId(), index))) {
+    } else if (pendingFetches.stream()
+        .noneMatch(fetch -> fetch instanceof LogRequest.FetchEntries entries && entries.fromIndex() == index)) {
+      pendingFetches.add(new LogRequest.FetchEntries(context.descriptor().logId(), index, raft.getCommittedPrefix()));
       LOGGER.error("log {}: entry {} is damaged; fetching it from a peer", context.descriptor().name(), index);
     }
   }
@@ -66,8 +69,8 @@ final class RepairService implements ReplicaService {
   @Override
   public boolean handleRequest(LogRequest request, ByteBuf payload, Responder responder) {
     switch (request) {
-      case LogRequest.FetchEntries fetch -> raft.readVisibleEntries(
-          new ReadTarget(ReadTarget.Key.INDEX, fetch.fromIndex()), FETCH_BYTES,
+      case LogRequest.FetchEntries fetch -> raft.readCommittedEntries(
+          new ReadTarget(ReadTarget.Key.INDEX, fetch.fromIndex()), fetch.committed(), FETCH_BYTES,
           entries -> respondWith(entries.stream().map(Entry::retainFrame).toList(), responder));
       case LogRequest.FetchCheckpoint fetch -> context.store().readCheckpoint(fetch.index(), checkpoint -> respondWith(
           checkpoint.stream().map(StateCheckpoint.CODEC::encode).map(Unpooled::wrappedBuffer).toList(), responder));
@@ -125,7 +128,7 @@ final class RepairService implements ReplicaService {
       pendingFetches.remove(fetch);
       startRepair();
     };
-    if (fetch instanceof LogRequest.FetchEntries(long _, long fromIndex)) {
+    if (fetch instanceof LogRequest.FetchEntries(long _, long fromIndex, LogPosition _)) {
       long maxIndex = getLastSealedIndex();
       List<Entry> entries = Entry.readAll(payload).stream().filter(entry -> entry.getIndex() <= maxIndex).toList();
       context.store().repairEntries(entries, onDone);
@@ -143,7 +146,7 @@ final class RepairService implements ReplicaService {
       return;
     }
     pendingFetches.add(fetch);
-    if (fetch instanceof LogRequest.FetchEntries(long _, long index)
+    if (fetch instanceof LogRequest.FetchEntries(long _, long index, LogPosition _)
         && index > raft.getWatermarks().getVisible().getIndex() && raft.getLeaderId() != 0) {
       // The peers may have deleted the entry. Without it this replica cannot advance; with a cut log it is sent a
       // state checkpoint.

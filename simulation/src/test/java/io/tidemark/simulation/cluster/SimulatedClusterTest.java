@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
@@ -128,6 +129,30 @@ class SimulatedClusterTest {
 
     assertThat(cluster.awaitResult(cluster.getClient().readRecords(log,
         new SubscriptionSpec(0, false, false, node.getNodeId(), "", Duration.ofSeconds(30))))).hasSize(40);
+  }
+
+  @Test
+  void leaderRepairsAnEntryFromTheRecoveringReplicaThatHasTheOnlyIntactCopy() {
+    SimulatedNode leader = cluster.awaitLeader(log.logId());
+    SimulatedNode holder = cluster.getNode(leader.getNodeId() % 3 + 1);
+    SimulatedNode lagging = cluster.getNode(holder.getNodeId() % 3 + 1);
+    lagging.kill();
+    appendRecord();
+    long entryPosition = 128 + leader.findReplica(log.logId()).orElseThrow().getRaft().getTail().bytePosition() - 1;
+    // Entries leave the leader's memory after two seconds.
+    cluster.runFor(Duration.ofSeconds(3));
+    holder.losePower();
+    leader.flipBit(leader.getFileSystem().listFiles().stream()
+        .filter(file -> file.startsWith(leader.getReplicaPath(log.logId())) && file.toString().endsWith(".segment"))
+        .findAny().orElseThrow(), entryPosition);
+    // Without entries from the leader, the holder cannot learn that its own are committed.
+    cluster.getNetwork().addRule(frame -> frame.receiverId() == holder.getNodeId()
+        && frame.findConsensusBody(log.logId(), ConsensusMessage.AppendEntries.class).isPresent());
+    holder.start();
+    lagging.start();
+
+    assertThat(cluster.awaitResult(cluster.getClient().readRecords(log,
+        new SubscriptionSpec(0, false, false, lagging.getNodeId(), "", Duration.ofSeconds(30))))).hasSize(1);
   }
 
   private void appendRecord() {
