@@ -47,8 +47,14 @@ final class LogMaintenance {
       if (startIndex <= oldStartIndex) {
         return;
       }
-      FileOperations.renameDurably(fileSystem, directory.getPath(oldStartIndex, LogDirectory.START_SUFFIX),
-          directory.getPath(startIndex, LogDirectory.START_SUFFIX));
+      Path oldMarker = directory.getPath(oldStartIndex, LogDirectory.START_SUFFIX);
+      Path marker = directory.getPath(startIndex, LogDirectory.START_SUFFIX);
+      if (fileSystem.exists(oldMarker)) {
+        fileSystem.rename(oldMarker, marker);
+      } else {
+        fileSystem.openFile(marker, OpenOption.CREATE).close();
+      }
+      fileSystem.flushDirectory(directory.getPath());
       List<Segment> removed = directory.removeSegmentsBefore(startIndex);
       for (Segment segment : removed) {
         fileSystem.delete(directory.getPath(segment.getStartIndex(), LogDirectory.CHECKPOINT_SUFFIX));

@@ -62,7 +62,7 @@ final class LogRecovery {
     return Optional.of(new RecoveredLog(hardState, starts, checkpoint.get(), termStarts, tail));
   }
 
-  /** Without a marker, the log starts at its lowest file. */
+  /** Without a marker, the log starts at its lowest file. That is a guess, so only the next deletion writes one. */
   private long findStartIndex() {
     TreeSet<Long> markers = LogDirectory.parseIndexes(names, LogDirectory.START_SUFFIX);
     if (!markers.isEmpty()) {
@@ -118,10 +118,6 @@ final class LogRecovery {
       if (index < directory.getStartIndex() || index >= checkpointIndex) {
         fileSystem.delete(directory.getPath(index, LogDirectory.INDEX_SUFFIX));
       }
-    }
-    Path marker = directory.getPath(directory.getStartIndex(), LogDirectory.START_SUFFIX);
-    if (!fileSystem.exists(marker)) {
-      fileSystem.openFile(marker, OpenOption.CREATE).close();
     }
     fileSystem.flushDirectory(directory.getPath());
   }

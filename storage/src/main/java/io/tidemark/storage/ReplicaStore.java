@@ -29,6 +29,7 @@ public final class ReplicaStore implements LogStorage {
   /** The end of the log once all queued operations are done. */
   private LogTail queuedTail;
   private long undeletedBytePosition;
+  private boolean startVerified;
 
   ReplicaStore(ReplicaDirectory directory, RecoveredReplica replica, IndexCache indexCache, boolean reuseSegments,
       Executor eventLoop, StorageListener listener) throws IOException {
@@ -36,6 +37,9 @@ public final class ReplicaStore implements LogStorage {
     recoveredLog = replica.log();
     queuedTail = recoveredLog.tail();
     undeletedBytePosition = recoveredLog.segmentStarts().getFirst().bytePosition();
+    LogDirectory files = replica.directory();
+    startVerified = context.fileSystem()
+        .exists(files.getPath(recoveredLog.segmentStarts().getFirst().getIndex(), LogDirectory.START_SUFFIX));
     scope = new TaskScope(eventLoop, listener);
     Executor maintenanceQueue = new SerialExecutor(context.maintenanceExecutor());
     spares = new SparePool(context.fileSystem(), reuseSegments);
@@ -84,6 +88,7 @@ public final class ReplicaStore implements LogStorage {
     LogDirectory successor = reader.getDirectory().createSuccessor(checkpoint.tail().getIndex());
     queuedTail = checkpoint.tail();
     undeletedBytePosition = queuedTail.bytePosition();
+    startVerified = true;
     reader.handleInstallation(successor);
     writeQueue.addOperation(new WriteOperation.Install(successor, checkpoint));
     writeQueue.addOperation(new WriteOperation.Flush(reader.registerUnwrittenCheckpoint(checkpoint)));
@@ -103,6 +108,7 @@ public final class ReplicaStore implements LogStorage {
   public void deleteSegmentsBefore(LogTail start) {
     checkInvariant(start.getIndex() <= reader.getLastCheckpointIndex(), "the new start %s is after checkpoint %s",
         start, reader.getLastCheckpointIndex());
+    startVerified = true;
     reader.handleDeletion(start.getIndex());
     maintenance.deleteSegmentsBefore(reader.getDirectory(), start.getIndex(),
         () -> undeletedBytePosition = Math.max(undeletedBytePosition, start.bytePosition()));
@@ -111,6 +117,11 @@ public final class ReplicaStore implements LogStorage {
   @Override
   public long getUndeletedBytePosition() {
     return undeletedBytePosition;
+  }
+
+  @Override
+  public boolean isStartVerified() {
+    return startVerified;
   }
 
   @Override

@@ -202,6 +202,12 @@ final class Replicator {
   }
 
   private void sendCheckpoint() {
+    if (!log.getStorage().isStartVerified()
+        && log.getSegments().getFirstStart().getEndOffset() > log.getWatermarks().getFloor().offset()) {
+      // This replica may have lost records above the floor, and the checkpoint would remove the follower's copies.
+      paused = true;
+      return;
+    }
     reading = true;
     long fromIndex = nextIndex;
     log.getStorage().readCheckpoint(log.getSegments().getFirstStart().getIndex(), checkpoint -> {

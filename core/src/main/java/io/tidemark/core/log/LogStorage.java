@@ -42,6 +42,9 @@ public interface LogStorage {
   /** Returns the byte position of the first entry whose file {@link #deleteSegmentsBefore} has not yet removed. */
   long getUndeletedBytePosition();
 
+  /** Returns false if files before the first stored segment may be missing without {@link #deleteSegmentsBefore}. */
+  boolean isStartVerified();
+
   /** Tells the storage the size of future segments, so that it can prepare files. */
   void setSegmentBytes(long segmentBytes);
 

@@ -6,6 +6,7 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.RecoveredLog;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.storage.DataDirectory;
 import io.tidemark.storage.fs.DiskFullException;
@@ -124,9 +125,11 @@ class StorageCrashTest {
       List<LogDescriptor> listed = directory.listReplicas();
       assertThat(!completed || listed.equals(List.of(created))).as("listed %s", listed).isTrue();
       assertThat(directory.openReplica(created, Runnable::run, fixture).getRecoveredLog().hardState())
-          .isEqualTo(listed.contains(created) ? HardState.FOUNDING : HardState.LOST);
-      assertThat(fixture.restartProcess().tail().getIndex())
-          .isEqualTo(listed.contains(StorageFixture.DESCRIPTOR) ? entries.size() : 0);
+          .as("the state of a replica that was created, or that the directory never had").isEqualTo(HardState.FOUNDING);
+      RecoveredLog older = fixture.restartProcess();
+      boolean kept = listed.contains(StorageFixture.DESCRIPTOR);
+      assertThat(older.tail().getIndex()).isEqualTo(kept ? entries.size() : 0);
+      assertThat(older.hardState().lost()).isEqualTo(!kept);
     }
   }
 
