@@ -23,8 +23,10 @@ final class FloorIsSafe extends Invariant {
             }
           });
     }
-    current.requiredKinds().stream().filter(previous.requiredKinds()::contains)
-        .forEach(kind -> requireKindCoversCut(previous, current, kind));
+    // One task can apply a change of the kinds, a cut, and the reverse change.
+    if (decisions.stream().noneMatch(decision -> decision.type() == Decision.Type.POLICY_CHANGE)) {
+      current.requiredKinds().forEach(kind -> requireKindCoversCut(previous, current, kind));
+    }
   }
 
   private void requireKindCoversCut(RetentionView previous, RetentionView current, String kind) {
