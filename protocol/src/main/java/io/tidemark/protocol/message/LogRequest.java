@@ -75,6 +75,7 @@ public sealed interface LogRequest extends Message {
 
   /**
    * Reads committed entries for a peer's repair. Answered with {@link Response.Done} and their frames as payload.
+   * They begin after {@code fromIndex} if the replica has deleted that entry.
    *
    * @param committed a position that the peer knows to be committed; a replica that holds it serves the entries up to
    *        there, even if it does not know that itself

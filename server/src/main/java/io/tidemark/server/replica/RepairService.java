@@ -70,7 +70,9 @@ final class RepairService implements ReplicaService {
   public boolean handleRequest(LogRequest request, ByteBuf payload, Responder responder) {
     switch (request) {
       case LogRequest.FetchEntries fetch -> raft.readCommittedEntries(
-          new ReadTarget(ReadTarget.Key.INDEX, fetch.fromIndex()), fetch.committed(), FETCH_BYTES,
+          new ReadTarget(ReadTarget.Key.INDEX,
+              Math.max(fetch.fromIndex(), raft.getSegments().getFirstStart().getIndex() + 1)),
+          fetch.committed(), FETCH_BYTES,
           entries -> respondWith(entries.stream().map(Entry::retainFrame).toList(), responder));
       case LogRequest.FetchCheckpoint fetch -> context.store().readCheckpoint(fetch.index(), checkpoint -> respondWith(
           checkpoint.stream().map(StateCheckpoint.CODEC::encode).map(Unpooled::wrappedBuffer).toList(), responder));
@@ -109,8 +111,7 @@ final class RepairService implements ReplicaService {
         return;
       }
       try {
-        if (response instanceof Response.Done && !isObsolete(fetch)) {
-          writeRepair(fetch, payload);
+        if (response instanceof Response.Done && !isObsolete(fetch) && writeRepair(fetch, payload)) {
           return;
         }
       } catch (MalformedDataException e) {
@@ -121,7 +122,8 @@ final class RepairService implements ReplicaService {
     });
   }
 
-  private void writeRepair(LogRequest fetch, ByteBuf payload) {
+  /** Returns false if the payload is of no use. */
+  private boolean writeRepair(LogRequest fetch, ByteBuf payload) {
     Runnable onDone = () -> {
       LOGGER.info("log {}: repaired {}", context.descriptor().name(), fetch);
       repairing = false;
@@ -131,13 +133,21 @@ final class RepairService implements ReplicaService {
     if (fetch instanceof LogRequest.FetchEntries(long _, long fromIndex, LogPosition _)) {
       long maxIndex = getLastSealedIndex();
       List<Entry> entries = Entry.readAll(payload).stream().filter(entry -> entry.getIndex() <= maxIndex).toList();
+      // An entry that the peer has deleted is below the floor. Unless it has yet to be applied here, it matters only
+      // because it hides the later ones, whose segment may be missing altogether.
+      boolean skipsEntry = !entries.isEmpty() && entries.getFirst().getIndex() > fromIndex;
+      if (entries.isEmpty()
+          || skipsEntry && entries.getFirst().getIndex() - 1 > raft.getWatermarks().getVisible().getIndex()) {
+        return false;
+      }
       context.store().repairEntries(entries, onDone);
       // Damage often extends further.
-      nextScrubIndex = Math.min(nextScrubIndex, fromIndex);
+      nextScrubIndex = skipsEntry ? entries.getFirst().getIndex() : Math.min(nextScrubIndex, fromIndex);
       nextScrubNanos = context.eventLoop().getNanoTime();
     } else {
       context.store().repairCheckpoint(StateCheckpoint.CODEC.decode(payload), onDone);
     }
+    return true;
   }
 
   private void onFetchFailed(LogRequest fetch) {
