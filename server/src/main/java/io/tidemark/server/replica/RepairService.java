@@ -157,11 +157,17 @@ final class RepairService implements ReplicaService {
     }
     pendingFetches.add(fetch);
     if (fetch instanceof LogRequest.FetchEntries(long _, long index, LogPosition _)
-        && index > raft.getWatermarks().getVisible().getIndex() && raft.getLeaderId() != 0) {
+        && blocksReplay(index) && raft.getLeaderId() != 0) {
       // The peers may have deleted the entry. Without it this replica cannot advance; with a cut log it is sent a
       // state checkpoint.
       restartReplica.accept("entry " + index + " is damaged and no peer supplies it");
     }
+  }
+
+  /** A read scans its segment from an earlier point, so an entry that is already applied can hide the next one. */
+  private boolean blocksReplay(long index) {
+    return index > raft.getSegments().getLastStart().getIndex()
+        && raft.getWatermarks().getVisible().getIndex() < getLastSealedIndex();
   }
 
   private boolean isObsolete(LogRequest fetch) {
