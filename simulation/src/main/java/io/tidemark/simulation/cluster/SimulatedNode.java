@@ -57,6 +57,7 @@ public final class SimulatedNode implements NodeDisk {
   private final DiskTiming diskTiming;
   private final Map<Long, WitnessStore> witnessStores = new HashMap<>();
   private final List<DiskExecutor> diskExecutors = new ArrayList<>();
+  private final Map<Long, LogReplica> checkedReplicas = new HashMap<>();
   private @Nullable SimulatedProcess process;
   private @Nullable Network sockets;
   private @Nullable Node node;
@@ -326,7 +327,7 @@ public final class SimulatedNode implements NodeDisk {
     if (error != null && !fileSystem.hasCrashed() && !isInjected(error)) {
       throw new InvariantViolation("NoUnexpectedError", hostName + " stopped with " + error, error);
     }
-    world.checker().checkNode(getNodeId(), logId -> findReplica(logId).orElse(null));
+    world.checker().checkNode(getNodeId(), this::findCheckedReplica);
     if (fileSystem.hasCrashed() || error != null) {
       boolean crashed = fileSystem.hasCrashed();
       world.coverage().recordEvent(crashed ? RarePath.CRASH_WITHIN_DISK_TASK : RarePath.STOPPED_BY_FAILED_FLUSH);
@@ -336,6 +337,13 @@ public final class SimulatedNode implements NodeDisk {
         kill();
       }
     }
+  }
+
+  /** The replica of a deleted log runs for a few tasks after the node has ceased to list it. */
+  private @Nullable Replica findCheckedReplica(long logId) {
+    LogReplica replica = checkedReplicas.computeIfAbsent(logId,
+        _ -> node == null ? null : node.getReplica(logId).orElse(null));
+    return replica == null ? null : replica.getRunningReplica().orElse(null);
   }
 
   private static boolean isInjected(Throwable error) {
@@ -350,6 +358,7 @@ public final class SimulatedNode implements NodeDisk {
     node = null;
     fatalError = null;
     stopping = false;
+    checkedReplicas.clear();
     world.network().detachProcess(getNodeId(), powerLoss);
   }
 
