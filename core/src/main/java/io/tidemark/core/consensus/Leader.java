@@ -44,6 +44,10 @@ public final class Leader {
   /** A sum of indexes that grows whenever this leader gets closer to applying its entries. */
   private long progress;
   private long lastProgressNanos;
+  /** The start of the undeleted segments when an append last had to wait for their deletion, and since when. */
+  private long awaitedBytePosition = -1;
+  private long deletionWaitNanos;
+  private boolean deletionHung;
 
   Leader(ConsensusContext context, ReadBarriers ownBarriers, List<Long> unanimousNonces) {
     this.context = context;
@@ -131,7 +135,8 @@ public final class Leader {
   }
 
   /**
-   * Returns whether entries have waited for long while nothing was flushed or applied. Replicas answer heartbeats with
+   * Returns whether entries have waited for long while nothing was flushed, applied or deleted.
+   * Replicas answer heartbeats with
    * a hung disk, so this leader may keep a quorum that cannot commit, and keep one that can from electing another.
    */
   boolean isBlocked() {
@@ -144,7 +149,17 @@ public final class Leader {
       progress = newProgress;
       lastProgressNanos = context.getNanoTime();
     }
-    return context.getNanoTime() - lastProgressNanos > 2 * (config.leaderStallNanos() + config.electionTimeoutNanos());
+    return deletionHung || isLongAgo(lastProgressNanos);
+  }
+
+  /** Records that an append was refused because this replica has yet to delete segments. */
+  void recordWaitForDeletion() {
+    long undeletedPosition = log.getStorage().getUndeletedBytePosition();
+    if (undeletedPosition != awaitedBytePosition) {
+      awaitedBytePosition = undeletedPosition;
+      deletionWaitNanos = context.getNanoTime();
+    }
+    deletionHung = isLongAgo(deletionWaitNanos);
   }
 
   void onMessage(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.ToLeader message) {
@@ -214,6 +229,10 @@ public final class Leader {
 
   void close() {
     replicators.values().forEach(Replicator::close);
+  }
+
+  private boolean isLongAgo(long nanoTime) {
+    return context.getNanoTime() - nanoTime > 2 * (config.leaderStallNanos() + config.electionTimeoutNanos());
   }
 
   private void confirmRounds() {

@@ -64,7 +64,11 @@ public final class RaftReplica {
 
   /** Returns whether records that end at {@code endBytePosition} must wait for the deletion of segments. */
   public boolean mustReclaimBefore(long endBytePosition) {
-    return applier.mustReclaimBefore(endBytePosition, 0);
+    boolean mustWait = applier.mustReclaimBefore(endBytePosition, 0);
+    if (mustWait && leader != null) {
+      leader.recordWaitForDeletion();
+    }
+    return mustWait;
   }
 
   public LogTail getTail() {
@@ -219,7 +223,7 @@ public final class RaftReplica {
     if (leader != null && !leader.hasQuorum()) {
       stepDown("no majority of active replicas answers");
     } else if (leader != null && leader.isBlocked()) {
-      stepDown("its entries are neither committed nor applied; a disk may be hung");
+      stepDown("its appends make no progress; a disk may be hung");
     }
     if (leader != null) {
       return;

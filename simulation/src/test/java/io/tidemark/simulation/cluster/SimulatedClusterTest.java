@@ -7,6 +7,7 @@ import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
@@ -153,6 +154,19 @@ class SimulatedClusterTest {
 
     assertThat(cluster.awaitResult(cluster.getClient().readRecords(log,
         new SubscriptionSpec(0, false, false, lagging.getNodeId(), "", Duration.ofSeconds(30))))).hasSize(1);
+  }
+
+  @Test
+  void leaderThatCannotDeleteSegmentsIsReplaced() {
+    Response.LogLocation small = cluster.createLog("small", Map.of("max-bytes", "1MiB", "snapshot-policy", "position"));
+    SimulatedNode leader = cluster.awaitLeader(small.logId());
+    leader.stallMaintenance();
+    CheckedSession session = cluster.awaitResult(cluster.getClient().openSession(small, ""));
+
+    for (int count = 0; count < 64; count++) {
+      cluster.awaitResult(session.append(LogRequest.NO_NUMBER, new byte[32 << 10]));
+    }
+    assertThat(cluster.awaitLeader(small.logId())).isNotSameAs(leader);
   }
 
   private void appendRecord() {
