@@ -77,10 +77,36 @@
               <includes>
                 <include>**/*IT.java</include>
               </includes>
+              <!-- Each takes more than a minute. The profile 'long' runs them. -->
+              <excludes>
+                <exclude>**/BenchAndDemoIT.java</exclude>
+                <exclude>**/ProcessFaultsIT.java</exclude>
+              </excludes>
             </configuration>
           </execution>
         </executions>
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>long</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>packaged-server</id>
+                <configuration>
+                  <excludes combine.self="override"/>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
