@@ -17,9 +17,17 @@ import java.util.stream.IntStream;
  * the surplus to all sharing logs by write rate.
  */
 public final class SpaceDivision {
+  /**
+   * What each further log on a node takes beyond its budget: a state checkpoint and an index for each of about 64
+   * segments, however small those are. {@link #computeUsableBytes} covers the first log's.
+   */
+  public static final long LOG_OVERHEAD_BYTES = 2 << 20;
+
   /** A budget that is needed is one of which the pinned bytes take this much, which is below the eviction threshold. */
   private static final double TARGET_UTILIZATION = 0.8;
+  /** A log also needs room for its appends of this long, unless those of all logs exceed a fraction of the space. */
   private static final int LOOKAHEAD_SECONDS = 10;
+  private static final int LOOKAHEAD_SPACE_DIVISOR = 4;
   /** An idle log keeps this fraction of an equal share, so that it can take a burst before the next division. */
   private static final int IDLE_SHARE_DIVISOR = 8;
   /** With this many logs on a node, a fifth of the surplus stays free, so that most creations shrink no other log. */
@@ -55,7 +63,9 @@ public final class SpaceDivision {
 
   private SpaceDivision(List<Claim> claims, Map<Integer, Long> capacitiesByNodeId) {
     this.claims = claims;
-    this.capacitiesByNodeId = capacitiesByNodeId;
+    this.capacitiesByNodeId = sumByNode(_ -> 1);
+    this.capacitiesByNodeId.replaceAll(
+        (node, logCount) -> Math.max(0, getValue(capacitiesByNodeId, node) - (logCount - 1) * LOG_OVERHEAD_BYTES));
     neededBytes = new long[claims.size()];
     targetBytes = new long[claims.size()];
   }
@@ -90,13 +100,17 @@ public final class SpaceDivision {
 
   private void computeNeeds(Map<Integer, Long> sharedCounts) {
     Map<Integer, Long> sharedSpace = computeRoom(index -> claims.get(index).maxBytes());
+    Map<Integer, Long> rates = sumByNode(
+        index -> claims.get(index).isShared() ? claims.get(index).appendBytesPerSecond() : 0);
     for (int index = 0; index < claims.size(); index++) {
       Claim claim = claims.get(index);
       if (claim.isShared()) {
         long equalShare = findMinimum(index, node -> getValue(sharedSpace, node) / getValue(sharedCounts, node));
-        long expectedBytes = addHeadroom(claim.peakPinnedBytes() + claim.appendBytesPerSecond() * LOOKAHEAD_SECONDS);
-        neededBytes[index] = Math.max(Math.max(Budget.MIN_BYTES, addHeadroom(claim.pinnedBytes())),
-            Math.clamp(expectedBytes, equalShare / IDLE_SHARE_DIVISOR, equalShare));
+        long rate = claim.appendBytesPerSecond();
+        long lookaheadBytes = Math.min(rate * LOOKAHEAD_SECONDS, findMinimum(index,
+            node -> scale(getValue(sharedSpace, node) / LOOKAHEAD_SPACE_DIVISOR, rate, getValue(rates, node))));
+        neededBytes[index] = Math.max(Math.max(Budget.MIN_BYTES, addHeadroom(claim.pinnedBytes() + lookaheadBytes)),
+            Math.clamp(addHeadroom(claim.peakPinnedBytes()), equalShare / IDLE_SHARE_DIVISOR, equalShare));
       } else {
         neededBytes[index] = claim.maxBytes();
       }

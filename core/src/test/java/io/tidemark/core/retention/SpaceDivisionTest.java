@@ -10,13 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class SpaceDivisionTest {
   private static final long GIB = 1L << 30;
-  private static final Map<Integer, Long> CAPACITIES = Map.of(1, 100 * GIB, 2, 100 * GIB, 3, 60 * GIB);
+  private static final Map<Integer, Long> CAPACITIES = Map.of(1, 100 * GIB + SpaceDivision.LOG_OVERHEAD_BYTES, 2,
+      100 * GIB, 3, 60 * GIB);
 
   @Test
   void singleLogGetsTheWholeDiskOnWhichSixHoursOfLagSurvive() {
@@ -41,6 +43,14 @@ class SpaceDivisionTest {
         .divideSpace(List.of(createClaim(0, 60 * GIB, 57 * GIB), createClaim(0, 40 * GIB, 24 * GIB)), CAPACITIES);
     assertThat(allocations).extracting(Allocation::targetBytes).containsExactly(70 * GIB, 30 * GIB);
     assertThat(allocations.getLast().canGrow()).isFalse();
+  }
+
+  @Test
+  void busyLogAmongManyQuietOnesGetsRoomForSecondsOfAppends() {
+    List<Claim> claims = IntStream.rangeClosed(1, 60).mapToLong(rank -> (3L << 20) / rank)
+        .mapToObj(rate -> new Claim("", List.of(1), 0, 4 << 20, 4 << 20, rate, rate, rate)).toList();
+    assertThat(SpaceDivision.divideSpace(claims, Map.of(1, 360L << 20)).getFirst().targetBytes())
+        .isGreaterThan(8 * claims.getFirst().appendBytesPerSecond());
   }
 
   @Property(tries = 3000)

@@ -253,8 +253,9 @@ class RetentionIT {
     assertThat(admin.explainRetention("growing").usedBytes()).isGreaterThan(usableBytes * 45 / 100);
     assertThat(admin.listDecisions("quiet")).isEmpty();
     cluster.appendBytes("fixed", 3 * MIB);
+    long dividedBytes = usableBytes - 2 * SpaceDivision.LOG_OVERHEAD_BYTES;
     assertThat(admin.listLogs().stream().mapToLong(log -> admin.getSettings(log.name()).budgetBytes()).sum())
-        .isBetween(usableBytes * 95 / 100, usableBytes);
+        .isBetween(dividedBytes * 95 / 100, dividedBytes);
     for (LocalNode node : cluster.getNodes()) {
       assertThat(DirectoryTrees.measureBytes(node.getStatus().dataDirectory())).isLessThan(DISK_BYTES);
     }

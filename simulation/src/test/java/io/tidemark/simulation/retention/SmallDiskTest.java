@@ -84,7 +84,8 @@ class SmallDiskTest {
       controller.start();
       logs.forEach(log -> cluster.awaitConvergence(log.logId()));
     }
-    assertThat(logs.stream().mapToLong(this::getCommittedBudget).sum()).isGreaterThan(usableBytes * 3 / 4);
+    assertThat(logs.stream().mapToLong(this::getCommittedBudget).sum())
+        .isGreaterThan((usableBytes - 5 * SpaceDivision.LOG_OVERHEAD_BYTES) * 3 / 4);
   }
 
   private long getCommittedBudget(Response.LogLocation log) {
