@@ -127,12 +127,13 @@ public final class RetentionExplainer {
       return "The log cannot be cut because of " + missingSnapshot.get().formatDescription()
           + "; appends are refused at " + Units.formatSize(data.budget.getRefusalBytes()) + ".";
     }
-    if (extent.getStoredBytesFrom(data.getSafeLimit()) <= retainBytes || limits.isEmpty()) {
+    boolean isHolderLagging = limits.stream().findFirst().flatMap(this::findConsumer).map(this::classifyTrend)
+        .filter(trend -> trend == Trend.STALLED || trend == Trend.FALLING_BEHIND).isPresent();
+    if (limits.isEmpty() || !isHolderLagging && extent.getStoredBytesFrom(data.getSafeLimit()) <= retainBytes) {
       return "The log is cut to " + Units.formatSize(retainBytes) + " whenever it exceeds that size.";
     }
-    boolean evictionFreesSpace = extent.getStoredBytesFrom(limitAfterEvictions) < extent
-        .getStoredBytesFrom(data.getSafeLimit());
-    return "The cut waits for " + data.describeHolder() + "; " + (evictionFreesSpace
+    boolean evictionFreesSpace = limitAfterEvictions > data.getSafeLimit();
+    return "The floor is held by " + data.describeHolder() + "; if that lasts, " + (evictionFreesSpace
         ? "evictable consumers are evicted at " + Units.formatSize(data.budget.getEvictionBytes())
         : "appends are refused at " + Units.formatSize(data.budget.getRefusalBytes())) + ".";
   }

@@ -159,5 +159,6 @@ class RetentionPlannerTest {
     assertThat(explanation.millisUntilEviction().orElseThrow())
         .isCloseTo((long) ((4096 * 0.9 - 1480) / 16 * 1000), withinPercentage(2));
     assertThat(explanation.millisUntilRefusal()).isEmpty();
+    assertThat(explanation.nextAction()).contains("'stalled'", "evicted");
   }
 }
