@@ -42,8 +42,8 @@ record DecisionQueries(ReplicaAccess replica, BlobKeeper keeper) {
   /** Floors rise along the chain, so this is a binary search of the archives in {@code [fromIndex, toIndex)}. */
   private void searchArchives(long offset, long fromIndex, long toIndex, Responder responder) {
     if (fromIndex >= toIndex) {
-      responder.respond(replica.createFailure(ErrorCode.INVALID_ARGUMENT, "offset " + offset + " is deleted, and the "
-          + "decision that deleted it has expired; search an earlier export of 'tidemark retention decisions'"));
+      // The decision's archive has expired.
+      responder.respond(new Response.DecisionList(List.of()));
       return;
     }
     long middleIndex = (fromIndex + toIndex) >>> 1;
