@@ -42,7 +42,8 @@ class FullDiskIT {
 
   @BeforeEach
   void startClusterOnSmallDisks(@TempDir Path directory) throws Exception {
-    cluster = new RetentionCluster(directory.resolve("cluster"), Map.of());
+    // 0 is the node's own default. A local cluster would set a share of the file system under the mount points.
+    cluster = new RetentionCluster(directory.resolve("cluster"), Map.of("disk-capacity", "0"));
     admin = cluster.admin;
     for (LocalNode node : cluster.getNodes()) {
       Path dataDirectory = node.getStatus().dataDirectory();

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Limits the rate at which one replica receives and sends snapshot bytes, so that appends keep disk and network. */
 final class TransferPacer {
-  /** Measured in journal/17-snapshot-transfer.md. */
+  /** journal/17-snapshot-transfer.md has the effect of this rate on appends. */
   private static final long BUSY_BYTES_PER_SECOND = 32 << 20;
   private static final long IDLE_BYTES_PER_SECOND = 256 << 20;
   /** A log that grows more slowly than this is receiving control entries only. */
