@@ -94,8 +94,8 @@ final class Election {
   void startPreVote(boolean transfer) {
     deadlineNanos = context.getNanoTime() + config.heartbeatNanos()
         + context.host().nextRandom(config.heartbeatNanos());
-    if (log.getFlushAgeNanos() > config.electionTimeoutNanos()) {
-      // A replica that cannot record its own vote would only disturb the others.
+    if (log.getFlushAgeNanos() > config.electionTimeoutNanos() || log.getReadAgeNanos() > config.leaderStallNanos()) {
+      // A replica that cannot record its own vote, or read what its followers lack, would only disturb the others.
       return;
     }
     phase = Phase.PRE_VOTE;

@@ -46,6 +46,7 @@ final class ReplicaLog {
   private final TermIndex terms = new TermIndex();
   private final EntryCache cache = new EntryCache();
   private final Deque<PendingFlush> pendingFlushes = new ArrayDeque<>();
+  private final Deque<Long> readStartNanos = new ArrayDeque<>();
 
   private LogTail tail;
   /** The prefix of this log that is known to be committed: the commit point, limited to matching entries held. */
@@ -123,6 +124,11 @@ final class ReplicaLog {
   /** Returns the age of the oldest flush in progress, or 0. */
   long getFlushAgeNanos() {
     return pendingFlushes.isEmpty() ? 0 : host.getNanoTime() - pendingFlushes.getFirst().startNanos;
+  }
+
+  /** Returns the age of the oldest disk read in progress, or 0. */
+  long getReadAgeNanos() {
+    return readStartNanos.isEmpty() ? 0 : host.getNanoTime() - readStartNanos.getFirst();
   }
 
   /** Returns whether the log includes {@code position}. Committed entries are taken to match, as Raft guarantees. */
@@ -222,7 +228,12 @@ final class ReplicaLog {
     } else if (maxStoredIndex <= segments.getFirstStart().getIndex()) {
       onRead.accept(List.of());
     } else {
-      storage.readEntries(target, maxStoredIndex, maxBytes, onRead);
+      Long startNanos = host.getNanoTime();
+      readStartNanos.add(startNanos);
+      storage.readEntries(target, maxStoredIndex, maxBytes, entries -> {
+        readStartNanos.remove(startNanos);
+        onRead.accept(entries);
+      });
     }
   }
 
