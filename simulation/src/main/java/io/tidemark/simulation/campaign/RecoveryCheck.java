@@ -196,7 +196,10 @@ final class RecoveryCheck {
       cluster.awaitResult(future);
       return true;
     } catch (TidemarkException e) {
-      if (List.of(allowedCodes).contains(e.getCode())) {
+      // A refusal that follows an unanswered attempt reaches the caller as an unknown outcome.
+      boolean refusedForSpace = e.getCode() == ErrorCode.OUTCOME_UNKNOWN
+          && e.getFailure().message().contains("' refuses appends (decision ");
+      if (List.of(allowedCodes).contains(refusedForSpace ? ErrorCode.DISK_FULL : e.getCode())) {
         return false;
       }
       throw new InvariantViolation("Progress", operation + " failed with " + e + cluster.describeReplicas(), e);
