@@ -64,6 +64,7 @@ public final class SimulatedNode implements NodeDisk {
   private @Nullable Throwable fatalError;
   private List<SimulatedEventLoop> eventLoops = List.of();
   private boolean stopping;
+  private boolean corrupted;
   private boolean crashLosesPower;
   private long lastDamageNanos = -1;
 
@@ -254,6 +255,7 @@ public final class SimulatedNode implements NodeDisk {
 
   public void flipBit(Path file, long position) {
     recordDamage("has a flipped bit in " + file + " at " + position);
+    corrupted = true;
     fileSystem.flipBit(file, position);
   }
 
@@ -264,6 +266,7 @@ public final class SimulatedNode implements NodeDisk {
     int sizeBytes = (int) fileSystem.getFileSize(file);
     int position = random.nextInt(sizeBytes + 1) >> random.nextInt(4);
     recordDamage("has a damaged file " + file + ": " + damage + " at " + position);
+    corrupted = true;
     try (FileHandle handle = fileSystem.openFile(file, FileSystem.OpenOption.WRITE)) {
       switch (damage) {
         case DELETED -> fileSystem.delete(file);
@@ -343,7 +346,12 @@ public final class SimulatedNode implements NodeDisk {
   private @Nullable Replica findCheckedReplica(long logId) {
     LogReplica replica = checkedReplicas.computeIfAbsent(logId,
         _ -> node == null ? null : node.getReplica(logId).orElse(null));
-    return replica == null ? null : replica.getRunningReplica().orElse(null);
+    Replica running = replica == null ? null : replica.getRunningReplica().orElse(null);
+    if (corrupted && running == null && findStatus(logId).isPresent()) {
+      // Recovery cuts the log at a damaged entry, which also loses the entries that were flushed after the damage.
+      lastDamageNanos = world.scheduler().getNowNanos();
+    }
+    return running;
   }
 
   private static boolean isInjected(Throwable error) {

@@ -168,10 +168,13 @@ public final class CommittedLog {
     return retentionByCommandIndex;
   }
 
-  void addRetentionChange(RetentionView current, List<Decision> addedDecisions) {
+  void addDecisions(List<Decision> addedDecisions) {
     decisions.addAll(addedDecisions);
     deleted |= addedDecisions.stream().anyMatch(decision -> decision.type() == Decision.Type.LOG_DELETION);
-    current.snapshots().forEach(snapshot -> publishedSnapshots.put(snapshot.snapshotId(), snapshot));
+  }
+
+  void addPublishedSnapshots(RetentionView view) {
+    view.snapshots().forEach(snapshot -> publishedSnapshots.put(snapshot.snapshotId(), snapshot));
   }
 
   boolean wasPublished(SnapshotInfo snapshot) {

@@ -10,6 +10,6 @@ public interface NodeDisk {
   /** Returns the directory of the node's replica of a log. */
   Path getReplicaPath(long logId);
 
-  /** Returns when the disk was last emptied, rolled back or corrupted, or -1 if it never was. */
+  /** Returns when the disk last lost flushed data through an injected fault, or -1 if it never did. */
   long getLastDamageNanos();
 }

@@ -67,10 +67,12 @@ final class SingleHistory extends Invariant {
     RetentionView known = log.getRetentionByCommandIndex().putIfAbsent(commandIndex, current);
     require(known == null || known.equals(current), "after entry %s, %s has %s, but another replica had %s",
         commandIndex, replica, current, known);
+    // A replica that is catching up can stop at a state that the leader passed within one task.
+    log.addPublishedSnapshots(current);
     if (known == null && log.getRetention() == current) {
       List<Decision> added = replica.replica().getRetention().getDecisions().listRecent().stream()
           .filter(decision -> decision.decisionId() > previous.decisionCount()).toList();
-      log.addRetentionChange(current, added);
+      log.addDecisions(added);
       invariants.forEach(invariant -> invariant.onRetentionChanged(log, previous, current, added));
     }
   }
