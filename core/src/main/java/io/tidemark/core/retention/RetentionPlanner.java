@@ -106,6 +106,10 @@ public final class RetentionPlanner {
     // A lower target evicts fewer consumers, and the snapshot kinds of those that stay may lower it again.
     for (long limit = computeLimitAfterEviction(targetOffset); limit < targetOffset;) {
       targetOffset = extent.findSegmentStart(limit).getEndOffset();
+      if (targetOffset > limit) {
+        // The limit is below this replica's first segment, because it has lost files; no cut here frees anything.
+        return Optional.empty();
+      }
       limit = computeLimitAfterEviction(targetOffset);
     }
     LeaderCommand.CutFacts cut = describeCut(targetOffset);
