@@ -1,24 +1,32 @@
 package io.tidemark.simulation.campaign;
 
+import io.tidemark.simulation.invariant.Coverage;
+import io.tidemark.simulation.invariant.InvariantViolation;
 import java.io.PrintStream;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine;
 
 /** Runs a range of seeds on several threads. */
 @Command(name = "run-campaign", mixinStandardHelpOptions = true, showDefaultValues = true,
     description = "Runs simulations, and prints the failing seeds and how many runs reached each path.")
 public final class CampaignCommand implements Callable<Integer> {
   private static final Pattern SEED_RANGE = Pattern.compile("(\\d{1,18})(?:\\.\\.(\\d{1,18}))?");
+  private static final int SEED_TIMEOUT_SECONDS = 120;
   private static final int PROGRESS_INTERVAL_RUNS = 10_000;
 
   private record SeedRange(long firstSeed, long lastSeed) {}
@@ -65,8 +73,22 @@ public final class CampaignCommand implements Callable<Integer> {
     return report.getFailureCount() == 0 ? 0 : 1;
   }
 
-  private void runSeed(long seed) {
-    RunResult result = SimulationRun.runSeed(seed, trace ? output::println : null);
+  /** Runs a seed on a thread of its own, which is abandoned if a task of the simulation never returns. */
+  private RunResult runWithTimeout(long seed) throws InterruptedException, ExecutionException {
+    FutureTask<RunResult> run = new FutureTask<>(() -> SimulationRun.runSeed(seed, trace ? output::println : null));
+    Thread thread = Thread.ofPlatform().daemon().start(run);
+    try {
+      return run.get(SEED_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (TimeoutException e) {
+      Throwable hang = new InvariantViolation("Progress", "the run still computes after " + SEED_TIMEOUT_SECONDS
+          + " s of real time, in " + Arrays.stream(thread.getStackTrace()).map(StackTraceElement::toString)
+              .filter(frame -> frame.contains("io.tidemark")).limit(8).toList(), null);
+      return new RunResult(seed, Optional.of(hang), 0, 0, 0, 0, new Coverage());
+    }
+  }
+
+  private void runSeed(long seed) throws InterruptedException, ExecutionException {
+    RunResult result = runWithTimeout(seed);
     synchronized (report) {
       report.addResult(result);
       result.failure().ifPresent(failure -> {
