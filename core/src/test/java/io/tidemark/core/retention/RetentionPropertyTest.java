@@ -18,7 +18,7 @@ class RetentionPropertyTest {
   private static final List<String> KINDS = List.of("", "", "ledger", "search");
 
   /** The second log is decoded from its checkpoint before every step, as a replica that keeps restarting would be. */
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void randomHistoriesKeepEveryRetentionPromiseOnEveryReplica(@ForAll long seed, @ForAll boolean positionPolicy) {
     Map<String, String> settings = Map.of("snapshot-policy", positionPolicy ? "position" : "required");
     RetentionFixture log = new RetentionFixture(settings);

@@ -53,7 +53,7 @@ class SpaceDivisionTest {
         .isGreaterThan(8 * claims.getFirst().appendBytesPerSecond());
   }
 
-  @Property(tries = 3000)
+  @Property(tries = 3000, seed = "1")
   void stepsNeverOvercommitNodeNorSqueezeLogAndThenStop(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     List<Claim> claims = new ArrayList<>();

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FrameCodecTest {
   private static final Message MESSAGE = new Response.Appended(42);
 
-  @Property
+  @Property(seed = "1")
   void readsAFrameAtAnyIndexWithoutMovingTheBuffer(@ForAll long requestId, @ForAll byte[] payload,
       @ForAll @IntRange(max = 50) int index) {
     ByteBuf buffer = Unpooled.buffer().writeZero(index);

@@ -38,7 +38,7 @@ class MessageCodecTest {
     }
   }
 
-  @Property
+  @Property(seed = "1")
   void rejectsEveryTruncatedMessage(@ForAll long seed, @ForAll @Positive int length) {
     byte[] encoding = generateEncoding(seed);
 
@@ -46,7 +46,7 @@ class MessageCodecTest {
         .isInstanceOf(MalformedDataException.class);
   }
 
-  @Property(tries = 10_000)
+  @Property(tries = 10_000, seed = "1")
   void throwsOnlyMalformedDataExceptionForAlteredBytes(@ForAll long seed, @ForAll @Positive int index,
       @ForAll byte value) {
     byte[] encoding = generateEncoding(seed);

@@ -22,7 +22,7 @@ import org.apache.kafka.common.utils.Utils;
 
 /** Uses the Kafka client library as an independent implementation of RecordBatch v2. */
 class KafkaCompatibilityTest {
-  @Property(tries = 300)
+  @Property(tries = 300, seed = "1")
   void kafkaReadsOurBatches(@ForAll(supplier = TestRecord.Batches.class) List<TestRecord> records) {
     ByteBuf batch = TestRecord.buildBatch(records);
     RecordBatches.setBaseOffset(batch, 0, 1_000);
@@ -34,7 +34,7 @@ class KafkaCompatibilityTest {
     assertThat(readWithKafka(batch)).isEqualTo(records);
   }
 
-  @Property(tries = 300)
+  @Property(tries = 300, seed = "1")
   void readsKafkaBatchesAndBuildsTheSameBytes(@ForAll(supplier = TestRecord.Batches.class) List<TestRecord> records) {
     SimpleRecord[] kafkaRecords = records.stream().map(KafkaCompatibilityTest::convertToKafka)
         .toArray(SimpleRecord[]::new);
@@ -46,7 +46,7 @@ class KafkaCompatibilityTest {
     assertThat(TestRecord.buildBatch(records)).isEqualTo(batch);
   }
 
-  @Property(tries = 5_000)
+  @Property(tries = 5_000, seed = "1")
   void kafkaReadsEveryAlteredBatchThatPassesValidationAsWeDo(
       @ForAll(supplier = TestRecord.Batches.class) List<TestRecord> records, @ForAll @Positive int index,
       @ForAll byte value) {

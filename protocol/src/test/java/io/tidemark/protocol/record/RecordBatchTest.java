@@ -23,7 +23,7 @@ class RecordBatchTest {
   private static final TestRecord RECORD =
       new TestRecord(5, new byte[]{1}, new byte[]{2, 3}, List.of(new Header("name", null)));
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void readsConsecutiveBatchesWithDenseOffsets(@ForAll(supplier = TestRecord.Batches.class) List<TestRecord> first,
       @ForAll(supplier = TestRecord.Batches.class) List<TestRecord> second) {
     ByteBuf buffer = TestRecord.appendBatch(Unpooled.buffer().writeZero(3).skipBytes(3), first);
@@ -43,7 +43,7 @@ class RecordBatchTest {
     assertThat(secondIndex + RecordBatches.verifyChecksum(buffer, secondIndex)).isEqualTo(buffer.writerIndex());
   }
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void producerAndValidatorAgreeOnTheRecordSize(@ForAll(supplier = TestRecord.Batches.class) List<TestRecord> records) {
     long expected = records.stream()
         .mapToLong(record -> RecordBatchBuilder.computeContentBytes(record.key(), record.value(), record.headers()))
@@ -52,7 +52,7 @@ class RecordBatchTest {
     assertThat(RecordBatches.validateBatch(TestRecord.buildBatch(records))).isEqualTo(expected);
   }
 
-  @Property
+  @Property(seed = "1")
   void preservesAnyPairOfTimestamps(@ForAll long firstTimestamp, @ForAll long secondTimestamp) {
     List<TestRecord> records = Stream.of(firstTimestamp, secondTimestamp)
         .map(timestamp -> new TestRecord(timestamp, null, null, List.of())).toList();

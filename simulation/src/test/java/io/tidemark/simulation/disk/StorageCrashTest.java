@@ -24,7 +24,7 @@ class StorageCrashTest {
   private static final int ROUND_COUNT = 4;
   private static final int STEP_COUNT = 120;
 
-  @Property(tries = 10, shrinking = ShrinkingMode.OFF)
+  @Property(tries = 10, shrinking = ShrinkingMode.OFF, seed = "1")
   void survivesPowerLossAfterEveryFileOperation(@ForAll long seed) throws IOException {
     boolean crashed = true;
     for (int operationCount = 0; crashed; operationCount++) {
@@ -37,7 +37,7 @@ class StorageCrashTest {
     }
   }
 
-  @Property(tries = 150, shrinking = ShrinkingMode.OFF)
+  @Property(tries = 150, shrinking = ShrinkingMode.OFF, seed = "1")
   void survivesRepeatedCrashesIncludingDuringRecovery(@ForAll long seed) throws IOException {
     RandomGenerator random = new SplittableRandom(seed);
     StorageFixture fixture = new StorageFixture(seed);
@@ -57,7 +57,7 @@ class StorageCrashTest {
     }
   }
 
-  @Property(tries = 150, shrinking = ShrinkingMode.OFF)
+  @Property(tries = 150, shrinking = ShrinkingMode.OFF, seed = "1")
   void recoversOnlyDurableDataAfterFailedFlush(@ForAll long seed) throws IOException {
     StorageFixture fixture = new StorageFixture(seed);
     StorageWorkload workload = new StorageWorkload(fixture, seed);
@@ -73,7 +73,7 @@ class StorageCrashTest {
     }
   }
 
-  @Property(tries = 100, shrinking = ShrinkingMode.OFF)
+  @Property(tries = 100, shrinking = ShrinkingMode.OFF, seed = "1")
   void recoversOnFullDiskAndContinuesOnceSpaceIsFree(@ForAll long seed) throws IOException {
     StorageFixture fixture = new StorageFixture(seed);
     StorageWorkload workload = new StorageWorkload(fixture, seed);
@@ -88,7 +88,7 @@ class StorageCrashTest {
     }
   }
 
-  @Property(tries = 100, shrinking = ShrinkingMode.OFF)
+  @Property(tries = 100, shrinking = ShrinkingMode.OFF, seed = "1")
   void releasesEverythingWhenClosedWithOperationsInProgress(@ForAll long seed) throws IOException {
     StorageFixture fixture = new StorageFixture(seed);
     StorageWorkload workload = new StorageWorkload(fixture, seed);

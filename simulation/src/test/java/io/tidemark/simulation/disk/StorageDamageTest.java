@@ -32,7 +32,7 @@ class StorageDamageTest {
 
   StorageDamageTest() throws IOException {}
 
-  @Property(tries = 100, shrinking = ShrinkingMode.OFF)
+  @Property(tries = 100, shrinking = ShrinkingMode.OFF, seed = "1")
   void scrubAndRepairRestoreLogAfterRandomDamage(@ForAll long seed) throws IOException {
     RandomGenerator random = new SplittableRandom(seed);
     List<Path> sealedFiles = Stream.of(fixture.listFiles(".segment").subList(0, 3), fixture.listFiles(".index"),

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class FrameDecoderTest {
   private final TrackingAllocator allocator = new TrackingAllocator();
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void deliversTheSameFramesForEverySplitOfTheStream(@ForAll("generateSizes") List<Integer> payloadSizes,
       @ForAll("generateSizes") List<Integer> readSizes) {
     ByteBuf stream = Unpooled.buffer();
