@@ -30,6 +30,7 @@ public final class Leader {
   private final ReplicaLog log;
   private final ReadBarriers ownBarriers;
   private final Map<Integer, Replicator> replicators = new TreeMap<>();
+  private final Map<Integer, Long> highestDurableIndexes = new TreeMap<>();
   private final Deque<ReadRequest> readRequests = new ArrayDeque<>();
   private final long termStartIndex;
 
@@ -135,15 +136,17 @@ public final class Leader {
   }
 
   /**
-   * Returns whether entries have waited for long while nothing was flushed, applied or deleted.
-   * Replicas answer heartbeats with
-   * a hung disk, so this leader may keep a quorum that cannot commit, and keep one that can from electing another.
+   * Returns whether entries have waited for long while nothing was flushed, applied or deleted. Replicas answer
+   * heartbeats with a hung disk, so this leader may keep a quorum that cannot commit, and keep one that can from
+   * electing another.
    */
   boolean isBlocked() {
     long visibleIndex = log.getWatermarks().getVisible().getIndex();
     long newProgress = visibleIndex;
-    for (Replicator replicator : replicators.values()) {
-      newProgress += replicator.getDurable().getIndex();
+    // A follower that keeps restarting reports the same entries again, which is no progress.
+    for (Map.Entry<Integer, Replicator> follower : replicators.entrySet()) {
+      newProgress += highestDurableIndexes.merge(follower.getKey(), follower.getValue().getDurable().getIndex(),
+          Math::max);
     }
     if (newProgress != progress || visibleIndex == log.getTail().getIndex()) {
       progress = newProgress;
