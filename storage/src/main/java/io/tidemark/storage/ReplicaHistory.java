@@ -3,57 +3,69 @@ package io.tidemark.storage;
 import io.tidemark.storage.fs.FileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Tells a replica that a data directory never had from one that it has lost, by the highest log id that it has held.
- * Without this, a crash of most voters while a log is created would make them all lost, and the log could never elect a
- * leader. A directory that started empty knows nothing until it founds a log: every later log is newer than its loss.
- * An old copy of the directory takes a lost replica for a new one, which is no worse than any other rollback.
+ * Tells a replica that a data directory never had from one that it has lost, by the log ids that it has held. Without
+ * this, a crash of most voters while a log is created would make them all lost, and the log could never elect a leader.
+ * A directory that started empty knows nothing until it founds a log: every later log is newer than its loss. An old
+ * copy of the directory takes a lost replica for a new one, which is no worse than any other rollback.
  */
 final class ReplicaHistory {
   private static final FileFormat<Content> FORMAT = new FileFormat<>("TMRH", Content.class);
   private static final long UNKNOWN = Long.MAX_VALUE;
+  /** Bounds the file. An id that is dropped counts as held, which is the safe error. */
+  private static final int MAX_SKIPPED_COUNT = 256;
 
-  record Content(long highestLogId) {}
+  /**
+   * Replicas open in any order, and a crash or a full disk can prevent some from opening.
+   *
+   * @param skippedLogIds the ids below {@code highestLogId} whose replicas have never run here, in ascending order
+   */
+  record Content(long highestLogId, List<Long> skippedLogIds) {}
 
   private final FileSystem fileSystem;
   private final Path file;
-  /** Replicas open concurrently and in any order, so they are compared with the value at startup. */
-  private final long initialHighestLogId;
-  private final Set<Long> openedLogIds = new HashSet<>();
-  private long highestLogId;
+  private Content content;
+  /** The highest id that this process has opened, which {@code content} omits while it is {@code UNKNOWN}. */
+  private long highestOpenedLogId;
 
   ReplicaHistory(FileSystem fileSystem, Path file) throws IOException {
     this.fileSystem = fileSystem;
     this.file = file;
-    initialHighestLogId = FORMAT.readFile(fileSystem, file).map(Content::highestLogId).orElse(UNKNOWN);
-    highestLogId = initialHighestLogId;
+    content = FORMAT.readFile(fileSystem, file).orElse(new Content(UNKNOWN, List.of()));
   }
 
   /** Returns whether no replica of the log has ever run on this directory. */
   synchronized boolean isNew(long logId) {
-    return logId > initialHighestLogId && !openedLogIds.contains(logId);
+    return logId > content.highestLogId() || content.skippedLogIds().contains(logId);
   }
 
   /** Records that the log is being created while this process runs. */
   synchronized void recordFounding(long logId) throws IOException {
-    if (highestLogId == UNKNOWN) {
-      writeHighestLogId(logId);
+    if (content.highestLogId() == UNKNOWN) {
+      writeContent(new Content(Math.max(logId, highestOpenedLogId), List.of()));
     }
   }
 
   /** Must precede the first run of the replica. */
   synchronized void recordOpening(long logId) throws IOException {
-    if (logId > highestLogId) {
-      writeHighestLogId(logId);
+    highestOpenedLogId = Math.max(highestOpenedLogId, logId);
+    if (!isNew(logId)) {
+      return;
     }
-    openedLogIds.add(logId);
+    List<Long> skippedLogIds = new ArrayList<>(content.skippedLogIds());
+    skippedLogIds.remove(Long.valueOf(logId));
+    for (long id = Math.max(content.highestLogId() + 1, logId - MAX_SKIPPED_COUNT); id < logId; id++) {
+      skippedLogIds.add(id);
+    }
+    writeContent(new Content(Math.max(content.highestLogId(), logId),
+        skippedLogIds.stream().skip(Math.max(0, skippedLogIds.size() - MAX_SKIPPED_COUNT)).toList()));
   }
 
-  private void writeHighestLogId(long logId) throws IOException {
-    FORMAT.writeFile(fileSystem, file, new Content(logId));
-    highestLogId = logId;
+  private void writeContent(Content newContent) throws IOException {
+    FORMAT.writeFile(fileSystem, file, newContent);
+    content = newContent;
   }
 }
