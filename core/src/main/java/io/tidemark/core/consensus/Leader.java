@@ -32,6 +32,8 @@ public final class Leader {
   private final Map<Integer, Replicator> replicators = new TreeMap<>();
   private final Map<Integer, Long> highestDurableIndexes = new TreeMap<>();
   private final Deque<ReadRequest> readRequests = new ArrayDeque<>();
+  /** A follower that this leader reaches may be unable to win an election, so repeated transfers change the target. */
+  private final Map<Integer, Integer> failedTransferCounts = new TreeMap<>();
   private final long termStartIndex;
 
   /** Each heartbeat that requires a reply has a new round, so that a delayed reply confirms no later request. */
@@ -109,13 +111,15 @@ public final class Leader {
   /**
    * Stops appending and hands leadership to a follower once that has every entry.
    *
-   * @param nodeId the follower, or 0 for the most current one
+   * @param nodeId the follower, or 0 for the most current of those with the fewest failed transfers
    * @return false if there is no such follower that is active and responsive
    */
   public boolean startTransfer(int nodeId, String reason) {
     Optional<FollowerStatus> target = getFollowers().stream()
         .filter(follower -> follower.active() && follower.responsive() && (nodeId == 0 || follower.nodeId() == nodeId))
-        .max(Comparator.comparingLong(follower -> follower.durable().getIndex()));
+        .max(Comparator.<FollowerStatus>comparingInt(
+            follower -> -failedTransferCounts.getOrDefault(follower.nodeId(), 0))
+            .thenComparingLong(follower -> follower.durable().getIndex()));
     target.ifPresent(follower -> {
       transferTargetId = follower.nodeId();
       transferRequested = false;
@@ -277,6 +281,7 @@ public final class Leader {
         startTransfer(0, "a flush has taken " + Duration.ofNanos(log.getFlushAgeNanos()).toMillis() + " ms");
       }
     } else if (pastDeadline) {
+      failedTransferCounts.merge(transferTargetId, 1, Integer::sum);
       transferTargetId = 0;
       transferDeadlineNanos = context.getNanoTime() + config.leaderStallNanos();
       context.host().requestDrain();
