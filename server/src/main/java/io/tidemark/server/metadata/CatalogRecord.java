@@ -6,7 +6,7 @@ import io.tidemark.protocol.model.LogSettings;
 import java.util.List;
 
 /** The value of a record in the metadata log. Its encoding is a disk format. */
-sealed interface CatalogRecord {
+public sealed interface CatalogRecord {
   Codec<CatalogRecord> CODEC = Codec.of(CatalogRecord.class);
 
   /**
@@ -18,6 +18,7 @@ sealed interface CatalogRecord {
   record LogCreated(String name, long token, List<Integer> voters, List<Long> foundingNonces, LogSettings settings,
       long budgetBytes) implements CatalogRecord {}
 
+  /** Removes a log from the catalog. */
   @WireTag(2)
   record LogDeleted(long logId) implements CatalogRecord {}
 }

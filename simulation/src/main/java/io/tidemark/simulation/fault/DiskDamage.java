@@ -1,8 +1,11 @@
 package io.tidemark.simulation.fault;
 
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.server.metadata.CatalogRecord;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
+import io.tidemark.simulation.invariant.CommittedLog;
 import io.tidemark.simulation.runtime.SeededRandom;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -107,7 +110,14 @@ final class DiskDamage {
 
   /** An idle write queue shows that the replica's flag for lost state has been cleared on the disk too. */
   private boolean hasRejoined(SimulatedNode node) {
-    return node.isWriteQueueIdle() && cluster.getCommittedLogs().stream().filter(log -> !log.isDeleted())
+    return node.isWriteQueueIdle() && cluster.getCommittedLogs().stream().filter(log -> !isRemoved(log))
         .allMatch(log -> node.isActive(log.getLogId()) && node.holdsBlobs(log));
+  }
+
+  /** A log that is marked as deleted needs a leader, to complete the deletion, until the catalog has removed it. */
+  private boolean isRemoved(CommittedLog log) {
+    var removal = new CatalogRecord.LogDeleted(log.getLogId());
+    return log.isDeleted() && cluster.getCommittedLog(LogDescriptor.METADATA_LOG_ID).listRecords().stream()
+        .anyMatch(stored -> CatalogRecord.CODEC.decode(stored.value()).equals(removal));
   }
 }
