@@ -17,9 +17,9 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine;
 
 /** Runs a range of seeds on several threads. */
 @Command(name = "run-campaign", mixinStandardHelpOptions = true, showDefaultValues = true,
@@ -82,7 +82,8 @@ public final class CampaignCommand implements Callable<Integer> {
     } catch (TimeoutException e) {
       Throwable hang = new InvariantViolation("Progress", "the run still computes after " + SEED_TIMEOUT_SECONDS
           + " s of real time, in " + Arrays.stream(thread.getStackTrace()).map(StackTraceElement::toString)
-              .filter(frame -> frame.contains("io.tidemark")).limit(8).toList(), null);
+              .filter(frame -> frame.contains("io.tidemark")).limit(8).toList(),
+          null);
       return new RunResult(seed, Optional.of(hang), 0, 0, 0, 0, new Coverage());
     }
   }
