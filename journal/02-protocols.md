@@ -19,3 +19,5 @@ once, also after the producer restarts. Users also want clients in languages for
 
 Implement both. The native protocol defines the contract. The Kafka listener translates to it and applies the strictest behaviour that a Kafka client can
 represent. Batches are stored in the Kafka RecordBatch v2 layout, so both listeners serve the same bytes without conversion.
+
+Only the native protocol has been built so far; there is no Kafka listener.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The design asked for a deterministic consensus core and a simulator that runs the real core, storage and client retry
+The design study called for a deterministic consensus core and a simulator that runs the real core, storage and client retry
 logic. Most reported faults of other logs are not in the Raft rules but around them: in the read path, in restart, in
 the code that joins a disk completion to a message. A simulator that replaces that glue with its own tests the wrong
 program.
@@ -14,11 +14,11 @@ program.
 | Core returns a list of effects; server and simulator each interpret it | Smallest trusted part | Subscriptions, repair and log creation are written twice or never simulated |
 | Whole node behind `EventLoop`, `Network` and `FileSystem` (chosen) | One program is tested and shipped | Server code may not block or use its own threads; real thread races stay outside the simulator |
 
-This added a `transport` module, which the design did not have, so that client and server share one Netty layer.
+This added a `transport` module, which the study did not have, so that client and server share one Netty layer.
 
 ## The server depends on the client
 
-The design let `server` depend on `core` and `storage` only. But a node must follow the metadata log, append to it, ask
+The study let `server` depend on `core` and `storage` only. But a node must follow the metadata log, append to it, ask
 peers for damaged entries and snapshots, and send commands to other logs' leaders. Each needs leader discovery, retry
 and failover, which the client already has. Writing them a second time was rejected. The metadata log therefore needs
 no state machine of its own: it holds ordinary records, and each node derives the catalog from them. A log's id is the

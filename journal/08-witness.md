@@ -2,7 +2,7 @@
 
 ## Problem
 
-A restarted process should be active at once if its disk is the one that it left. The design proposed a flush counter,
+A restarted process should be active at once if its disk is the one that it left. The design study proposed a flush counter,
 written both into the flushed data and into a memory-mapped file.
 
 ## Why not the counter

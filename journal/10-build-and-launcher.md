@@ -26,7 +26,8 @@ The test program started one epoll event loop, allocated one pooled buffer and l
 | The same, `bench` (4 GiB) | 6.6 s | 1.1 s |
 
 The first guess was that ZGC starts as fast as any collector. It commits the initial heap before `main`, the default
-initial heap is 1/64 of the machine's memory, and this machine is slow to touch fresh pages.
+initial heap is 1/64 of the machine's memory, and this machine is slow to touch fresh pages. The server has since
+moved to G1 ([09](09-append-path-tuning.md)).
 
 Short commands use the serial collector, C1 and a class data archive. The run that writes the archive took 1.5 s, and
 later runs 0.75 s. Four concurrent first runs, a truncated archive and a read-only directory all ran without a message.

@@ -4,7 +4,7 @@
 
 A single log must get the whole disk, a second one must be creatable afterwards, and no node may be overcommitted in
 between. The first implementation gave each new log half of the unreserved space, so one log got half of the disk and
-the brief's 81% lag could not survive.
+a reader that is 6 h behind, which retains 81% of it ([01](01-main-job-and-target.md)), could not survive.
 
 ## Options
 

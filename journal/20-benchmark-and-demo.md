@@ -43,6 +43,8 @@ about 2 minutes when confined to two contended cores.
 
 ## Memory was not flat with the default JVM options
 
+These runs used ZGC; the server has since moved to G1 ([09](09-append-path-tuning.md)).
+
 RSS grew throughout run 1, which looked like a leak. It is not one in the heap: afterwards each node had 13 to 14 MB of
 live objects, in a ZGC heap that had grown to between 316 and 944 MiB. With `SoftMaxHeapSize=256m` the heap stayed at
 about 212 MiB. Direct buffers were at 72 to 84 MB after 2.5 minutes and 92 to 168 MB at the end; they rose around the kills.

@@ -3,7 +3,7 @@
 ## Problem
 
 Random search had missed executions that scripts found ([03](03-restart-rules.md), [06](06-spin-model.md)), and a passing test says nothing until it is known
-to fail on a defect. The core was also new and had not been read by anyone but its author. All reviews here were made by a model.
+to fail on a defect. The core was also new and unreviewed. All reviews here were made by a model.
 
 ## Bugs
 

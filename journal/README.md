@@ -1,0 +1,32 @@
+# Journal
+
+One entry per design decision: the problem, the options, what failed and what was chosen. An entry describes the code
+at the time of the decision; [docs/](../docs) describes it today. Entries 01 to 05 record the design study that preceded
+the first commit.
+
+| Entry | Contents |
+| --- | --- |
+| [01 Main job and target](01-main-job-and-target.md) | Why the metric is append p99 while flushes stall |
+| [02 Protocols](02-protocols.md) | Why the native protocol defines the contract, and batches use Kafka's layout |
+| [03 Restart rules](03-restart-rules.md) | When a replica whose disk may have been rolled back counts in a quorum |
+| [04 Per-log budgets](04-per-log-budgets.md) | Why retention thresholds use replicated budgets, not reported disk usage |
+| [05 Watermarks in other systems](05-watermarks-in-other-systems.md) | How ten systems separate received, durable, committed and visible |
+| [06 Spin model](06-spin-model.md) | Three findings about the restart rules, and how the search was bounded |
+| [07 Node and core structure](07-node-and-core-structure.md) | Why the whole node is deterministic; encoding, segments and sessions |
+| [08 Witness](08-witness.md) | Why the witness records content, not a flush counter |
+| [09 Append path tuning](09-append-path-tuning.md) | The baseline, the disk's limits and the tuning trials |
+| [10 Build and launcher](10-build-and-launcher.md) | Quick and full builds, and JVM options |
+| [11 Transport](11-transport.md) | Copies and system calls per frame on Netty |
+| [12 Flush path](12-flush-path.md) | Direct I/O, segment reuse and calls to the C library |
+| [13 Recovery](13-recovery.md) | Opening a replica without reading all its segments |
+| [14 Testing storage](14-testing-storage.md) | Simulated power loss, planted faults and fuzzing |
+| [15 Client failover](15-client-failover.md) | Finding the leader, and when a failed append is definitely absent |
+| [16 Cut, evict, refuse](16-cut-evict-refuse.md) | How a log answers appends at 95% of its budget; decision archives |
+| [17 Snapshot transfer](17-snapshot-transfer.md) | Replicating stored snapshots, and the cost in append latency |
+| [18 Shared space](18-shared-space.md) | Dividing a node's disk among logs |
+| [19 Command line](19-command-line.md) | Start-up time, binary values, the local cluster and configuration |
+| [20 Benchmark and demo](20-benchmark-and-demo.md) | Load generation, verification and fault injection |
+| 21 Simulator findings | The bugs that the simulator found |
+| 22 Simulator design | The design of the seeded simulator |
+| [23 History checker](23-history-checker.md) | Checking the guarantees from a client's history of real processes |
+| [24 Scenarios and mutants](24-scenarios-and-mutants.md) | Scripted fault scenarios, and the planted defects that they must detect |
