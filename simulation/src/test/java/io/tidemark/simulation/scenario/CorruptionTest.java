@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +94,32 @@ class CorruptionTest extends Scenario {
 
     assertThat(readRecords(nodeE, 0)).hasSize(10);
     assertThat(listFiles(nodeE, "snapshot-")).hasSize(1);
+  }
+
+  @Test
+  void resumesReplayBlockedByDamagedAppliedEntryThatPeersDeleted() {
+    // nodeE stores an entry without its commit, so after a restart it has to read that entry from the segment.
+    filter.allowCampaignsOnlyBy(nodeA);
+    filter.isolateNodes(nodeA, nodeE);
+    producer.startAppend();
+    runUntil("the flush of the record on nodeE", () -> getStatus(nodeE).durableOffset() == 11);
+    filter.isolateNodes(nodeE);
+    producer.awaitAcknowledgements();
+    restartNode(nodeE);
+    cluster.runFor(OBSERVATION_TIME);
+    nodeE.stallReads();
+    damageFile(nodeE, listFiles(nodeE, ".segment").getLast());
+    filter.removePartition();
+    updateSettings(Map.of("snapshots-per-kind", "1"));
+    deleteExistingEntries();
+    cluster.runFor(OBSERVATION_TIME);
+    assertThat(getStatus(nodeE).visibleOffset()).isEqualTo(10);
+
+    nodeE.resumeDisk();
+
+    long commitOffset = getCommittedLog().getCommitOffset();
+    runUntil("the replay on nodeE",
+        () -> nodeE.findStatus(logId).filter(status -> status.visibleOffset() == commitOffset).isPresent());
   }
 
   private List<Path> listFiles(SimulatedNode node, String namePart) {
