@@ -16,6 +16,7 @@ import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class RetentionPlannerTest {
   private static final long BUDGET_BYTES = RetentionFixture.BUDGET_BYTES;
@@ -60,6 +61,15 @@ class RetentionPlannerTest {
     log.applyCommand(new Command.EvictConsumer("audit", "retired"));
     assertThat(log.appendRecords(100 * PERCENT)).isEmpty();
     assertThat(log.listDecisions(Decision.Type.REFUSAL_END)).hasSize(1);
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void plansNoEvictionOnReplicaThatHasLostSegmentsAboveTheLimit() {
+    log.registerConsumer("audit", 0, false, "");
+    log.appendUnplanned(99 * PERCENT);
+    log.segments.removeFirst(1);
+    assertThat(log.planNextCommand(0).orElseThrow()).isInstanceOf(LeaderCommand.StartRefusal.class);
   }
 
   @Test
