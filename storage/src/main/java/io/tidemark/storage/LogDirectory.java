@@ -117,8 +117,8 @@ final class LogDirectory {
   }
 
   /**
-   * Durably removes all bytes after {@code tail}, which no sealed segment extends beyond. The first change leaves a gap
-   * at the tail, where recovery would cut too, so the removal is atomic.
+   * Durably removes all bytes after {@code tail}, which no sealed segment extends beyond. A crash may leave the first
+   * few of the removed entries, because a file system can persist a truncated block and the file's size separately.
    */
   void cutAfter(LogTail tail) throws IOException {
     List<Segment> removed = removeSegmentsFrom(tail.getIndex());

@@ -19,7 +19,10 @@ public interface LogStorage {
   /** Queues the entry that follows the last queued one. The storage retains it as long as it needs. */
   void appendEntry(Entry entry);
 
-  /** Queues the removal of the entries after {@code tail}, which is never before a saved checkpoint. */
+  /**
+   * Queues the removal of the entries after {@code tail}, which is never before a saved checkpoint. It counts as one
+   * write per entry, last entry first.
+   */
   void truncateAfter(LogTail tail);
 
   void saveHardState(HardState hardState);

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -55,6 +56,12 @@ class StorageCrashTest {
       crashRandomly(fixture, random);
       workload.checkRecovery(fixture.openReplica());
     }
+  }
+
+  /** With this seed a power loss interrupts a truncation, and one of the entries that it removes survives. */
+  @Example
+  void survivesTornTruncation() throws IOException {
+    survivesRepeatedCrashesIncludingDuringRecovery(832_297);
   }
 
   @Property(tries = 150, shrinking = ShrinkingMode.OFF, seed = "1")

@@ -123,7 +123,10 @@ final class StorageWorkload {
   private void truncateLog() {
     State state = states.getLast();
     long lastIndex = random.nextLong(commitIndex, state.getTail().getIndex() + 1);
-    states.add(new State(state.hardState, state.base, state.getEntries(state.base.getIndex(), lastIndex)));
+    // Until its flush, a truncation may have removed any number of its entries, from the end.
+    for (long index = Math.max(lastIndex, state.getTail().getIndex() - 1); index >= lastIndex; index--) {
+      states.add(new State(state.hardState, state.base, state.getEntries(state.base.getIndex(), index)));
+    }
     fixture.store.truncateAfter(states.getLast().getTail());
     term++;
   }
