@@ -26,8 +26,13 @@ final class SparePool {
   private final FileSystem fileSystem;
   private final boolean reuseSegments;
   private final Deque<Path> spares = new ArrayDeque<>();
-  private int rollCount;
-  private int previousRollCount;
+  private boolean rolledSinceDeletion;
+  /**
+   * Grows whenever a file must be allocated although one was deleted before. A log that is cut continually then stops
+   * freeing blocks, which stalls every write on a file system mounted with {@code discard}; see journal/09.
+   */
+  private int spareLimit = MIN_SPARE_LIMIT;
+  private int deletedFileCount;
   private volatile long segmentBytes;
   /** Used only on the maintenance queue. */
   private long nextSpareNumber;
@@ -48,7 +53,7 @@ final class SparePool {
 
   /** Returns a file for the next segment of {@code directory}, if one is ready. */
   synchronized Optional<Path> takeSpare(LogDirectory directory) {
-    rollCount++;
+    rolledSinceDeletion = true;
     dropForeignSpares(directory);
     return Optional.ofNullable(spares.poll());
   }
@@ -56,17 +61,22 @@ final class SparePool {
   /** Allocates a new spare if none is ready. */
   void ensureSpare(LogDirectory directory) throws IOException {
     if (countSpares(directory) == 0) {
+      if (deletedFileCount > 0) {
+        deletedFileCount--;
+        spareLimit = Math.min(spareLimit + 1, MAX_SPARE_LIMIT);
+      }
       prepareSpare(directory, null);
     }
   }
 
   /** Deletes segment files that are before the durable start index; an actively rolling log keeps some as spares. */
   void disposeFiles(LogDirectory directory, List<Path> files) throws IOException {
-    int spareLimit = takeSpareLimit();
-    boolean reusing = reuseSegments && segmentBytes > 0;
+    boolean reusing = (takeRolledFlag() || spareLimit > MIN_SPARE_LIMIT) && reuseSegments && segmentBytes > 0;
     for (Path file : files) {
       if (reusing && countSpares(directory) < spareLimit && fileSystem.exists(file)) {
         prepareSpare(directory, file);
+      } else {
+        deletedFileCount = Math.min(deletedFileCount + 1, MAX_SPARE_LIMIT);
       }
       fileSystem.delete(file);
     }
@@ -115,14 +125,10 @@ final class SparePool {
     return (int) spares.stream().filter(spare -> spare.startsWith(directory.getPath())).count();
   }
 
-  /** A log that starts several segments between any two deletions keeps that many; a single cut frees its space. */
-  private synchronized int takeSpareLimit() {
-    int limit = rollCount == 0
-        ? 0
-        : Math.clamp(Math.min(rollCount, previousRollCount), MIN_SPARE_LIMIT, MAX_SPARE_LIMIT);
-    previousRollCount = rollCount;
-    rollCount = 0;
-    return limit;
+  private synchronized boolean takeRolledFlag() {
+    boolean rolled = rolledSinceDeletion;
+    rolledSinceDeletion = false;
+    return rolled;
   }
 
   /** The spares of a replaced generation are deleted with it. */
