@@ -64,3 +64,24 @@ G1 also fixed memory: with ZGC, a node's resident size grew from 930 to 1,355 Mi
 
 Relaying through one follower per rack, several connections per peer, `io_uring`, `sendfile`, compression, busy polling,
 `O_DSYNC` in place of a separate flush, and pacing a session's batches over the round trip.
+
+## The short trials hid the largest problem
+
+Three alternating 60 s runs of `peak` then gave a p99 of 99, 90 and 83 ms for the baseline (p50 6.9, 4.0 and 3.6 ms; 38 to
+44 CPU seconds per million) and 83, 75 and 87 ms for the tuned code (p50 3.0 to 3.2 ms). On tmpfs it was 6.2 ms, and 50 s of
+`fio` had no write above 6 ms. So the guess that we had dismissed was half right: it was the disk, but our use of it.
+
+Sampling `/sys/block/vda/stat` every 250 ms showed discards of 31 to 157 MB that took 36 to 221 ms, at the times of the
+spikes. The file system is mounted with `discard`, and unlinking a segment stalls the whole device.
+
+Trials 5 to 14 kept up to 8 deleted segments for reuse. Before committing, we had replaced that constant, without
+measuring, by the smaller roll count of the last two intervals between cuts, so that a single trim would free its space.
+Cuts arrive in pairs of uneven size, so that limit fell to 2. Now the limit starts at 2 and grows by one whenever a file
+must be allocated after one was deleted. This change alone:
+
+| Workload | p99 before, ms | p99 after, ms |
+| --- | --- | --- |
+| `peak` | 83 / 75 / 87 | 7.7 |
+| `stall` | 84 / 81 / 76 | 9.3 / 8.5 |
+
+A large cut still frees files, and should be paced. CPU, at 35 s per million records, is over four times our goal of 8.

@@ -47,3 +47,22 @@ was changed.
 - The leader of a deleted log committed once more after its node had ceased to list it. It is now followed until it stops.
 - A corrupted node reported an entry as durable, and its recovery then cut the log at older damage. Its loss now dates
   from that recovery. Damage is compared with the time of the append, not of the first send.
+
+## The million-seed campaigns
+
+The first, on `440bf46`, had 56 failures, and five of its 50 ranges never ended (probably bug 8). Besides bugs 11 and 13 and
+the errors of the checks above, it and a partial second one showed:
+
+| Bug | Seeds | Fix |
+| --- | --- | --- |
+| `highest-log-id` assumed that logs open in order, so an undamaged node reported a skipped log as lost | 5 | Record the skipped ids |
+| A leader with a stalled disk kept choosing the same cut-off follower for its handover | 1 | Rotate the target |
+| Two replicas with the longest logs and hung reads won every election in turn | 1 | No campaign while a read hangs |
+| A follower that restarted every second counted as progress, so a blocked leader stayed | 1 | Count only new durable indexes |
+
+Two more were errors of the test. The generator emptied a majority of a log's voters while its deletion still needed a
+leader (6 seeds), and the progress check took a refusal for space after an unanswered attempt for a lack of progress (2).
+A storage property also assumed that a truncation is atomic; a power loss can leave some of the removed entries, which
+consensus tolerates.
+
+Seeds 1 to 1,000,000 then passed on `0f16710`.

@@ -76,3 +76,9 @@ evictable. One in three is now protected.
 - An append with an unknown outcome could commit after the final read, and would then go unchecked.
 - Reading the code showed one limit that no run reaches: a log remembers 512 command responses, so a command that is
   retried after more than that is applied again. docs/guarantees.md states it.
+
+## On separate machines
+
+On `0f16710`, `record` ran for 125 s against five 4-core machines through two power losses of all five, four of single
+nodes, an emptied disk, a restored old disk and four partitions, one of them without a majority. All 17 verdicts passed
+on 206,415 acknowledged appends. Three-minute local runs with power loss passed there (seed 101) and on `a5e8d80` (102).

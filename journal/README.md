@@ -26,7 +26,7 @@ the first commit.
 | [18 Shared space](18-shared-space.md) | Dividing a node's disk among logs |
 | [19 Command line](19-command-line.md) | Start-up time, binary values, the local cluster and configuration |
 | [20 Benchmark and demo](20-benchmark-and-demo.md) | Load generation, verification and fault injection |
-| 21 Simulator findings | The bugs that the simulator found |
-| 22 Simulator design | The design of the seeded simulator |
+| [21 Simulator findings](21-bugs-found-by-simulation.md) | The bugs that the simulator found |
+| [22 Simulator design](22-simulator-design.md) | The design of the seeded simulator |
 | [23 History checker](23-history-checker.md) | Checking the guarantees from a client's history of real processes |
 | [24 Scenarios and mutants](24-scenarios-and-mutants.md) | Scripted fault scenarios, and the planted defects that they must detect |
