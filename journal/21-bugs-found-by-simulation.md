@@ -50,7 +50,7 @@ was changed.
 
 ## The million-seed campaigns
 
-The first, on `440bf46`, had 56 failures, and five of its 50 ranges never ended (probably bug 8). Besides bugs 11 and 13 and
+The first, on `440bf46`, had 59 failures, and five of its 50 ranges never ended (probably bug 8). Besides bugs 11 and 13 and
 the errors of the checks above, it and a partial second one showed:
 
 | Bug | Seeds | Fix |
