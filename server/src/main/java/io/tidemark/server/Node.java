@@ -7,6 +7,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metadata.MetadataService;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
+import io.tidemark.server.shard.NodeDirectory;
 import io.tidemark.server.shard.Shard;
 import io.tidemark.storage.DataDirectory;
 import io.tidemark.storage.StorageContext;
@@ -31,13 +32,14 @@ public final class Node {
 
   private Node(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory) throws IOException {
     this.dataDirectory = dataDirectory;
+    NodeDirectory nodeDirectory = new NodeDirectory(config);
     for (EventLoop loop : environment.network().getEventLoops()) {
-      shards.add(Shard.create(config, environment, shards.size(), loop));
+      shards.add(new Shard(config, environment, nodeDirectory, shards.size(), loop));
     }
     List<LogDescriptor> storedLogs = dataDirectory.listReplicas();
     replicas = new ReplicaManager(config, environment, dataDirectory, shards);
     long capacityBytes = config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes();
-    var description = new Response.ClusterDescription(config.clusterId(), config.nodeId(), config.nodes(),
+    var description = new Response.ClusterDescription(config.clusterId(), config.nodeId(), nodeDirectory.listNodes(),
         environment.random().nextLong() | 1, capacityBytes);
     metadata = new MetadataService(description, replicas, storedLogs);
     RequestRouter router = new RequestRouter(config, replicas, metadata);
@@ -82,6 +84,10 @@ public final class Node {
 
   public Optional<LogReplica> getReplica(long logId) {
     return Optional.ofNullable(replicas.findReplica(logId));
+  }
+
+  public NodeDirectory getNodeDirectory() {
+    return replicas.getNodeDirectory();
   }
 
   /** Stops the replicas and releases the data directory. The caller closes the network afterwards. */

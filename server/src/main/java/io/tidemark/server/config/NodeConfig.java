@@ -12,8 +12,10 @@ import java.util.Optional;
 /**
  * The settings of one node. {@link #parse} and {@link #load} validate them.
  *
- * @param nodes every member of the cluster, this node included
- * @param peerAddresses by node id, the addresses that this node dials instead of those in {@code nodes}
+ * @param ownNode what this node advertises to the cluster
+ * @param nodes the members that founded the cluster; empty on a node that joins through {@code seeds}
+ * @param seeds the addresses of members through which a new node joins
+ * @param peerAddresses by node id, the addresses that this node dials instead of the advertised ones
  * @param witnessDirectory where the witness files are; if absent, in the host's default directory
  * @param diskCapacityBytes the space that the node's logs may use, or 0 to take it from the file system
  * @param leaderStallTimeout how long a leader's disk may stall before it transfers leadership
@@ -22,7 +24,8 @@ import java.util.Optional;
  * @param trustDisksAfter how long a log without a quorum waits before it trusts unproven disks; if absent, forever
  * @param insecure whether the node may listen on a non-loopback address without TLS
  */
-public record NodeConfig(String clusterId, int nodeId, List<NodeInfo> nodes, Address listenAddress,
+public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<NodeInfo> nodes, List<Address> seeds,
+    Address listenAddress,
     Map<Integer, Address> peerAddresses, Path dataDirectory, Optional<Path> witnessDirectory, long diskCapacityBytes,
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
     long tailCacheBytes, long maxUnflushedBytes, long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
@@ -57,9 +60,9 @@ public record NodeConfig(String clusterId, int nodeId, List<NodeInfo> nodes, Add
     }
   }
 
-  /** Returns this node's entry in {@link #nodes}. */
+  /** Returns what this node advertises to the cluster. */
   public NodeInfo getOwnNode() {
-    return nodes.stream().filter(node -> node.nodeId() == nodeId).findFirst().orElseThrow();
+    return ownNode;
   }
 
   /** Returns the address at which this node reaches {@code peer}. */

@@ -43,10 +43,13 @@ final class NodeConfigParser {
     String clusterId = parseValue(NodeSetting.CLUSTER_ID, text -> Names.requireValidName("cluster id", text));
     int nodeId = parseValue(NodeSetting.NODE_ID, NodeConfigParser::parseNodeId);
     List<NodeInfo> nodes = parseValue(NodeSetting.NODES, NodeConfigParser::parseNodes);
-    Address ownAddress = findNode(nodes, nodeId).address();
-    return new NodeConfig(clusterId, nodeId, nodes,
+    List<Address> seeds = parseValue(NodeSetting.SEEDS,
+        text -> splitEntries(text, "HOST:PORT").stream().map(fields -> Address.parse(fields[0])).toList());
+    NodeInfo ownNode = buildOwnNode(nodeId, nodes, seeds);
+    Address ownAddress = ownNode.address();
+    return new NodeConfig(clusterId, nodeId, ownNode, nodes, seeds,
         parseValue(NodeSetting.LISTEN_ADDRESS, text -> text.isEmpty() ? ownAddress : Address.parse(text)),
-        parseValue(NodeSetting.PEER_ADDRESSES, text -> parsePeerAddresses(text, nodes)),
+        parseValue(NodeSetting.PEER_ADDRESSES, NodeConfigParser::parsePeerAddresses),
         parseValue(NodeSetting.DATA_DIRECTORY, this::parsePath),
         parseValue(NodeSetting.WITNESS_DIRECTORY,
             text -> text.isEmpty() ? Optional.<Path>empty() : Optional.of(parsePath(text))),
@@ -64,6 +67,30 @@ final class NodeConfigParser {
         parseValue(NodeSetting.TRUST_DISKS_AFTER,
             text -> text.equalsIgnoreCase("off") ? Optional.<Duration>empty() : Optional.of(parseDuration(text))),
         parseValue(NodeSetting.INSECURE, NodeConfigParser::parseBoolean));
+  }
+
+  /** A founding member takes its rack and address from its entry in {@code nodes}, a joining node from two keys. */
+  private NodeInfo buildOwnNode(int nodeId, List<NodeInfo> nodes, List<Address> seeds) {
+    String rack = parseValue(NodeSetting.RACK, text -> text.isEmpty() ? text : Names.requireValidName("rack", text));
+    Optional<Address> address = parseValue(NodeSetting.ADDRESS, NodeConfigParser::parseOptionalAddress);
+    if (nodes.isEmpty() == seeds.isEmpty()) {
+      throw new IllegalArgumentException("set exactly one of 'nodes', on the founding members of a cluster, and "
+          + "'seeds', on a node that joins later");
+    }
+    boolean isJoining = nodes.isEmpty();
+    if (rack.isEmpty() == isJoining || address.isEmpty() == isJoining) {
+      throw new IllegalArgumentException(isJoining
+          ? "a node that joins through 'seeds' needs the settings 'rack' and 'address'"
+          : "a founding member takes its rack and address from 'nodes'; remove the settings 'rack' and 'address'");
+    }
+    NodeInfo node = isJoining ? new NodeInfo(nodeId, rack, address.orElseThrow()) : findNode(nodes, nodeId);
+    return new NodeInfo(nodeId, node.rack(), node.address(),
+        parseValue(NodeSetting.KAFKA_ADDRESS, NodeConfigParser::parseOptionalAddress),
+        parseValue(NodeSetting.HTTP_ADDRESS, NodeConfigParser::parseOptionalAddress));
+  }
+
+  private static Optional<Address> parseOptionalAddress(String text) {
+    return text.isEmpty() ? Optional.empty() : Optional.of(Address.parse(text));
   }
 
   private static void checkConsistency(NodeConfig config) {
@@ -124,10 +151,10 @@ final class NodeConfigParser {
     return List.copyOf(nodesById.values());
   }
 
-  private static Map<Integer, Address> parsePeerAddresses(String text, List<NodeInfo> nodes) {
+  private static Map<Integer, Address> parsePeerAddresses(String text) {
     Map<Integer, Address> addresses = new HashMap<>();
     for (String[] fields : splitEntries(text, "ID@HOST:PORT")) {
-      int nodeId = findNode(nodes, parseNodeId(fields[0])).nodeId();
+      int nodeId = parseNodeId(fields[0]);
       if (addresses.put(nodeId, Address.parse(fields[1])) != null) {
         throw new IllegalArgumentException("node " + nodeId + " is listed twice");
       }

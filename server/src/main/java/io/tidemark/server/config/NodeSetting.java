@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
 public enum NodeSetting {
   CLUSTER_ID(null),
   NODE_ID(null),
-  NODES(null),
+  NODES(""),
+  SEEDS(""),
+  RACK(""),
+  ADDRESS(""),
+  KAFKA_ADDRESS(""),
+  HTTP_ADDRESS(""),
   LISTEN_ADDRESS(""),
   PEER_ADDRESSES(""),
   DATA_DIRECTORY(null),

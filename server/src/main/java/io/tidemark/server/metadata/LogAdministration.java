@@ -12,7 +12,6 @@ import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.LogSettings;
-import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.replica.ReplicaManager;
 import java.time.Duration;
@@ -113,7 +112,7 @@ final class LogAdministration {
   private CompletableFuture<List<Response.ClusterDescription>> describeNodes(List<Integer> nodeIds) {
     List<Response.ClusterDescription> descriptions = new ArrayList<>();
     CompletableFuture<?>[] calls = config.nodes().stream().filter(node -> nodeIds.contains(node.nodeId()))
-        .map(node -> new NodeInfo(node.nodeId(), node.rack(), config.getDialAddress(node)))
+        .map(node -> node.withAddress(config.getDialAddress(node)))
         .map(node -> client.callNode(node, new NodeRequest.DescribeCluster(), DESCRIBE_TIMEOUT).thenAccept(response -> {
           if (response instanceof Response.ClusterDescription description
               && description.clusterId().equals(config.clusterId())) {

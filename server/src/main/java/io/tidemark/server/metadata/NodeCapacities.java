@@ -55,7 +55,7 @@ final class NodeCapacities {
   }
 
   private CompletableFuture<Void> askNode(NodeInfo node) {
-    NodeInfo dialed = new NodeInfo(node.nodeId(), node.rack(), config.getDialAddress(node));
+    NodeInfo dialed = node.withAddress(config.getDialAddress(node));
     return client.callNode(dialed, new NodeRequest.DescribeCluster(), TIMEOUT).thenAccept(response -> {
       if (response instanceof Response.ClusterDescription description
           && description.clusterId().equals(config.clusterId())) {

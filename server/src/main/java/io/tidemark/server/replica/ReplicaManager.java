@@ -5,6 +5,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.shard.NodeDirectory;
 import io.tidemark.server.shard.Shard;
 import io.tidemark.storage.DataDirectory;
 import io.tidemark.transport.EventLoop;
@@ -47,6 +48,10 @@ public final class ReplicaManager {
     return config;
   }
 
+  public NodeDirectory getNodeDirectory() {
+    return shards.getFirst().nodeDirectory();
+  }
+
   /** Returns the shard that owns the log's replica. */
   public Shard getShard(long logId) {
     return shards.get((int) (logId % shards.size()));
@@ -67,8 +72,7 @@ public final class ReplicaManager {
 
   /** Returns the log's replicas under the addresses at which this node reaches them. */
   public Response.LogLocation locateForNode(LogDescriptor descriptor) {
-    List<NodeInfo> nodes = config.nodes().stream().filter(node -> descriptor.voters().contains(node.nodeId()))
-        .map(node -> new NodeInfo(node.nodeId(), node.rack(), config.getDialAddress(node))).toList();
+    List<NodeInfo> nodes = getNodeDirectory().listDialedNodes(descriptor.voters());
     return new Response.LogLocation(descriptor.logId(), descriptor.name(), nodes, 0);
   }
 

@@ -143,7 +143,7 @@ final class ReplicaRun implements ReplicaHost {
 
   @Override
   public void sendMessage(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload) {
-    PeerLink link = setup.shard().links().get(nodeId);
+    PeerLink link = setup.shard().findLink(nodeId);
     if (link == null) {
       payload.forEach(ByteBuf::release);
     } else {

@@ -13,6 +13,8 @@ import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +34,8 @@ public final class PeerLink implements ConnectionListener {
 
   private final Network network;
   private final EventLoop eventLoop;
-  private final Address address;
+  /** Asked before each attempt to connect, because a node may return with another address. */
+  private final Supplier<Optional<Address>> addressLookup;
   private final PeerMessage.Hello hello;
 
   private @Nullable Connection connection;
@@ -43,10 +46,10 @@ public final class PeerLink implements ConnectionListener {
   private boolean awaitingReceipt;
   private long receiptDeadlineNanos;
 
-  PeerLink(Network network, EventLoop eventLoop, Address address, PeerMessage.Hello hello) {
+  PeerLink(Network network, EventLoop eventLoop, Supplier<Optional<Address>> addressLookup, PeerMessage.Hello hello) {
     this.network = network;
     this.eventLoop = eventLoop;
-    this.address = address;
+    this.addressLookup = addressLookup;
     this.hello = hello;
     nextConnectNanos = eventLoop.getNanoTime();
   }
@@ -59,8 +62,10 @@ public final class PeerLink implements ConnectionListener {
       disconnect();
     }
     if (connection == null && !closed && now - nextConnectNanos >= 0) {
-      connection = network.connect(address, eventLoop, this);
-      connection.send(0, hello);
+      addressLookup.get().ifPresent(address -> {
+        connection = network.connect(address, eventLoop, this);
+        connection.send(0, hello);
+      });
       awaitingReceipt = false;
       lastReceiptNanos = now - 2 * RECEIPT_INTERVAL_NANOS;
     }
@@ -84,7 +89,7 @@ public final class PeerLink implements ConnectionListener {
       awaitingReceipt = false;
       if (failureReported) {
         failureReported = false;
-        LOGGER.info("connected to node {} at {}", hello.receiverId(), address);
+        LOGGER.info("connected to node {} at {}", hello.receiverId(), describeAddress());
       }
     }
   }
@@ -110,10 +115,14 @@ public final class PeerLink implements ConnectionListener {
     }
   }
 
+  private String describeAddress() {
+    return addressLookup.get().map(Address::toString).orElse("an unknown address");
+  }
+
   private void reportFailure(String reason) {
     if (!failureReported) {
       failureReported = true;
-      LOGGER.warn("cannot reach node {} at {}, retrying: {}", hello.receiverId(), address, reason);
+      LOGGER.warn("cannot reach node {} at {}, retrying: {}", hello.receiverId(), describeAddress(), reason);
     }
   }
 }

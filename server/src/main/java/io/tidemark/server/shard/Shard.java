@@ -7,36 +7,75 @@ import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.Network;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/**
- * One event loop with its outgoing connections. Used only on that loop.
- *
- * @param client for requests to any node, this one included
- */
-public record Shard(EventLoop eventLoop, Map<Integer, PeerLink> links, AsyncClient client, SplittableRandom random) {
+/** One event loop with its outgoing connections. Used only on that loop. */
+public final class Shard {
   /** Begins the actor of every command that a node issues itself. */
   public static final String NODE_ACTOR_PREFIX = "node:";
 
-  public static Shard create(NodeConfig config, NodeEnvironment environment, int lane, EventLoop eventLoop) {
-    Map<Integer, PeerLink> links = new TreeMap<>();
-    for (NodeInfo node : config.nodes()) {
-      var hello = new PeerMessage.Hello(config.clusterId(), config.nodeId(), node.nodeId(), lane);
-      links.put(node.nodeId(), new PeerLink(environment.network(), eventLoop, config.getDialAddress(node), hello));
-    }
-    SplittableRandom random = new SplittableRandom(environment.random().nextLong());
+  private final NodeConfig config;
+  private final Network network;
+  private final NodeDirectory nodeDirectory;
+  private final int lane;
+  private final EventLoop eventLoop;
+  private final SplittableRandom random;
+  private final AsyncClient client;
+  private final Map<Integer, PeerLink> links = new HashMap<>();
+  private boolean closed;
+
+  public Shard(NodeConfig config, NodeEnvironment environment, NodeDirectory nodeDirectory, int lane,
+      EventLoop eventLoop) {
+    this.config = config;
+    this.nodeDirectory = nodeDirectory;
+    this.lane = lane;
+    this.eventLoop = eventLoop;
+    network = environment.network();
+    random = new SplittableRandom(environment.random().nextLong());
     ClientOptions options = ClientOptions.builder().rack(config.getOwnNode().rack())
         .actor(NODE_ACTOR_PREFIX + config.nodeId()).build();
-    AsyncClient client = new AsyncClient(environment.network(), eventLoop, List.of(config.getOwnNode().address()),
-        options, random.split());
-    return new Shard(eventLoop, links, client, random);
+    client = new AsyncClient(network, eventLoop, List.of(config.getOwnNode().address()), options, random.split());
   }
 
+  public EventLoop eventLoop() {
+    return eventLoop;
+  }
+
+  /** Returns a client for requests to any node, this one included. */
+  public AsyncClient client() {
+    return client;
+  }
+
+  public SplittableRandom random() {
+    return random;
+  }
+
+  public NodeDirectory nodeDirectory() {
+    return nodeDirectory;
+  }
+
+  /** Returns the link to a node, created on first use, or null if the node's address is not known yet. */
+  public @Nullable PeerLink findLink(int nodeId) {
+    PeerLink link = links.get(nodeId);
+    if (link == null && !closed && nodeDirectory.findNode(nodeId).isPresent()) {
+      link = new PeerLink(network, eventLoop, () -> nodeDirectory.findDialedNode(nodeId).map(NodeInfo::address),
+          new PeerMessage.Hello(config.clusterId(), config.nodeId(), nodeId, lane));
+      links.put(nodeId, link);
+    }
+    return link;
+  }
+
+  /** May be called from any thread. */
   public void close() {
     client.close();
-    eventLoop.execute(() -> links.values().forEach(PeerLink::close));
+    eventLoop.execute(() -> {
+      closed = true;
+      links.values().forEach(PeerLink::close);
+    });
   }
 }

@@ -82,7 +82,8 @@ class NodeConfigTest {
       disk-capacity=4                 | expected at least 1.0 MiB
       witness-directory=x/../data/w   | is under data-directory
       witness-directory=/run/w # note | trailing comment
-      peer-addresses=3@127.0.0.1:9003 | node 3 is not listed
+      seeds=127.0.0.1:9003            | set exactly one of 'nodes'
+      rack=rack-z                     | takes its rack and address from 'nodes'
       peer-addresses=127.0.0.1:9003   | not of the form ID@HOST:PORT
       """)
   void namesTheCauseOfAnInvalidSetting(String line, String expectedMessage) {

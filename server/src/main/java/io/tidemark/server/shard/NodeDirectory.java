@@ -1,0 +1,63 @@
+package io.tidemark.server.shard;
+
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.config.NodeConfig;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * The members of the cluster as far as this node knows them, and the addresses at which it reaches them. It starts with
+ * the configured nodes and then follows the metadata log. Thread-safe.
+ */
+public final class NodeDirectory {
+  private final NodeConfig config;
+  private final Map<Integer, NodeInfo> nodesById = new ConcurrentSkipListMap<>();
+
+  public NodeDirectory(NodeConfig config) {
+    this.config = config;
+    config.nodes().forEach(this::putNode);
+    nodesById.put(config.nodeId(), config.getOwnNode());
+  }
+
+  /** Returns what the node advertises. */
+  public Optional<NodeInfo> findNode(int nodeId) {
+    return Optional.ofNullable(nodesById.get(nodeId));
+  }
+
+  /** Returns every member in the order of ids. The time grows with the cluster, so this is not for the data path. */
+  public List<NodeInfo> listNodes() {
+    return List.copyOf(nodesById.values());
+  }
+
+  /** Returns what those of the nodes that are known advertise. */
+  public List<NodeInfo> listNodes(Collection<Integer> nodeIds) {
+    return nodeIds.stream().flatMap(nodeId -> findNode(nodeId).stream()).toList();
+  }
+
+  /** Returns the node under the address at which this node reaches it. */
+  public Optional<NodeInfo> findDialedNode(int nodeId) {
+    return findNode(nodeId).map(node -> node.withAddress(config.getDialAddress(node)));
+  }
+
+  /** Returns those of the nodes that are known, under the addresses at which this node reaches them. */
+  public List<NodeInfo> listDialedNodes(Collection<Integer> nodeIds) {
+    return nodeIds.stream().flatMap(nodeId -> findDialedNode(nodeId).stream()).toList();
+  }
+
+  /** Adds or updates a member. This node's own entry always comes from its configuration. */
+  public void putNode(NodeInfo node) {
+    if (node.nodeId() != config.nodeId()) {
+      nodesById.put(node.nodeId(), node);
+    }
+  }
+
+  /** Forgets a node that has left the cluster. */
+  public void removeNode(int nodeId) {
+    if (nodeId != config.nodeId()) {
+      nodesById.remove(nodeId);
+    }
+  }
+}
