@@ -18,7 +18,8 @@ public final class BatchCursor {
   private final List<Chunk> chunks;
   private int nextChunkIndex;
   private @Nullable RecordCursor cursor;
-  /** A second view of the current chunk, whose position and limit may be changed. */
+  private @Nullable ByteBuffer viewedBuffer;
+  /** A second view of {@code viewedBuffer}, whose position and limit may be changed. */
   private @Nullable ByteBuffer view;
   private long chunkEndOffset;
   private long offset;
@@ -34,13 +35,16 @@ public final class BatchCursor {
     if (cursor != null && ++offset < chunkEndOffset) {
       return fence(cursor.advance());
     }
-    cursor = null;
-    view = null;
     if (nextChunkIndex == chunks.size()) {
+      cursor = null;
       return false;
     }
     Chunk chunk = chunks.get(nextChunkIndex++);
-    cursor = new RecordCursor(chunk.batches().nioBuffer());
+    if (cursor == null) {
+      cursor = new RecordCursor(chunk.batches().nioBuffer());
+    } else {
+      cursor.reset(chunk.batches().nioBuffer());
+    }
     offset = chunk.fromOffset();
     chunkEndOffset = chunk.toOffset();
     boolean found;
@@ -101,8 +105,10 @@ public final class BatchCursor {
   /** Adds {@code length} bytes from {@code index} of the value to {@code checksum}. */
   public void updateChecksum(CRC32C checksum, int index, int length) {
     int start = locateValue(index, length);
-    if (view == null) {
-      view = getRecord().getBuffer().duplicate();
+    ByteBuffer records = getRecord().getBuffer();
+    if (view == null || !isSameBuffer(records, viewedBuffer)) {
+      viewedBuffer = records;
+      view = records.duplicate();
     }
     checksum.update(view.limit(start + length).position(start));
     Reference.reachabilityFence(batch);
@@ -115,6 +121,11 @@ public final class BatchCursor {
         record.copyHeaders());
     Reference.reachabilityFence(batch);
     return copy;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // ByteBuffer.equals compares the content.
+  private static boolean isSameBuffer(ByteBuffer first, @Nullable ByteBuffer second) {
+    return first == second;
   }
 
   private RecordCursor getRecord() {

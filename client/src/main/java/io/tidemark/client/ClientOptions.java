@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.record.Compression;
 import io.tidemark.transport.Network;
 import java.time.Duration;
 import java.util.Optional;
@@ -23,6 +24,7 @@ public final class ClientOptions {
   private final int appendBufferBytes;
   private final int batchBytes;
   private final int batchesInFlight;
+  private final Compression compression;
   private final int readWindowBytes;
   private final @Nullable Network network;
 
@@ -34,6 +36,7 @@ public final class ClientOptions {
     appendBufferBytes = builder.appendBufferBytes;
     batchBytes = builder.batchBytes;
     batchesInFlight = builder.batchesInFlight;
+    compression = builder.compression;
     readWindowBytes = builder.readWindowBytes;
     network = builder.network;
   }
@@ -78,6 +81,11 @@ public final class ClientOptions {
     return batchesInFlight;
   }
 
+  /** See {@link Builder#compression}. */
+  public Compression getCompression() {
+    return compression;
+  }
+
   /** See {@link Builder#readWindowBytes}. */
   public int getReadWindowBytes() {
     return readWindowBytes;
@@ -97,6 +105,7 @@ public final class ClientOptions {
     private int appendBufferBytes = 32 << 20;
     private int batchBytes = 512 << 10;
     private int batchesInFlight = 1;
+    private Compression compression = Compression.NONE;
     private int readWindowBytes = 8 << 20;
     private @Nullable Network network;
 
@@ -141,6 +150,16 @@ public final class ClientOptions {
     /** Sets the unanswered batches per session at which only full batches are still sent. Default: 1. */
     public Builder batchesInFlight(int value) {
       batchesInFlight = checkRange("batchesInFlight", value, 1, Limits.SESSION_WINDOW_BATCHES);
+      return this;
+    }
+
+    /**
+     * Sets how batches are compressed. They are stored and sent to readers in that form. Default: none, because every
+     * reader then pays for decompression; choose LZ4 or ZSTD for text when disk or network bandwidth is the limit
+     * (journal/39-compression.md).
+     */
+    public Builder compression(Compression value) {
+      compression = value;
       return this;
     }
 

@@ -123,7 +123,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       if (batch == null) {
         return;
       }
-      batch.seal();
+      batch.seal(context.options.getCompression());
       window.addLast(batch);
       sendBatch(batch, leader);
     }

@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.client.AppendException;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.record.Compression;
 import io.tidemark.protocol.record.Header;
 import io.tidemark.protocol.record.RecordBatchBuilder;
+import io.tidemark.protocol.record.RecordBatches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +33,7 @@ final class PendingBatch {
   private final ByteBuf buffer;
   private final RecordBatchBuilder builder;
   private final List<CompletableFuture<Long>> futures = new ArrayList<>();
+  private int uncompressedBytes;
   private long firstNumber = LogRequest.NO_NUMBER;
   private long lastNumber = LogRequest.NO_NUMBER;
 
@@ -39,11 +42,13 @@ final class PendingBatch {
     this.creationNanos = creationNanos;
     this.buffer = buffer;
     builder = new RecordBatchBuilder(buffer);
+    uncompressedBytes = builder.getSize();
   }
 
   CompletableFuture<Long> addRecord(long number, long timestampMillis, byte @Nullable [] key, byte @Nullable [] value,
       List<Header> headers) {
     builder.addRecord(timestampMillis, key, value, headers);
+    uncompressedBytes = builder.getSize();
     if (number != LogRequest.NO_NUMBER) {
       firstNumber = firstNumber == LogRequest.NO_NUMBER ? number : firstNumber;
       lastNumber = number;
@@ -53,8 +58,9 @@ final class PendingBatch {
     return future;
   }
 
+  /** Returns the size before compression. */
   int getSize() {
-    return builder.getSize();
+    return uncompressedBytes;
   }
 
   int getRecordCount() {
@@ -69,8 +75,8 @@ final class PendingBatch {
     return baseOffset != NOT_ACKNOWLEDGED;
   }
 
-  void seal() {
-    builder.finishBatch();
+  void seal(Compression compression) {
+    RecordBatches.compressBatch(builder.finishBatch(), 0, compression);
   }
 
   LogRequest.Append createRequest(long logId, long sessionId) {

@@ -1,7 +1,6 @@
 package io.tidemark.protocol.record;
 
 import io.netty.buffer.ByteBuf;
-import io.tidemark.protocol.Checksums;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,14 +60,12 @@ public final class RecordBatchBuilder {
 
   /** Completes the header and returns the buffer. The batch must hold at least one record. */
   public ByteBuf finishBatch() {
-    buffer.setInt(startIndex + RecordBatches.LENGTH_INDEX, getSize() - RecordBatches.LENGTH_END_INDEX);
     buffer.setInt(startIndex + RecordBatches.LAST_OFFSET_DELTA_INDEX, recordCount - 1);
     buffer.setLong(startIndex + RecordBatches.BASE_TIMESTAMP_INDEX, baseTimestamp);
     buffer.setLong(startIndex + RecordBatches.MAX_TIMESTAMP_INDEX, maxTimestamp);
     buffer.setInt(startIndex + RecordBatches.RECORD_COUNT_INDEX, recordCount);
-    int checkedIndex = startIndex + RecordBatches.ATTRIBUTES_INDEX;
-    int crc = Checksums.computeCrc(buffer, checkedIndex, buffer.writerIndex() - checkedIndex);
-    return buffer.setInt(startIndex + RecordBatches.CRC_INDEX, crc);
+    RecordBatches.setLengthAndChecksum(buffer, startIndex);
+    return buffer;
   }
 
   private static long computeHeaderBytes(List<Header> headers) {

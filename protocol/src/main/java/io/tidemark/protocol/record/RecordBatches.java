@@ -1,9 +1,13 @@
 package io.tidemark.protocol.record;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 
 /**
  * The header of a record batch. Each method takes the index at which the batch starts. The producer's checksum covers
@@ -47,6 +51,38 @@ public final class RecordBatches {
     return getBaseOffset(buffer, index) + getRecordCount(buffer, index);
   }
 
+  /** Returns how the batch's records are compressed. */
+  public static Compression getCompression(ByteBuf buffer, int index) {
+    return Compression.fromAttributes(buffer.getShort(index + ATTRIBUTES_INDEX));
+  }
+
+  /** Compresses the uncompressed batch that ends at the writer index, in place, unless that would not shrink it. */
+  public static void compressBatch(ByteBuf buffer, int index, Compression compression) {
+    if (compression == Compression.NONE) {
+      return;
+    }
+    int recordsIndex = index + HEADER_BYTES;
+    byte[] records = ByteBufUtil.getBytes(buffer, recordsIndex, buffer.writerIndex() - recordsIndex);
+    ByteBuffer compressed;
+    try {
+      compressed = compression.getCodec().compress(records);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot compress " + records.length + " bytes with " + compression, e);
+    }
+    if (compressed.remaining() < records.length) {
+      buffer.writerIndex(recordsIndex).writeBytes(compressed);
+      buffer.setShort(index + ATTRIBUTES_INDEX, compression.toAttributes());
+      setLengthAndChecksum(buffer, index);
+    }
+  }
+
+  /** Completes the batch that ends at the writer index. */
+  static void setLengthAndChecksum(ByteBuf buffer, int index) {
+    int size = buffer.writerIndex() - index;
+    buffer.setInt(index + LENGTH_INDEX, size - LENGTH_END_INDEX);
+    buffer.setInt(index + CRC_INDEX, Checksums.computeCrc(buffer, index + ATTRIBUTES_INDEX, size - ATTRIBUTES_INDEX));
+  }
+
   /**
    * Checks that a whole batch with a matching checksum starts at {@code index}, and returns its size.
    *
@@ -69,7 +105,8 @@ public final class RecordBatches {
   }
 
   /**
-   * Checks that the readable bytes are exactly one batch that every reader can decode.
+   * Checks that the readable bytes are exactly one batch that every reader can decode. A compressed batch is
+   * decompressed for this, and must not exceed {@link Limits#MAX_BATCH_BYTES} in either form.
    *
    * @return the largest {@link RecordCursor#getContentBytes()} of its records
    * @throws MalformedDataException otherwise
@@ -83,10 +120,9 @@ public final class RecordBatches {
     }
     int recordCount = getRecordCount(buffer, index);
     int lastOffsetDelta = buffer.getInt(index + LAST_OFFSET_DELTA_INDEX);
-    short attributes = buffer.getShort(index + ATTRIBUTES_INDEX);
-    if (recordCount < 1 || lastOffsetDelta != recordCount - 1 || attributes != 0) {
-      throw new MalformedDataException("record batch has recordCount=" + recordCount + ", lastOffsetDelta="
-          + lastOffsetDelta + " and attributes=" + attributes + "; expected n >= 1, n - 1 and 0");
+    if (recordCount < 1 || lastOffsetDelta != recordCount - 1) {
+      throw new MalformedDataException("record batch has recordCount=" + recordCount + " and lastOffsetDelta="
+          + lastOffsetDelta + "; expected n >= 1 and n - 1");
     }
     int largestContentBytes = 0;
     long largestTimestamp = Long.MIN_VALUE;

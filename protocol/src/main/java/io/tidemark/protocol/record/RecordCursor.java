@@ -10,14 +10,19 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Steps through the records of consecutive batches without copying or allocating. It checks the structure of every
- * record, but not the checksums. Not thread-safe.
+ * Steps through the records of consecutive batches without copying or allocating per record. A compressed batch is
+ * decompressed into an array that the cursor reuses. It checks the structure of every record, but not the checksums.
+ * Not thread-safe.
  */
 public final class RecordCursor {
   private static final int MAX_VARINT_BYTES = 5;
   private static final int MAX_VARLONG_BYTES = 10;
 
-  private final ByteBuffer buffer;
+  private @Nullable DecompressionBuffer decompressionBuffer;
+  private ByteBuffer batches;
+  private int nextBatchIndex;
+  /** The records of the current batch: {@code batches} itself, or their decompressed form. */
+  private ByteBuffer buffer;
   private int position;
   private int batchEnd;
   private int recordEnd;
@@ -36,9 +41,17 @@ public final class RecordCursor {
 
   /** Creates a cursor before the first record between the position and the limit of {@code batches}. */
   public RecordCursor(ByteBuffer batches) {
+    this.batches = batches;
     buffer = batches;
-    batchEnd = batches.position();
+    nextBatchIndex = batches.position();
+  }
+
+  /** Moves before the first record of {@code nextBatches}, and keeps the array for decompression. */
+  public void reset(ByteBuffer nextBatches) {
+    batches = nextBatches;
+    nextBatchIndex = nextBatches.position();
     recordEnd = batchEnd;
+    nextRecordIndex = recordCount;
   }
 
   /**
@@ -50,7 +63,7 @@ public final class RecordCursor {
     position = recordEnd;
     if (nextRecordIndex == recordCount) {
       checkFormat(position == batchEnd, "bytes follow the last record");
-      if (position == buffer.limit()) {
+      if (nextBatchIndex == batches.limit()) {
         return false;
       }
       readBatchHeader();
@@ -68,7 +81,7 @@ public final class RecordCursor {
     return timestamp;
   }
 
-  /** Returns the buffer to which the key and value indexes refer. */
+  /** Returns the buffer to which the key and value indexes refer. It may differ from batch to batch. */
   public ByteBuffer getBuffer() {
     return buffer;
   }
@@ -118,16 +131,34 @@ public final class RecordCursor {
   }
 
   private void readBatchHeader() {
-    checkFormat(buffer.limit() - position >= RecordBatches.HEADER_BYTES, "the batch header is truncated");
-    long size = (long) buffer.getInt(position + RecordBatches.LENGTH_INDEX) + RecordBatches.LENGTH_END_INDEX;
-    checkFormat(size >= RecordBatches.HEADER_BYTES && size <= buffer.limit() - position, "the batch is truncated");
-    baseOffset = buffer.getLong(position);
-    baseTimestamp = buffer.getLong(position + RecordBatches.BASE_TIMESTAMP_INDEX);
-    recordCount = buffer.getInt(position + RecordBatches.RECORD_COUNT_INDEX);
+    int start = nextBatchIndex;
+    checkFormat(batches.limit() - start >= RecordBatches.HEADER_BYTES, "the batch header is truncated");
+    long size = (long) batches.getInt(start + RecordBatches.LENGTH_INDEX) + RecordBatches.LENGTH_END_INDEX;
+    checkFormat(size >= RecordBatches.HEADER_BYTES && size <= batches.limit() - start, "the batch is truncated");
+    baseOffset = batches.getLong(start);
+    baseTimestamp = batches.getLong(start + RecordBatches.BASE_TIMESTAMP_INDEX);
+    recordCount = batches.getInt(start + RecordBatches.RECORD_COUNT_INDEX);
     checkFormat(recordCount > 0, "the batch is empty");
     nextRecordIndex = 0;
-    batchEnd = position + (int) size;
-    position += RecordBatches.HEADER_BYTES;
+    nextBatchIndex = start + (int) size;
+    buffer = batches;
+    position = start + RecordBatches.HEADER_BYTES;
+    batchEnd = nextBatchIndex;
+    short attributes = batches.getShort(start + RecordBatches.ATTRIBUTES_INDEX);
+    if (attributes != 0) {
+      decompressRecords(Compression.fromAttributes(attributes));
+    }
+  }
+
+  private void decompressRecords(Compression compression) {
+    if (decompressionBuffer == null) {
+      decompressionBuffer = new DecompressionBuffer();
+    }
+    byte[] compressed = new byte[batchEnd - position];
+    batches.get(position, compressed);
+    buffer = decompressionBuffer.decompress(compression, compressed);
+    position = 0;
+    batchEnd = buffer.limit();
   }
 
   private void readRecord() {

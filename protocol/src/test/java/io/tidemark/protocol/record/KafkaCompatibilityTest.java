@@ -61,7 +61,7 @@ class KafkaCompatibilityTest {
     assertThat(readWithKafka(batch)).isEqualTo(TestRecord.readRecords(batch.nioBuffer()));
   }
 
-  private static List<TestRecord> readWithKafka(ByteBuf batch) {
+  static List<TestRecord> readWithKafka(ByteBuf batch) {
     RecordBatch kafkaBatch = MemoryRecords.readableRecords(batch.nioBuffer()).firstBatch();
     kafkaBatch.ensureValid();
     List<TestRecord> records = new ArrayList<>();
@@ -74,7 +74,7 @@ class KafkaCompatibilityTest {
     return records;
   }
 
-  private static SimpleRecord convertToKafka(TestRecord record) {
+  static SimpleRecord convertToKafka(TestRecord record) {
     return new SimpleRecord(record.timestamp(), record.key(), record.value(), record.headers().stream()
         .map(header -> new RecordHeader(header.name(), header.value())).toArray(RecordHeader[]::new));
   }

@@ -101,11 +101,11 @@ class RecordBatchTest {
   }
 
   @Test
-  void rejectsAnythingButOneUncompressedBatchWithRecords() {
+  void rejectsAnythingButOneNonTransactionalBatchWithRecords() {
     assertRejected(TestRecord.buildBatch(List.of()), "recordCount=0");
     assertRejected(TestRecord.appendBatch(TestRecord.buildBatch(List.of(RECORD)), List.of(RECORD)), "one record batch");
     assertRejected(TestRecord.updateChecksum(
-        TestRecord.buildBatch(List.of(RECORD)).setShort(RecordBatches.ATTRIBUTES_INDEX, 1)), "attributes=1");
+        TestRecord.buildBatch(List.of(RECORD)).setShort(RecordBatches.ATTRIBUTES_INDEX, 16)), "attributes=16");
   }
 
   @Test
