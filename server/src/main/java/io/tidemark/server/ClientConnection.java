@@ -59,6 +59,9 @@ final class ClientConnection implements ConnectionListener {
         } else if (request instanceof LogRequest.Append append) {
           moveToIngestLoop(connection, append.logId());
           submitAppend(replica, append, payload, responder);
+        } else if (request instanceof LogRequest.Produce(long logId)) {
+          moveToIngestLoop(connection, logId);
+          ProducerBatches.submitBatch(replica, logId, payload, responder);
         } else if (request instanceof LogRequest.Subscribe subscribe) {
           openSubscription(replica, connection, requestId, subscribe);
         } else {
@@ -85,6 +88,10 @@ final class ClientConnection implements ConnectionListener {
   }
 
   private static void submitAppend(LogReplica replica, LogRequest.Append append, ByteBuf batch, Responder responder) {
+    if (append.sessionId() < 0) {
+      responder.respond(Failure.of(ErrorCode.INVALID_ARGUMENT, "sessionId=" + append.sessionId() + " is negative"));
+      return;
+    }
     int largestRecordBytes;
     try {
       largestRecordBytes = RecordBatches.validateBatch(batch);

@@ -22,6 +22,11 @@ public interface Connection {
     send(requestId, message, List.of());
   }
 
+  /** Like {@link #send}, but adds no framing. Only for a connection that has a {@link RawFrameListener}. */
+  default void sendBytes(List<ByteBuf> bytes) {
+    throw new UnsupportedOperationException(getClass().getSimpleName() + " carries only native frames");
+  }
+
   /** Returns the bytes passed to {@link #send} that the operating system has not yet accepted. */
   long getQueuedBytes();
 

@@ -6,6 +6,7 @@ import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.retention.RetentionState;
+import io.tidemark.core.session.ProducerTable;
 import io.tidemark.core.session.SessionTable;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
@@ -176,6 +177,10 @@ final class Sequencer {
     if (batch.largestRecordBytes() > maxRecordBytes) {
       return Failure.of(ErrorCode.RECORD_TOO_LARGE, "a record of " + batch.largestRecordBytes()
           + " bytes exceeds max-record-bytes=" + maxRecordBytes + "; split it, or raise the setting with 'log update'");
+    }
+    if (batch.append().sessionId() == ProducerTable.NO_SESSION && !retention.getSettings().allowNonIdempotent()) {
+      return Failure.of(ErrorCode.INVALID_ARGUMENT, "the producer is not idempotent, so its retries would be stored "
+          + "twice; set enable.idempotence=true and acks=all in it, or allow-non-idempotent=true on the log");
     }
     if (retention.isDeleted()) {
       return Failure.of(ErrorCode.UNKNOWN_LOG, "log " + batch.append().logId() + " was deleted");

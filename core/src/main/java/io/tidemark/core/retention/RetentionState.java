@@ -155,6 +155,16 @@ public final class RetentionState {
             && data.snapshots.findSnapshot(id).isEmpty() && data.snapshots.findUpload(id).isEmpty());
   }
 
+  /** Returns the {@link Response.StartPoint} of a consumer, which need not exist, or the {@link Failure}. */
+  public Response findStart(String consumerName, LogExtent extent) {
+    if (data.deleted) {
+      return createDeletedFailure();
+    }
+    Optional<ConsumerRecord> consumer = Optional.ofNullable(data.consumers.get(consumerName));
+    return new Response.StartPoint(consumer.map(found -> found.toInfo(extent, data.originTimeMillis)), data.floorOffset,
+        data.snapshots.findRestorable(consumer.map(ConsumerRecord::snapshotKind).orElse("")));
+  }
+
   /**
    * Returns why a reader may not read at {@code offset}, if it may not.
    *

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sessions of a log. A session's id is the index of the entry that opened it, so an id is never reused and an
  * unknown one is refused. The current session of each name is kept forever. Anonymous and replaced sessions expire by
- * count, least recently used first, and never by time.
+ * count, least recently used first, and never by time. Negative ids belong to {@link ProducerTable}.
  */
 public final class SessionTable {
   static final int MAX_EXPIRABLE_SESSIONS = 4096;
@@ -27,21 +27,24 @@ public final class SessionTable {
 
   private static final Codec<Image> CODEC = Codec.of(Image.class);
 
-  private record Image(List<Session.Image> sessions) {}
+  private record Image(List<Session.Image> sessions, ProducerTable.Image producers) {}
 
   /** In the order of opening, which makes the encoding the same on every replica. */
   private final Map<Long, Session> sessionsById = new LinkedHashMap<>();
   private final Map<Long, Session> sessionsByToken = new HashMap<>();
   private final Map<String, Session> sessionsByName = new HashMap<>();
+  private final ProducerTable producers = new ProducerTable();
 
   public static SessionTable decode(byte[] encoded) {
     SessionTable table = new SessionTable();
-    CODEC.decode(encoded).sessions().forEach(image -> table.addSession(new Session(image)));
+    Image image = CODEC.decode(encoded);
+    image.sessions().forEach(session -> table.addSession(new Session(session)));
+    table.producers.restoreImage(image.producers());
     return table;
   }
 
   public byte[] encode() {
-    return CODEC.encode(new Image(sessionsById.values().stream().map(Session::toImage).toList()));
+    return CODEC.encode(new Image(sessionsById.values().stream().map(Session::toImage).toList(), producers.toImage()));
   }
 
   /** Applies the command of {@code entry}. {@code maxRecordBytes} only goes into the response. */
@@ -54,6 +57,9 @@ public final class SessionTable {
 
   /** Returns the answer to a batch that must not be stored, or null if it is the next one of its session. */
   public @Nullable Response checkBatch(LogRequest.Append append) {
+    if (append.sessionId() < 0) {
+      return producers.checkBatch(append);
+    }
     Session session = sessionsById.get(append.sessionId());
     if (session == null) {
       return Failure.of(ErrorCode.SESSION_EXPIRED, "session " + append.sessionId() + " is closed or has expired: a log"
@@ -65,6 +71,10 @@ public final class SessionTable {
 
   /** Records a batch that passed {@link #checkBatch}. */
   public void recordBatch(long sessionId, long sequence, long lastNumber, long baseOffset) {
+    if (sessionId < 0) {
+      producers.recordBatch(sessionId, sequence, lastNumber, baseOffset);
+      return;
+    }
     Objects.requireNonNull(sessionsById.get(sessionId), "a stored batch belongs to no session").recordBatch(sequence,
         lastNumber, baseOffset);
   }
@@ -91,7 +101,9 @@ public final class SessionTable {
 
   private Response closeSession(long sessionId) {
     Session session = sessionsById.get(sessionId);
-    if (session != null && isExpirable(session)) {
+    if (sessionId < 0) {
+      producers.closeSession(sessionId);
+    } else if (session != null && isExpirable(session)) {
       removeSession(session);
     } else if (session != null) {
       session.fence();

@@ -30,6 +30,12 @@ public sealed interface LogRequest extends Message {
   record Append(long logId, long sessionId, long sequence, long firstNumber, long lastNumber) implements LogRequest {}
 
   /**
+   * Like {@link Append}, for a batch whose own header names a Kafka producer and its sequence.
+   */
+  @WireTag(95)
+  record Produce(long logId) implements LogRequest {}
+
+  /**
    * Commits a command through the leader.
    *
    * @param token a random number; a retry with the same nonzero token gets the response of the first attempt

@@ -47,6 +47,10 @@ public sealed interface Query {
   @WireTag(16)
   record ExplainRetention() implements RetentionQuery {}
 
+  /** Answered with {@link Response.StartPoint}. {@code consumerName} may be empty or unknown. */
+  @WireTag(95)
+  record FindStart(String consumerName) implements RetentionQuery {}
+
   /** Answered with {@link Response.Usage}. */
   @WireTag(17)
   record GetUsage() implements RetentionQuery {}

@@ -13,7 +13,7 @@ import java.util.Optional;
 
 /** A node's answer. It repeats the request id of the frame that it answers. */
 public sealed interface Response extends Message
-    permits Failure, Response.SnapshotFlushed, Response.Usage, Response.SpaceReserved,
+    permits Failure, Response.StartPoint, Response.SnapshotFlushed, Response.Usage, Response.SpaceReserved,
     Response.Done, Response.ClusterDescription,
     Response.LogLocation, Response.LogList, Response.Appended, Response.SessionOpened, Response.Subscribed,
     Response.Records, Response.ReplicaReport, Response.Offsets, Response.OffsetFound, Response.Settings,
@@ -94,6 +94,12 @@ public sealed interface Response extends Message
   @WireTag(115)
   record Eviction(ConsumerInfo consumer, long decisionId, long safeLimitOffset, long releasedBytes,
       Optional<SnapshotInfo> snapshot) implements Response {}
+
+  /** Where a reader can begin: at the consumer's checkpoint, at the floor, or at the snapshot that suits it. */
+  @WireTag(96)
+  record StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot)
+      implements
+        Response {}
 
   @WireTag(116)
   record UploadOpened(long snapshotId) implements Response {}

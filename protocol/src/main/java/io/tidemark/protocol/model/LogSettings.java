@@ -18,10 +18,13 @@ import java.util.function.Function;
  * @param retainBytes the size above which the log is cut
  * @param snapshotKinds kinds of which a snapshot must cover the floor, in addition to those of the consumers
  * @param snapshotsPerKind the number of newest snapshots of each kind that are kept
+ * @param allowNonIdempotent whether Kafka producers without idempotence may append. It is off because their retries are
+ *        stored twice; turn it on for a log whose readers tolerate duplicates. See journal/63-kafka-listener.md
  */
 public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, int maxRecordBytes,
-    SnapshotPolicy snapshotPolicy, List<String> snapshotKinds, int snapshotsPerKind) {
-  public static final LogSettings DEFAULTS = new LogSettings(0, 0, 0, 1 << 20, SnapshotPolicy.REQUIRED, List.of(), 3);
+    SnapshotPolicy snapshotPolicy, List<String> snapshotKinds, int snapshotsPerKind, boolean allowNonIdempotent) {
+  public static final LogSettings DEFAULTS =
+      new LogSettings(0, 0, 0, 1 << 20, SnapshotPolicy.REQUIRED, List.of(), 3, false);
 
   private static final long MIN_LOG_BYTES = 1 << 20;
   private static final long MIN_SEGMENT_BYTES = 4 << 10;
@@ -58,7 +61,8 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
         parse(values, "max-record-bytes", text -> (int) checkRange(Units.parseSize(text), 1, Limits.MAX_RECORD_BYTES)),
         parse(values, "snapshot-policy", LogSettings::parseSnapshotPolicy),
         parse(values, "snapshot-kinds", LogSettings::parseSnapshotKinds),
-        parse(values, "snapshots-per-kind", text -> (int) checkRange(Long.parseLong(text), 1, MAX_SNAPSHOTS_PER_KIND)));
+        parse(values, "snapshots-per-kind", text -> (int) checkRange(Long.parseLong(text), 1, MAX_SNAPSHOTS_PER_KIND)),
+        parse(values, "allow-non-idempotent", LogSettings::parseBoolean));
     if (result.maxBytes > 0 && result.retainBytes > result.maxBytes) {
       throw new IllegalArgumentException(
           "retain-bytes=" + result.retainBytes + " must not exceed max-bytes=" + result.maxBytes);
@@ -76,6 +80,7 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
     values.put("snapshot-policy", snapshotPolicy.name().toLowerCase(Locale.ROOT));
     values.put("snapshot-kinds", String.join(",", snapshotKinds));
     values.put("snapshots-per-kind", Integer.toString(snapshotsPerKind));
+    values.put("allow-non-idempotent", Boolean.toString(allowNonIdempotent));
     return values;
   }
 
@@ -94,6 +99,13 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
 
   private static String formatAutoSize(long bytes) {
     return bytes == 0 ? AUTO : Long.toString(bytes);
+  }
+
+  private static boolean parseBoolean(String text) {
+    if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+      throw new IllegalArgumentException("expected 'true' or 'false'");
+    }
+    return Boolean.parseBoolean(text);
   }
 
   private static SnapshotPolicy parseSnapshotPolicy(String text) {

@@ -8,6 +8,7 @@ import io.tidemark.protocol.MalformedDataException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 
 /**
  * The header of a record batch. Each method takes the index at which the batch starts. The producer's checksum covers
@@ -112,6 +113,11 @@ public final class RecordBatches {
    * @throws MalformedDataException otherwise
    */
   public static int validateBatch(ByteBuf buffer) {
+    return validateBatch(buffer, unused -> {});
+  }
+
+  /** Also shows each record to {@code visitor}, which saves it a second decompression. */
+  static int validateBatch(ByteBuf buffer, Consumer<RecordCursor> visitor) {
     int index = buffer.readerIndex();
     int size = verifyChecksum(buffer, index);
     if (size != buffer.readableBytes() || size > Limits.MAX_BATCH_BYTES) {
@@ -128,6 +134,7 @@ public final class RecordBatches {
     long largestTimestamp = Long.MIN_VALUE;
     for (RecordCursor cursor = new RecordCursor(buffer.nioBuffer()); cursor.advance();) {
       largestContentBytes = Math.max(largestContentBytes, cursor.getContentBytes());
+      visitor.accept(cursor);
       largestTimestamp = Math.max(largestTimestamp, cursor.getTimestamp());
     }
     long maxTimestamp = buffer.getLong(index + MAX_TIMESTAMP_INDEX);

@@ -104,6 +104,11 @@ public final class RecordCursor {
     return valueLength;
   }
 
+  /** Returns the index that follows the record's last header. */
+  int getEndIndex() {
+    return recordEnd;
+  }
+
   /** Returns the size that the setting {@code max-record-bytes} limits: key, value and encoded headers. */
   public int getContentBytes() {
     return Math.max(keyLength, 0) + Math.max(valueLength, 0) + recordEnd - headersIndex;

@@ -104,6 +104,7 @@ public final class RetentionService implements ReplicaService {
       case Query.ListSnapshots _ -> responder.respond(new Response.SnapshotList(state.getSnapshots().listSnapshots()));
       case Query.PreviewEviction preview -> responder.respond(explainer.previewEviction(preview.name()));
       case Query.ExplainRetention _ -> responder.respond(new Response.Explanation(explainer.explainRetention()));
+      case Query.FindStart find -> responder.respond(state.findStart(find.consumerName(), replica.getExtent()));
       case Query.GetUsage _ -> responder.respond(explainer.describeUsage());
       case Query.ListDecisions list -> decisions.listDecisions(list.fromId(), responder);
       case Query.FindDecision find -> decisions.findDecision(find.offset(), responder);

@@ -2,7 +2,10 @@ package io.tidemark.transport.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.codec.FrameCodec;
+import io.tidemark.transport.RawFrameListener;
+import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +28,18 @@ final class FrameDecoder {
 
   /** The received part of an incomplete frame. Its capacity never exceeds the frame's length. */
   private @Nullable ByteBuf partialFrame;
+  /** Present if frames have only a size before their content. */
+  private @Nullable IntSupplier maxRawFrameBytes;
 
   /** {@code frameConsumer} receives the buffer and the start index of each complete frame. */
   FrameDecoder(ByteBufAllocator allocator, ObjIntConsumer<ByteBuf> frameConsumer) {
     this.allocator = allocator;
     this.frameConsumer = frameConsumer;
+  }
+
+  /** Selects the framing of a {@link RawFrameListener}. Call it before the first input. */
+  void useSizePrefix(IntSupplier maxFrameBytes) {
+    maxRawFrameBytes = maxFrameBytes;
   }
 
   /** Returns a new reference to the buffer that the next socket read should append to, or null for any buffer. */
@@ -41,7 +51,7 @@ final class FrameDecoder {
   /**
    * Delivers every frame that {@code input} completes, and releases {@code input}.
    *
-   * @throws io.tidemark.protocol.MalformedDataException if a frame is invalid; the decoder is then unusable
+   * @throws MalformedDataException if a frame is invalid; the decoder is then unusable
    */
   void decodeInput(ByteBuf input) {
     try {
@@ -71,9 +81,8 @@ final class FrameDecoder {
 
   private void decodeFrameStart(ByteBuf input) {
     int index = input.readerIndex();
-    int requiredBytes = input.readableBytes() < FrameCodec.HEADER_BYTES
-        ? FrameCodec.HEADER_BYTES
-        : FrameCodec.readFrameLength(input, index);
+    int headerBytes = maxRawFrameBytes == null ? FrameCodec.HEADER_BYTES : Integer.BYTES;
+    int requiredBytes = input.readableBytes() < headerBytes ? headerBytes : readFrameLength(input, index);
     if (requiredBytes <= input.readableBytes()) {
       input.skipBytes(requiredBytes);
       frameConsumer.accept(input, index);
@@ -82,12 +91,23 @@ final class FrameDecoder {
     }
   }
 
+  private int readFrameLength(ByteBuf input, int index) {
+    if (maxRawFrameBytes == null) {
+      return FrameCodec.readFrameLength(input, index);
+    }
+    int size = input.getInt(index);
+    if (size < 0 || size > maxRawFrameBytes.getAsInt()) {
+      throw new MalformedDataException("frame size " + size + " is outside [0, " + maxRawFrameBytes.getAsInt() + "]");
+    }
+    return Integer.BYTES + size;
+  }
+
   /** Once {@code buffer} is full, delivers its frame or makes room for more of it. */
   private void advancePartialFrame(ByteBuf buffer) {
     if (buffer.isWritable()) {
       return;
     }
-    int frameLength = FrameCodec.readFrameLength(buffer, 0);
+    int frameLength = readFrameLength(buffer, 0);
     if (buffer.capacity() < frameLength) {
       int grownCapacity = Math.max(MAX_INITIAL_FRAME_BUFFER_BYTES, buffer.capacity() * GROWTH_FACTOR);
       buffer.capacity(Math.min(frameLength, grownCapacity));

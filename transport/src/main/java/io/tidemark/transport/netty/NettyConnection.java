@@ -16,6 +16,7 @@ import io.tidemark.protocol.message.Message;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.RawFrameListener;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -68,7 +69,15 @@ final class NettyConnection implements Connection {
 
   @Override
   public void send(long requestId, Message message, List<ByteBuf> payload) {
-    boolean isFirstFrame = outboundQueue.addFrame(requestId, message, payload);
+    onFrameQueued(outboundQueue.addFrame(requestId, message, payload));
+  }
+
+  @Override
+  public void sendBytes(List<ByteBuf> bytes) {
+    onFrameQueued(outboundQueue.addBytes(bytes));
+  }
+
+  private void onFrameQueued(boolean isFirstFrame) {
     if (eventLoop.inEventLoop()) {
       scheduleFlush();
     } else if (isFirstFrame) {
@@ -113,6 +122,9 @@ final class NettyConnection implements Connection {
   boolean open(Function<Connection, ConnectionListener> listenerFactory) {
     try {
       listener = listenerFactory.apply(this);
+      if (listener instanceof RawFrameListener rawListener) {
+        decoder.useSizePrefix(rawListener::getMaxFrameBytes);
+      }
     } catch (RuntimeException e) {
       handleException(e);
     }
@@ -284,6 +296,12 @@ final class NettyConnection implements Connection {
   }
 
   private void deliverFrame(ByteBuf input, int index) {
+    if (listener instanceof RawFrameListener rawListener) {
+      if (!isClosing()) {
+        rawListener.onFrame(input.slice(index + Integer.BYTES, input.getInt(index)));
+      }
+      return;
+    }
     Frame frame;
     try {
       frame = outgoing ? FrameCodec.readFrame(input, index) : FrameCodec.readRequestFrame(input, index);
@@ -301,7 +319,9 @@ final class NettyConnection implements Connection {
     String description = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     if (cause instanceof MalformedDataException) {
       LOGGER.warn("Closing the {} after a malformed frame: {}", this, description);
-      send(0, Failure.of(ErrorCode.MALFORMED_REQUEST, description));
+      if (!(listener instanceof RawFrameListener)) {
+        send(0, Failure.of(ErrorCode.MALFORMED_REQUEST, description));
+      }
     } else if (!(cause instanceof IOException)) {
       LOGGER.error("Closing the {} after an unexpected exception", this, cause);
     }

@@ -54,6 +54,21 @@ final class OutboundQueue {
     return wasEmpty;
   }
 
+  /** Appends bytes that are already framed, under the same rules as {@link #addFrame}. */
+  synchronized boolean addBytes(List<ByteBuf> bytes) {
+    if (closed) {
+      bytes.forEach(ByteBuf::release);
+      return false;
+    }
+    boolean wasEmpty = buffers.isEmpty();
+    for (ByteBuf buffer : bytes) {
+      queuedBytes.addAndGet(buffer.readableBytes());
+      buffers.add(buffer.slice());
+    }
+    headerBuffer = null;
+    return wasEmpty;
+  }
+
   /** Removes all buffers. Their bytes count as queued until they are passed to {@link #subtractQueuedBytes}. */
   synchronized List<ByteBuf> drainBuffers() {
     List<ByteBuf> drainedBuffers = buffers;
