@@ -1,7 +1,9 @@
 package io.tidemark.client;
 
+import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,4 +23,12 @@ public record LogStatus(long logId, String name, boolean confirmed, int leaderId
    * @param problem why there is no report; otherwise empty
    */
   public record Replica(NodeInfo node, Optional<ReplicaStatus> status, String problem) {}
+
+  /** Returns the newest membership that a replica reports, with the leader's view of a change if it has that one. */
+  public Optional<MembershipStatus> findMembership() {
+    return replicas.stream().flatMap(replica -> replica.status().stream())
+        .max(Comparator.<ReplicaStatus>comparingLong(status -> status.membership().membership().index())
+            .thenComparing(status -> status.nodeId() == leaderId))
+        .map(ReplicaStatus::membership);
+  }
 }

@@ -3,6 +3,7 @@ package io.tidemark.storage;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.model.Membership;
 import io.tidemark.storage.fs.FileSystem;
 import java.io.Closeable;
 import java.io.IOException;
@@ -34,12 +35,14 @@ public final class DataDirectory implements Closeable {
   record Identity(String clusterId, int nodeId) {}
 
   private final StorageContext context;
+  private final int nodeId;
   private final Path logsPath;
   private final Closeable lock;
   private final boolean wasEmpty;
   private final boolean reuseSegments;
   private final long capacityBytes;
   private final ReplicaHistory history;
+  private final Tombstones tombstones;
   private final IndexCache indexCache = new IndexCache();
 
   private DataDirectory(StorageContext context, Path root, Identity identity, Closeable lock, boolean reuseSegments)
@@ -47,6 +50,7 @@ public final class DataDirectory implements Closeable {
     FileSystem fileSystem = context.fileSystem();
     this.context = context;
     this.logsPath = root.resolve("logs");
+    this.nodeId = identity.nodeId();
     this.lock = lock;
     this.reuseSegments = reuseSegments;
     this.wasEmpty = !fileSystem.exists(root.resolve(IDENTITY_NAME));
@@ -60,7 +64,7 @@ public final class DataDirectory implements Closeable {
     }
     fileSystem.flushDirectory(root);
     FileOperations.createDirectories(fileSystem, logsPath);
-    FileOperations.recoverDirectory(fileSystem, logsPath);
+    this.tombstones = new Tombstones(fileSystem, logsPath, FileOperations.recoverDirectory(fileSystem, logsPath));
     this.history = new ReplicaHistory(fileSystem, root.resolve("highest-log-id"));
     this.capacityBytes = fileSystem.getCapacityBytes(root);
   }
@@ -136,13 +140,15 @@ public final class DataDirectory implements Closeable {
 
   /**
    * Recovers a replica. One that has no readable hard state or no usable checkpoint durably gets {@link HardState#LOST}
-   * and keeps whatever log is intact. So does a missing one, unless this directory is known never to have had it.
+   * and keeps whatever log is intact. So does a missing one, unless the log was created with a voter on this node
+   * and this directory is known never to have had it.
    */
   public ReplicaStore openReplica(LogDescriptor descriptor, Executor eventLoop, StorageListener listener)
       throws IOException {
     ReplicaDirectory replica = getReplicaDirectory(descriptor.logId());
     if (!context.fileSystem().exists(replica.path())) {
-      replica.createFiles(descriptor, history.isNew(descriptor.logId()) ? HardState.FOUNDING : HardState.LOST);
+      boolean isFounder = descriptor.membership().isFounder(nodeId) && history.isNew(descriptor.logId());
+      replica.createFiles(descriptor, isFounder ? HardState.FOUNDING : HardState.LOST);
     }
     history.recordOpening(descriptor.logId());
     RecoveredReplica recovered = replica.recoverFiles(descriptor);
@@ -155,6 +161,21 @@ public final class DataDirectory implements Closeable {
   /** Atomically and durably removes a replica. Does nothing if it is missing. */
   public void deleteReplica(long logId) throws IOException {
     getReplicaDirectory(logId).deleteFiles();
+  }
+
+  /** Atomically and durably replaces a replica, which may be missing, by a tombstone. */
+  public void retireReplica(long logId, Membership removal) throws IOException {
+    tombstones.replaceReplica(getReplicaDirectory(logId).path(), logId, removal.index());
+  }
+
+  /** Returns whether {@code descriptor} is older than the removal of this node's replica. Does not block. */
+  public boolean isRetired(LogDescriptor descriptor) {
+    return descriptor.membership().index() < tombstones.getRemovalIndex(descriptor.logId());
+  }
+
+  /** Removes the tombstone of a log that was deleted. Does nothing if there is none. */
+  public void deleteTombstone(long logId) throws IOException {
+    tombstones.deleteTombstone(logId);
   }
 
   /** Releases the lock. The caller closes the replicas first. */

@@ -66,6 +66,16 @@ final class FileOperations {
     }
   }
 
+  /** Atomically and durably removes a directory, if it exists, then frees its space. */
+  static void deleteAtomically(FileSystem fileSystem, Path directory) throws IOException {
+    Path temporary = getTemporaryPath(directory);
+    deleteRecursively(fileSystem, temporary);
+    if (fileSystem.exists(directory)) {
+      renameDurably(fileSystem, directory, temporary);
+      deleteRecursively(fileSystem, temporary);
+    }
+  }
+
   static void deleteRecursively(FileSystem fileSystem, Path path) throws IOException {
     for (String name : listChildren(fileSystem, path)) {
       deleteRecursively(fileSystem, path.resolve(name));

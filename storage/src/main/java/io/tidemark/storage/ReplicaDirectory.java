@@ -40,12 +40,7 @@ record ReplicaDirectory(StorageContext context, Path path) {
 
   /** Atomically and durably removes the replica, then frees its space. */
   void deleteFiles() throws IOException {
-    Path temporary = FileOperations.getTemporaryPath(path);
-    FileOperations.deleteRecursively(context.fileSystem(), temporary);
-    if (context.fileSystem().exists(path)) {
-      FileOperations.renameDurably(context.fileSystem(), path, temporary);
-      FileOperations.deleteRecursively(context.fileSystem(), temporary);
-    }
+    FileOperations.deleteAtomically(context.fileSystem(), path);
   }
 
   RecoveredReplica recoverFiles(LogDescriptor descriptor) throws IOException {

@@ -16,6 +16,8 @@ import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.transport.Connection;
@@ -184,7 +186,9 @@ final class ScriptedCluster implements Network {
         deliver(requestId, Response.DONE, bytes);
       } else if (message instanceof LogRequest.DescribeReplica) {
         deliver(requestId, new Response.ReplicaReport(
-            new ReplicaStatus(nodeId, 1, ReplicaStatus.State.ACTIVE, term, leaderId, 10, 10, 10, 0, 0, 0, "")), bytes);
+            new ReplicaStatus(nodeId, 1, ReplicaStatus.State.ACTIVE, term, leaderId, 10, 10, 10, 0, 0, 0, "",
+                MembershipStatus.of(Membership.createInitial(List.of(1, 2, 3))))),
+            bytes);
       } else {
         requests.add(new Request(this, requestId, message, bytes));
       }

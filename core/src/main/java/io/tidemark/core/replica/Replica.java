@@ -15,6 +15,7 @@ import io.tidemark.core.watermark.Watermarks;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.util.List;
 import java.util.Optional;
@@ -101,7 +102,8 @@ public final class Replica {
     return new ReplicaStatus(config.nodeId(), config.nonce(), raft.getState(), raft.getTerm(), raft.getLeaderId(),
         watermarks.getDurable().position().endOffset(), watermarks.getCommit().position().endOffset(),
         watermarks.getVisible().getOffset(), watermarks.getFloor().offset(), first.getEndOffset(),
-        raft.getTail().bytePosition() - first.bytePosition(), describeWait());
+        raft.getTail().bytePosition() - first.bytePosition(), describeWait(),
+        MembershipStatus.of(descriptor.membership()));
   }
 
   /** Releases all buffers and fails all open requests. */

@@ -3,6 +3,7 @@ package io.tidemark.protocol.message;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.Membership;
 import java.util.List;
 
 /** A request to one replica of a log. Each names its response; any may be answered with a {@link Failure}. */
@@ -138,4 +139,15 @@ public sealed interface LogRequest extends Message {
    */
   @WireTag(43)
   record ReserveSpace(long logId, String name, List<Integer> voters, long maxBytes) implements LogRequest {}
+
+  /**
+   * Sets the membership that the log moves to. The leader answers at once with {@link Response.MembershipReport}, and
+   * the caller repeats the request until {@link Membership#hasReached} holds for {@code epoch}.
+   *
+   * @param epoch positive; a request with a higher epoch replaces the target, and one with a lower epoch has no effect
+   */
+  @WireTag(70)
+  record ChangeMembership(long logId, long epoch, List<Integer> voters, List<Integer> readReplicas)
+      implements
+        LogRequest {}
 }

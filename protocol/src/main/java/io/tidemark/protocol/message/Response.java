@@ -4,6 +4,7 @@ import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.RetentionExplanation;
@@ -14,7 +15,7 @@ import java.util.Optional;
 /** A node's answer. It repeats the request id of the frame that it answers. */
 public sealed interface Response extends Message
     permits Failure, Response.StartPoint, Response.SnapshotFlushed, Response.Usage, Response.SpaceReserved,
-    Response.Done, Response.ClusterDescription,
+    Response.MembershipReport, Response.Done, Response.ClusterDescription,
     Response.LogLocation, Response.LogList, Response.Appended, Response.SessionOpened, Response.Subscribed,
     Response.Records, Response.ReplicaReport, Response.Offsets, Response.OffsetFound, Response.Settings,
     Response.ConsumerResult, Response.ConsumerList, Response.Eviction, Response.UploadOpened,
@@ -38,10 +39,19 @@ public sealed interface Response extends Message
   /**
    * Where a log is. An id is never reused, even if the name is.
    *
+   * @param replicas every node that hosts a replica, those that join or leave included
    * @param leaderId a hint, or 0
+   * @param readReplicaIds those of {@code replicas} that are read replicas
+   * @param placementVersion grows with every change of {@code replicas}
    */
   @WireTag(103)
-  record LogLocation(long logId, String name, List<NodeInfo> replicas, int leaderId) implements Response {}
+  record LogLocation(long logId, String name, List<NodeInfo> replicas, int leaderId, List<Integer> readReplicaIds,
+      long placementVersion) implements Response {
+    /** Locates a log whose replicas have never changed. */
+    public LogLocation(long logId, String name, List<NodeInfo> replicas, int leaderId) {
+      this(logId, name, replicas, leaderId, List.of(), 0);
+    }
+  }
 
   @WireTag(104)
   record LogList(List<LogLocation> logs) implements Response {}
@@ -137,4 +147,7 @@ public sealed interface Response extends Message
 
   @WireTag(152)
   record SpaceReserved(long budgetBytes) implements Response {}
+
+  @WireTag(170)
+  record MembershipReport(MembershipStatus status) implements Response {}
 }

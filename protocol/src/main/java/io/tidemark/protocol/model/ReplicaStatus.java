@@ -10,7 +10,7 @@ package io.tidemark.protocol.model;
  */
 public record ReplicaStatus(int nodeId, long nonce, State state, long term, int leaderId, long durableOffset,
     long commitOffset, long visibleOffset, long floorOffset, long firstStoredOffset, long usedBytes,
-    String waitingFor) {
+    String waitingFor, MembershipStatus membership) {
   /** Whether a replica counts toward quorums. */
   public enum State {
     /** Votes, counts toward commit and serves reads. */
@@ -20,6 +20,8 @@ public record ReplicaStatus(int nodeId, long nonce, State state, long term, int 
     /** Is recovering after a start with an empty or unreadable disk. */
     LOST,
     /** Is stopped after a storage error, and retries. */
-    FAILED
+    FAILED,
+    /** Is a read replica: serves reads and counts toward no quorum, so it needs no proof. */
+    READ_REPLICA
   }
 }

@@ -12,6 +12,8 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
@@ -22,6 +24,7 @@ import io.tidemark.storage.ReplicaStore;
 import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.transport.EventLoop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class LogReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogReplica.class);
   private static final long REOPEN_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long REMOVAL_CHECK_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
   private final NodeConfig config;
   private final NodeEnvironment environment;
@@ -84,7 +88,8 @@ public final class LogReplica {
     }
     ReplicaStatus.State state = failureReason.isEmpty() ? ReplicaStatus.State.RECOVERING : ReplicaStatus.State.FAILED;
     return new ReplicaStatus(config.nodeId(), 0, state, 0, 0, 0, 0, 0, 0, 0, 0,
-        failureReason.isEmpty() ? "reading its data directory" : failureReason);
+        failureReason.isEmpty() ? "reading its data directory" : failureReason,
+        MembershipStatus.of(descriptor.membership()));
   }
 
   public void submitBatch(Proposal.Batch batch) {
@@ -130,7 +135,7 @@ public final class LogReplica {
   }
 
   void start(boolean founding) {
-    eventLoop.execute(() -> openStore(founding));
+    eventLoop.execute(() -> openStore(founding && descriptor.membership().isFounder(config.nodeId())));
   }
 
   CompletableFuture<Void> stop() {
@@ -143,6 +148,20 @@ public final class LogReplica {
       }
     });
     return stopped;
+  }
+
+  /**
+   * Stops the replica and replaces its files by a tombstone. Waits while the replica reads its data directory.
+   *
+   * @param removal a committed membership without this node
+   * @return false, and the replica keeps running, if it knows that the node was added again after {@code removal}
+   */
+  public CompletableFuture<Boolean> retire(Membership removal) {
+    CompletableFuture<Boolean> isRemoved = new CompletableFuture<>();
+    eventLoop.execute(() -> checkRemoval(removal, isRemoved));
+    return isRemoved.thenCompose(removed -> removed
+        ? stop().thenApplyAsync(_ -> writeTombstone(removal), environment.storage().maintenanceExecutor())
+        : CompletableFuture.completedFuture(false));
   }
 
   void setLeaderId(int nodeId) {
@@ -185,6 +204,27 @@ public final class LogReplica {
         current.runGuarded(() -> task.accept(current));
       }
     });
+  }
+
+  private void checkRemoval(Membership removal, CompletableFuture<Boolean> isRemoved) {
+    if (run == null && failureReason.isEmpty() && !stopping) {
+      eventLoop.schedule(REMOVAL_CHECK_DELAY_NANOS, () -> checkRemoval(removal, isRemoved));
+      return;
+    }
+    Membership known = getStatus().membership().membership();
+    isRemoved.complete(!known.isNewerThan(removal) || known.getRole(config.nodeId()) == Membership.Role.NONE
+        && !descriptor.membership().isNewerThan(removal));
+  }
+
+  private boolean writeTombstone(Membership removal) {
+    try {
+      environment.witnessStores().apply(descriptor.logId()).deleteWitness();
+      dataDirectory.retireReplica(descriptor.logId(), removal);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    LOGGER.info("log {}: this node is no longer a member, and has removed its files", descriptor.name());
+    return true;
   }
 
   private void openStore(boolean founding) {
