@@ -169,6 +169,7 @@ public final class FaultSchedule {
     }
     waitFor(fault.durationNanos());
     injector.restartNode(nodeId);
+    run.measureCatchUp(nodeId);
   }
 
   private void waitFor(long durationNanos) throws InterruptedException {

@@ -85,6 +85,7 @@ public final class LoadRun implements AutoCloseable {
     ObjectNode groups = result.putObject("reader_groups");
     context.workload.readerGroups().forEach(group -> groups.set(group.name(),
         Reader.summarize(findReaders(group.name()), context.workload.getMeasuredSeconds())));
+    context.catchUps.addToResult(result);
     result.put("checkpoints", readers.stream().mapToLong(reader -> reader.checkpointCount.sum()).sum());
     result.put("snapshots", retention.getSnapshotCount());
     logs.verifyLogs(result);
@@ -150,6 +151,11 @@ public final class LoadRun implements AutoCloseable {
   /** Reads below the first log's floor, and returns the snapshot that the error names, once it is verified. */
   public Optional<SnapshotInfo> readBelowFloor() {
     return new SnapshotChecker(context, client, context.logs.getFirst()).restoreFromStart();
+  }
+
+  /** Measures in the background how fast a restarted node catches up with the first log. */
+  public void measureCatchUp(int nodeId) {
+    retentionTasks.start(() -> context.catchUps.measureReplica(client.getAdmin(), nodeId));
   }
 
   /** Records a problem outside the traffic that keeps the run from being verified. */

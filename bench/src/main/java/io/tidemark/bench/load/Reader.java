@@ -37,7 +37,7 @@ final class Reader {
     this.context = context;
     this.group = group;
     this.consumerName = consumerName;
-    client = context.createClient(rack);
+    client = context.createReaderClient(rack);
   }
 
   void setPaused(boolean value) {

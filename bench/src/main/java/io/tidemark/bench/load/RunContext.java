@@ -23,6 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class RunContext {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final int READERS_PER_LOOP = 6;
   final Workload workload;
   final LoadOptions options;
   final Workload.Snapshots snapshots;
@@ -30,10 +31,13 @@ final class RunContext {
   final Timeline timeline;
   final AppendStatistics appends;
   final Violations violations;
+  final CatchUps catchUps = new CatchUps(this);
   final List<BenchLog> logs = new CopyOnWriteArrayList<>();
 
   private final Network network = NettyNetwork.create("bench-client",
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6));
+  /** Readers have loops of their own, so that their bytes do not delay the producers' acknowledgements. */
+  private final Network readerNetwork;
   private final List<TidemarkClient> clients = new CopyOnWriteArrayList<>();
   private final Map<String, LongAdder> errorCounts = new ConcurrentHashMap<>();
   private final List<String> failures = new CopyOnWriteArrayList<>();
@@ -46,12 +50,24 @@ final class RunContext {
     timeline = new Timeline(workload.durationNanos());
     appends = new AppendStatistics(workload, timeline);
     violations = new Violations(options.notices());
+    int readerCount = workload.readerGroups().stream().mapToInt(Workload.ReaderGroup::count).sum();
+    readerNetwork = NettyNetwork.create("bench-reader",
+        Math.clamp(Math.ceilDiv(readerCount, READERS_PER_LOOP), 1, Runtime.getRuntime().availableProcessors()));
   }
 
   /** Returns a client with connections of its own. No append times out, so an outage shows as latency. */
   TidemarkClient createClient(String rack) {
+    return createClient(network, rack);
+  }
+
+  TidemarkClient createReaderClient(String rack) {
+    return createClient(readerNetwork, rack);
+  }
+
+  private TidemarkClient createClient(Network clientNetwork, String rack) {
     TidemarkClient client = TidemarkClient.connect(options.bootstrap(),
-        ClientOptions.builder().network(network).rack(rack).actor("bench").requestTimeout(options.timeout())
+        ClientOptions.builder().network(clientNetwork).rack(rack).actor("bench").compression(workload.compression())
+            .requestTimeout(options.timeout())
             .appendTimeout(options.timeout().plusNanos(workload.durationNanos())).build());
     clients.add(client);
     return client;
@@ -98,5 +114,6 @@ final class RunContext {
         .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.allOf(closing).completeOnTimeout(null, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
     network.close();
+    readerNetwork.close();
   }
 }

@@ -28,6 +28,7 @@ final class Subscription {
   private @Nullable ReadVerifier verifier;
   private @Nullable LogReader logReader;
   private @Nullable LogConsumer consumer;
+  private CatchUps.@Nullable CatchUp catchUp;
   private boolean registered;
   private long nextCheckpointNanos;
   private long checkpointOffset;
@@ -99,11 +100,17 @@ final class Subscription {
     if (Thread.interrupted()) {
       throw new InterruptedException();
     }
+    if (catchUp == null && isColdReader()) {
+      catchUp = context.catchUps.startCatchUp(reader.consumerName, Objects.requireNonNull(verifier).getNextOffset());
+    }
     RecordBatch batch = consumer != null ? consumer.poll(POLL_TIMEOUT)
         : Objects.requireNonNull(logReader).poll(POLL_TIMEOUT);
     long nowNanos = context.clock.getNanos();
     if (!batch.isEmpty()) {
       reader.processBatch(batch, Objects.requireNonNull(verifier), nowNanos);
+    }
+    if (catchUp != null) {
+      catchUp.recordProgress(batch.nextOffset());
     }
     if (consumer != null && nowNanos >= nextCheckpointNanos && batch.nextOffset() > checkpointOffset) {
       long intervalNanos = reader.group.checkpointIntervalNanos();
@@ -118,6 +125,11 @@ final class Subscription {
         }
       });
     }
+  }
+
+  private boolean isColdReader() {
+    return reader.group.startNanos() > 0 && reader.group.from() == Workload.StartPosition.EARLIEST
+        && log.equals(context.logs.getFirst());
   }
 
   private void open() {

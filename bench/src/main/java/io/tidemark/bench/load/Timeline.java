@@ -3,8 +3,10 @@ package io.tidemark.bench.load;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -32,6 +34,13 @@ public final class Timeline {
         .put("acknowledged", latencies.getTotalCount());
     line.set("ack_ms", Latencies.summarize(latencies));
     return line.put("append_to_read_max_ms", Latencies.round(maxReadLatencies.get(second) / 1e6));
+  }
+
+  /** Returns the append latencies of the seconds that overlap an interval. */
+  JsonNode summarizeAcknowledgements(long startNanos, long endNanos) {
+    return Latencies.summarize(Latencies.merge(IntStream
+        .range((int) (startNanos / SECOND_NANOS), Math.min((int) (endNanos / SECOND_NANOS) + 1, getSecondCount()))
+        .mapToObj(this::getHistogram)));
   }
 
   void recordAcknowledgement(long intendedNanos, long latencyNanos) {

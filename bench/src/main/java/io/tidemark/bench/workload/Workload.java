@@ -1,5 +1,6 @@
 package io.tidemark.bench.workload;
 
+import io.tidemark.protocol.record.Compression;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -12,8 +13,8 @@ import java.util.concurrent.TimeUnit;
  * @param diskCapacityBytes the capacity of each node of a local cluster, if the file sets it
  * @param snapshots absent if the file does not set it
  */
-public record Workload(long seed, long durationNanos, long warmupNanos, PayloadKind payload, Population logs,
-    Population producers, Population keys, List<RateStep> rateSteps, List<RecordSize> recordSizes,
+public record Workload(long seed, long durationNanos, long warmupNanos, PayloadKind payload, Compression compression,
+    Population logs, Population producers, Population keys, List<RateStep> rateSteps, List<RecordSize> recordSizes,
     List<ReaderGroup> readerGroups, Optional<Long> diskCapacityBytes, Optional<Snapshots> snapshots,
     List<Fault> faults) {
   /** The content of record values. */
@@ -74,8 +75,8 @@ public record Workload(long seed, long durationNanos, long warmupNanos, PayloadK
 
   /** Returns this workload with snapshots, so that retention runs even if the file does not set them. */
   public Workload withDefaultSnapshots() {
-    return new Workload(seed, durationNanos, warmupNanos, payload, logs, producers, keys, rateSteps, recordSizes,
-        readerGroups, diskCapacityBytes, snapshots.or(() -> Optional.of(Snapshots.DEFAULTS)), faults);
+    return new Workload(seed, durationNanos, warmupNanos, payload, compression, logs, producers, keys, rateSteps,
+        recordSizes, readerGroups, diskCapacityBytes, snapshots.or(() -> Optional.of(Snapshots.DEFAULTS)), faults);
   }
 
   public boolean hasFault(Fault.Kind kind) {

@@ -11,6 +11,7 @@ import io.tidemark.bench.workload.Workload.Snapshots;
 import io.tidemark.bench.workload.Workload.StartPosition;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.record.Compression;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -55,7 +56,7 @@ public final class WorkloadParser {
     }
     JsonFields disk = root.getObject("disk");
     Workload workload = new Workload(root.getLong("seed", 1, Long.MIN_VALUE, Long.MAX_VALUE), durationNanos,
-        warmupNanos, root.getEnum("payload", PayloadKind.RANDOM),
+        warmupNanos, root.getEnum("payload", PayloadKind.RANDOM), root.getEnum("compression", Compression.NONE),
         parsePopulation(root.getObject("logs"), 1, MAX_LOGS, 0),
         parsePopulation(root.getObject("producers"), 60, MAX_CLIENTS, 1),
         parsePopulation(root.getObject("keys"), 100_000, MAX_KEYS, 1),
