@@ -28,6 +28,7 @@ class ModuleDependencyTest {
       core      | protocol
       storage   | protocol core
       server    | protocol transport client core storage
+      api       | protocol client
       bench     | protocol transport client core storage server
       """)
   void moduleDependsOnlyOnLowerModules(String module, String allowedModules) {

@@ -1,0 +1,24 @@
+package io.tidemark.api;
+
+import io.tidemark.client.TidemarkAdmin;
+import io.tidemark.protocol.model.Decision;
+
+/** Finds out why an offset was deleted. */
+public final class DecisionLookup {
+  private DecisionLookup() {}
+
+  /**
+   * Returns the decision that deleted {@code offset}.
+   *
+   * @throws OperationFailure with the code NOT_DELETED or DECISION_EXPIRED
+   */
+  public static Decision requireDecision(TidemarkAdmin admin, String logName, long offset) {
+    // Read first: an offset below this floor without a decision can then only mean that the record has expired.
+    long floorOffset = admin.getOffsets(logName).floorOffset();
+    return admin.findDecision(logName, offset).orElseThrow(() -> offset < floorOffset
+        ? new OperationFailure("DECISION_EXPIRED", "the decision that deleted offset " + offset + " of log '" + logName
+            + "' is no longer retained; look for it in an earlier 'tidemark retention export'")
+        : new OperationFailure("NOT_DELETED",
+            "offset " + offset + " of log '" + logName + "' has not been deleted: the floor is " + floorOffset));
+  }
+}

@@ -1,0 +1,58 @@
+package io.tidemark.api;
+
+import io.tidemark.client.AppendException;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.model.MissingRange;
+import io.tidemark.protocol.model.SnapshotInfo;
+
+/** A failed operation, in the form in which users see it. */
+public class OperationFailure extends RuntimeException {
+  private final String code;
+  private final JsonObject details;
+
+  /** Creates a failure whose {@code code} appears under the JSON key {@code error}. */
+  public OperationFailure(String code, String message) {
+    this(code, message, new JsonObject());
+  }
+
+  /** Creates a failure whose JSON form also has the fields of {@code details}. */
+  public OperationFailure(String code, String message, JsonObject details) {
+    super(message);
+    this.code = code;
+    this.details = details;
+  }
+
+  /** Converts a failure of the client library. */
+  public static OperationFailure fromException(TidemarkException exception) {
+    Failure failure = exception.getFailure();
+    return new OperationFailure(failure.code().name(), failure.message(),
+        failure.missingRange().map(OperationFailure::convertMissingRange).orElseGet(JsonObject::new));
+  }
+
+  /** Converts the failure of the record at {@code lineNumber}, counted from 1, of an append's input. */
+  public static OperationFailure fromFailedLine(AppendException failure, long lineNumber) {
+    String outcome = failure.isDefinitelyAbsent() ? "No later line was stored." : "Later lines may be stored too.";
+    return new OperationFailure(failure.getCode().name(),
+        "line " + lineNumber + ": " + failure.getMessage() + ". " + outcome,
+        new JsonObject().put("line", lineNumber).put("definitely_absent", failure.isDefinitelyAbsent()));
+  }
+
+  public String getCode() {
+    return code;
+  }
+
+  public JsonObject toJson() {
+    return new JsonObject().put("error", code).put("message", getMessage()).putAll(details);
+  }
+
+  private static JsonObject convertMissingRange(MissingRange range) {
+    return new JsonObject().put("from_offset", range.fromOffset()).put("floor_offset", range.floorOffset())
+        .put("snapshot_id", range.snapshot().map(SnapshotInfo::snapshotId))
+        .put("snapshot_offset", range.snapshot().map(SnapshotInfo::offset))
+        .put("snapshot_kind", range.snapshot().map(SnapshotInfo::kind))
+        .put("snapshot_form", range.snapshot().map(SnapshotInfo::form))
+        .put("kind_matches", range.kindMatches())
+        .put("decision_id", range.decisionId() == 0 ? null : range.decisionId());
+  }
+}

@@ -1,0 +1,90 @@
+package io.tidemark.api;
+
+import io.tidemark.client.LogStatus;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.ReplicaStatus;
+import java.util.Comparator;
+import java.util.Optional;
+
+/** The JSON form of each operation's result, where it is more than {@link JsonObject#fromRecord}. */
+public final class Results {
+  /** The state of a replica that gave no report. */
+  public static final String UNREACHABLE = "unreachable";
+
+  private Results() {}
+
+  /** Returns an object whose first field is the log's name. */
+  public static JsonObject createLogResult(String logName) {
+    return new JsonObject().put("log", logName);
+  }
+
+  /** Returns the log's name, followed by the components of {@code result}. */
+  public static JsonObject convertLogResult(String logName, Record result) {
+    return createLogResult(logName).putAll(JsonObject.fromRecord(result));
+  }
+
+  public static JsonObject convertLocation(Response.LogLocation location) {
+    return createLogResult(location.name()).put("name", location.name()).put("log_id", location.logId())
+        .put("replicas", location.replicas());
+  }
+
+  public static JsonObject convertCreatedLog(Response.LogLocation location, LogSettings settings) {
+    return convertLocation(location).put("settings", settings)
+        .put("notice", findCreationNotice(location.name(), settings));
+  }
+
+  /** Returns what the creator of a log must do before it can be cut. */
+  public static Optional<String> findCreationNotice(String logName, LogSettings settings) {
+    return Optional.of("The log cannot be cut yet: no snapshot stands for its records. Publish "
+        + "snapshots with 'tidemark snapshot publish " + logName + "', or, if its readers keep no state, run "
+        + "'tidemark log update " + logName + " --set snapshot-policy=position'.")
+        .filter(_ -> settings.snapshotPolicy() == LogSettings.SnapshotPolicy.REQUIRED);
+  }
+
+  public static JsonObject convertDeletedLog(String logName) {
+    return createLogResult(logName).put("deleted", true);
+  }
+
+  public static JsonObject convertStartedTransfer(String logName) {
+    return createLogResult(logName).put("transfer_started", true);
+  }
+
+  public static JsonObject convertLogStatus(LogStatus status) {
+    return convertLogResult(status.name(), status)
+        .put("leader_id", status.leaderId() == 0 ? null : status.leaderId())
+        .put("commit_offset", status.confirmed() ? status.commitOffset() : null)
+        .put("replicas", status.replicas().stream().sorted(Comparator.comparingInt(replica -> replica.node().nodeId()))
+            .map(Results::convertReplica).toList());
+  }
+
+  public static JsonObject convertCheckpoint(String logName, String consumerName, long offset) {
+    return createLogResult(logName).put("name", consumerName).put("checkpoint_offset", offset);
+  }
+
+  public static JsonObject convertEviction(String logName, Response.Eviction eviction, boolean dryRun) {
+    return convertLogResult(logName, eviction.consumer()).put("dry_run", dryRun)
+        .put("decision_id", dryRun ? null : eviction.decisionId())
+        .put("safe_limit_offset", eviction.safeLimitOffset()).put("released_bytes", eviction.releasedBytes())
+        .put("restore_snapshot", eviction.snapshot());
+  }
+
+  public static JsonObject convertUnregistration(String logName, String consumerName) {
+    return createLogResult(logName).put("name", consumerName).put("unregistered", true);
+  }
+
+  private static JsonObject convertReplica(LogStatus.Replica replica) {
+    Optional<ReplicaStatus> status = replica.status();
+    return JsonObject.fromRecord(replica.node())
+        .put("state", status.map(report -> JsonObject.formatEnum(report.state())).orElse(UNREACHABLE))
+        .put("term", status.map(ReplicaStatus::term))
+        .put("durable_offset", status.map(ReplicaStatus::durableOffset))
+        .put("commit_offset", status.map(ReplicaStatus::commitOffset))
+        .put("visible_offset", status.map(ReplicaStatus::visibleOffset))
+        .put("floor_offset", status.map(ReplicaStatus::floorOffset))
+        .put("first_stored_offset", status.map(ReplicaStatus::firstStoredOffset))
+        .put("used_bytes", status.map(ReplicaStatus::usedBytes))
+        .put("waiting_for", status.map(ReplicaStatus::waitingFor).filter(text -> !text.isEmpty()))
+        .put("problem", Optional.of(replica.problem()).filter(text -> !text.isEmpty()));
+  }
+}

@@ -1,0 +1,68 @@
+package io.tidemark.api;
+
+import io.tidemark.client.ReadOptions;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Units;
+import io.tidemark.protocol.message.LogRequest;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the arguments that users write. Each method throws {@link IllegalArgumentException} for invalid text. */
+public final class TextArguments {
+  private TextArguments() {}
+
+  /** Parses an offset, id or count. Negative numbers have special meanings in the protocol and must not get there. */
+  public static long parseNonNegative(String text) {
+    if (!text.strip().matches("\\d{1,18}")) {
+      throw new IllegalArgumentException(Names.quote(text) + " is not a non-negative integer of at most 18 digits");
+    }
+    return Long.parseLong(text.strip());
+  }
+
+  /** Parses a node id. The protocol reads 0 as "any node". */
+  public static int parseNodeId(String text) {
+    if (!text.strip().matches("[1-9]\\d{0,8}")) {
+      throw new IllegalArgumentException(Names.quote(text) + " is not a node id; ids are integers from 1");
+    }
+    return Integer.parseInt(text.strip());
+  }
+
+  /** Parses an offset, {@code floor} or {@code end}. */
+  public static long parseStartOffset(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "floor" -> LogRequest.FROM_FLOOR;
+      case "end" -> LogRequest.FROM_END;
+      default -> parseNonNegative(text);
+    };
+  }
+
+  /** Parses an ISO 8601 time with a zone offset, or a duration that is counted back from now. */
+  public static Instant parseTime(String text) {
+    try {
+      return text.contains(":")
+          ? OffsetDateTime.parse(text.strip().replace(' ', 'T')).toInstant()
+          : Instant.now().minus(Units.parseDuration(text));
+    } catch (DateTimeParseException | IllegalArgumentException e) {
+      throw new IllegalArgumentException(Names.quote(text) + " is neither a time with a zone, such as "
+          + "2030-01-31T08:00:00Z, nor a duration before now, such as 2h", e);
+    }
+  }
+
+  /** Returns where a read starts, given at most one argument. Without any, it starts at the floor. */
+  public static ReadOptions selectReadStart(@Nullable Long fromOffset, @Nullable Instant fromTime,
+      @Nullable String consumerName) {
+    if (consumerName != null) {
+      return ReadOptions.fromCheckpoint(consumerName);
+    }
+    if (fromTime != null) {
+      return ReadOptions.fromTime(fromTime);
+    }
+    if (fromOffset == null || fromOffset == LogRequest.FROM_FLOOR) {
+      return ReadOptions.fromFloor();
+    }
+    return fromOffset == LogRequest.FROM_END ? ReadOptions.fromEnd() : ReadOptions.fromOffset(fromOffset);
+  }
+}
