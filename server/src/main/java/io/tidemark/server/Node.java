@@ -34,7 +34,7 @@ public final class Node {
     this.dataDirectory = dataDirectory;
     NodeDirectory nodeDirectory = new NodeDirectory(config);
     for (EventLoop loop : environment.network().getEventLoops()) {
-      shards.add(new Shard(config, environment, nodeDirectory, shards.size(), loop));
+      shards.add(new Shard(config, environment, nodeDirectory, loop, shards));
     }
     List<LogDescriptor> storedLogs = dataDirectory.listReplicas();
     replicas = new ReplicaManager(config, environment, dataDirectory, shards);

@@ -25,6 +25,7 @@ final class PeerReceiver implements ConnectionListener {
   private final ReplicaManager replicas;
   private final Set<Long> logIds = new LinkedHashSet<>();
   private @Nullable Long lastReceiptNanos;
+  private boolean carriesHeartbeats;
 
   PeerReceiver(PeerMessage.Hello hello, ReplicaManager replicas) {
     this.hello = hello;
@@ -37,14 +38,28 @@ final class PeerReceiver implements ConnectionListener {
 
   @Override
   public void onMessage(Connection connection, long requestId, Message message, ByteBuf payload) {
-    if (!(message instanceof PeerMessage.Consensus envelope)) {
-      throw new MalformedDataException("node " + hello.senderId() + " sent " + message.getClass().getSimpleName());
-    }
     long now = connection.getEventLoop().getNanoTime();
     if (lastReceiptNanos == null || now - lastReceiptNanos >= PeerLink.RECEIPT_INTERVAL_NANOS) {
       lastReceiptNanos = now;
       connection.send(0, Response.DONE);
     }
+    switch (message) {
+      case PeerMessage.Consensus envelope -> submitToReplica(connection, envelope, payload);
+      case PeerMessage.NodeHeartbeat heartbeat -> submitToMonitor(connection, heartbeat);
+      default ->
+          throw new MalformedDataException("node " + hello.senderId() + " sent " + message.getClass().getSimpleName());
+    }
+  }
+
+  private void submitToMonitor(Connection connection, PeerMessage.NodeHeartbeat heartbeat) {
+    if (!carriesHeartbeats && logIds.isEmpty()) {
+      connection.moveTo(replicas.getShard(0).eventLoop(), () -> true);
+    }
+    carriesHeartbeats = true;
+    replicas.getPeerMonitor().submitHeartbeat(hello.senderId(), heartbeat);
+  }
+
+  private void submitToReplica(Connection connection, PeerMessage.Consensus envelope, ByteBuf payload) {
     LogReplica replica = replicas.findReplica(envelope.logId());
     if (replica == null) {
       return;
@@ -65,6 +80,9 @@ final class PeerReceiver implements ConnectionListener {
 
   @Override
   public void onClosed(Connection connection, String reason) {
+    if (carriesHeartbeats) {
+      replicas.getPeerMonitor().submitDisconnection(hello.senderId());
+    }
     for (long logId : logIds) {
       LogReplica replica = replicas.findReplica(logId);
       if (replica != null) {

@@ -134,6 +134,17 @@ public final class Leader {
     return nextHeartbeatNanos;
   }
 
+  /** Returns whether a majority has answered the latest round, and no read, handover or deletion is in progress. */
+  boolean isSettled() {
+    return confirmedRound == round && readRequests.isEmpty() && transferTargetId == 0
+        && log.getStorage().getUndeletedBytePosition() >= log.getSegments().getFirstStart().bytePosition();
+  }
+
+  /** Makes the next heartbeats due now. */
+  void requestRound() {
+    nextHeartbeatNanos = context.getNanoTime();
+  }
+
   /** Returns whether an active majority has answered recently. */
   boolean hasQuorum() {
     return context.getNanoTime() - lastConfirmationNanos < 2 * config.electionTimeoutNanos();

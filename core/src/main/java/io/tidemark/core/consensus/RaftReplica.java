@@ -123,6 +123,17 @@ public final class RaftReplica {
     return election.findSilentPeers();
   }
 
+  /**
+   * Returns whether the replica has a leader and waits for nothing, so that its host may stop its clock. A leader's
+   * followers may still be behind.
+   */
+  public boolean isIdle() {
+    long lastIndex = log.getTail().getIndex();
+    return getWatermarks().getVisible().getIndex() == lastIndex && getWatermarks().getDurable().getIndex() == lastIndex
+        && getWatermarks().getCommit().getIndex() == lastIndex && log.getHardState().equals(log.getDurableHardState())
+        && getLeaderId() != 0 && canServeReads() && barriers.isEmpty() && (leader == null || leader.isSettled());
+  }
+
   /** Returns when {@link #drain} must run next, even without an event. */
   public long getDeadlineNanos() {
     return leader != null ? leader.getDeadlineNanos() : election.getDeadlineNanos();
@@ -168,8 +179,13 @@ public final class RaftReplica {
     }
     boolean currentTerm = envelope.term() == log.getTerm();
     switch (envelope.body()) {
-      case ConsensusMessage.PreVoteRequest request ->
-          election.onPreVoteRequest(senderId, envelope, request, hasLiveLeader());
+      case ConsensusMessage.PreVoteRequest request -> {
+        election.onPreVoteRequest(senderId, envelope, request, hasLiveLeader());
+        if (leader != null) {
+          // The sender misses heartbeats, and a leader whose clock is stopped would send none.
+          leader.requestRound();
+        }
+      }
       case ConsensusMessage.PreVoteReply reply -> election.onPreVoteReply(senderId, envelope, reply);
       case ConsensusMessage.VoteRequest request when currentTerm -> election.onVoteRequest(senderId, envelope, request);
       case ConsensusMessage.Vote vote when currentTerm -> election.onVote(senderId, envelope, vote);

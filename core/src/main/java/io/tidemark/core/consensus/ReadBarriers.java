@@ -76,6 +76,10 @@ final class ReadBarriers {
     }
   }
 
+  boolean isEmpty() {
+    return barriers.isEmpty();
+  }
+
   void failAll() {
     while (!barriers.isEmpty()) {
       barriers.removeFirst().onDone.accept(false);

@@ -1,6 +1,7 @@
 package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
+import java.util.Map;
 
 /** A one-way message between nodes. Each node sends on connections that it opened. */
 public sealed interface PeerMessage extends Message {
@@ -18,4 +19,18 @@ public sealed interface PeerMessage extends Message {
   record Consensus(long logId, long senderNonce, boolean senderActive, long term, ConsensusMessage body)
       implements
         PeerMessage {}
+
+  /**
+   * Shows that the sender's process runs. One stream of these serves all logs that two nodes share.
+   *
+   * @param nonce identifies the sender's process
+   * @param heardNonce the receiver's process if the sender currently hears it, or 0
+   * @param heardSequence acknowledges the {@code sleepTerms} of that process's heartbeats up to this one
+   * @param replyRequired whether the sender needs the receiver's heartbeats
+   * @param sleepTerms unacknowledged changes by log id: the term in which the sender leads the log and sends no
+   *        heartbeats for it, or 0 if that has ended
+   */
+  @WireTag(90)
+  record NodeHeartbeat(long nonce, long sequence, long heardNonce, long heardSequence, boolean replyRequired,
+      Map<Long, Long> sleepTerms) implements PeerMessage {}
 }

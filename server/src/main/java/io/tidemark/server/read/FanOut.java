@@ -41,6 +41,7 @@ public final class FanOut {
   private long nextPublishNanos;
   private boolean publishScheduled;
   private long lastVisibleIndex;
+  private boolean wasBehindCommit;
   /** When the visible point last advanced, or had nothing committed to advance to. */
   private long lastProgressNanos;
 
@@ -100,10 +101,12 @@ public final class FanOut {
   public void onTick() {
     long now = context.eventLoop().getNanoTime();
     long visibleIndex = raft.getWatermarks().getVisible().getIndex();
-    if (visibleIndex != lastVisibleIndex || visibleIndex == raft.getWatermarks().getCommit().getIndex()) {
+    // An idle log has no ticks, so a wait is measured from the first tick that sees it.
+    if (visibleIndex != lastVisibleIndex || !wasBehindCommit) {
       lastVisibleIndex = visibleIndex;
       lastProgressNanos = now;
     }
+    wasBehindCommit = visibleIndex != raft.getWatermarks().getCommit().getIndex();
     long staleNanos = Math.max(raft.getLeaderSilenceNanos(), now - lastProgressNanos);
     if (staleNanos > 2 * context.config().electionTimeout().toNanos()) {
       Failure failure = replica.createUnavailableFailure();
@@ -113,6 +116,11 @@ public final class FanOut {
         && now - readStartNanos.firstEntry().getValue() > context.config().leaderStallTimeout().toNanos()) {
       readStartNanos.pollFirstEntry().getKey().fail(replica.createUnavailableFailure());
     }
+  }
+
+  /** Returns whether {@link #onTick} must go on although the log is idle. */
+  public boolean hasPendingWork() {
+    return !readStartNanos.isEmpty();
   }
 
   public void close() {

@@ -54,6 +54,11 @@ final class GapService implements ReplicaService {
   }
 
   @Override
+  public boolean hasPendingWork() {
+    return !raft.canServeReads();
+  }
+
+  @Override
   public void close() {
     // The guarded executor drops the answer to an open query.
   }

@@ -11,6 +11,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.shard.ScrubScheduler;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,8 +25,7 @@ final class RepairService implements ReplicaService {
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairService.class);
   private static final int FETCH_BYTES = 4 << 20;
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
-  private static final long SCRUB_PASS_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
-  private static final int TICKS_PER_SECOND = 10;
+  private static final long MIN_SCRUB_PAUSE_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final ReplicaContext context;
   private final RaftReplica raft;
@@ -37,6 +37,8 @@ final class RepairService implements ReplicaService {
   private boolean repairing;
   private int failedFetchCount;
   private boolean scrubbing;
+  /** Set by a repair, after which the rest of the pass does not wait for turns. */
+  private boolean scrubRequested;
   private long nextScrubIndex;
   private long nextScrubNanos;
 
@@ -49,6 +51,7 @@ final class RepairService implements ReplicaService {
   }
 
   void addDamagedEntry(long index) {
+    context.requestTick();
     if (index > raft.getCommittedPrefix().index()) {
       // A peer may hold a different entry at this index. Recovery cuts the log here instead.
       restartReplica.accept("uncommitted entry " + index + " is damaged");
@@ -60,6 +63,7 @@ final class RepairService implements ReplicaService {
   }
 
   void addDamagedCheckpoint(long index) {
+    context.requestTick();
     if (pendingFetches.add(new LogRequest.FetchCheckpoint(context.descriptor().logId(), index))) {
       LOGGER.error("log {}: state checkpoint {} is damaged; fetching it from a peer", context.descriptor().name(),
           index);
@@ -86,7 +90,24 @@ final class RepairService implements ReplicaService {
   @Override
   public void onTick() {
     startRepair();
-    continueScrub();
+    if (scrubRequested) {
+      continueScrub(() -> {});
+    }
+  }
+
+  @Override
+  public void onScrubTurn(Runnable requestNextTurn) {
+    if (!raft.canServeReads()) {
+      requestNextTurn.run();
+    }
+    if (!scrubRequested && context.eventLoop().getNanoTime() - nextScrubNanos >= 0) {
+      continueScrub(requestNextTurn);
+    }
+  }
+
+  @Override
+  public boolean hasPendingWork() {
+    return !pendingFetches.isEmpty() || scrubRequested;
   }
 
   @Override
@@ -143,7 +164,7 @@ final class RepairService implements ReplicaService {
       context.store().repairEntries(entries, onDone);
       // Damage often extends further.
       nextScrubIndex = skipsEntry ? entries.getFirst().getIndex() : Math.min(nextScrubIndex, fromIndex);
-      nextScrubNanos = context.eventLoop().getNanoTime();
+      scrubRequested = true;
     } else {
       context.store().repairCheckpoint(StateCheckpoint.CODEC.decode(payload), onDone);
     }
@@ -176,21 +197,29 @@ final class RepairService implements ReplicaService {
         || (fetch instanceof LogRequest.FetchCheckpoint checkpoint && checkpoint.index() < startIndex);
   }
 
-  private void continueScrub() {
-    long bytesPerTick = Math.min(context.config().scrubBytesPerSecond() / TICKS_PER_SECOND, Integer.MAX_VALUE);
+  private void continueScrub(Runnable requestNextTurn) {
+    long stepBytes = Math.min(context.config().scrubBytesPerSecond() / ScrubScheduler.TURNS_PER_SECOND,
+        Integer.MAX_VALUE);
     long fromIndex = Math.max(nextScrubIndex, raft.getSegments().getFirstStart().getIndex() + 1);
     long maxIndex = getLastSealedIndex();
-    if (scrubbing || bytesPerTick == 0 || fromIndex > maxIndex
-        || context.eventLoop().getNanoTime() - nextScrubNanos < 0) {
+    if (scrubbing) {
+      return;
+    }
+    if (stepBytes == 0 || fromIndex > maxIndex) {
+      nextScrubIndex = 0;
+      scrubRequested = false;
       return;
     }
     scrubbing = true;
-    context.store().scrub(fromIndex, maxIndex, (int) bytesPerTick, nextIndex -> {
+    context.store().scrub(fromIndex, maxIndex, (int) stepBytes, nextIndex -> {
       scrubbing = false;
       nextScrubIndex = nextIndex;
       if (nextIndex > maxIndex) {
         nextScrubIndex = 0;
-        nextScrubNanos = context.eventLoop().getNanoTime() + SCRUB_PASS_INTERVAL_NANOS;
+        nextScrubNanos = context.eventLoop().getNanoTime() + MIN_SCRUB_PAUSE_NANOS;
+        scrubRequested = false;
+      } else {
+        requestNextTurn.run();
       }
     });
   }

@@ -20,4 +20,9 @@ import java.util.concurrent.Executor;
  */
 public record ReplicaContext(NodeConfig config, LogDescriptor descriptor, Response.LogLocation location,
     Replica replica, ReplicaStore store, EventLoop eventLoop, Executor guardedExecutor, ByteBufAllocator allocator,
-    AsyncClient client) {}
+    AsyncClient client) {
+  /** Makes sure that {@link ReplicaService#onTick} follows, for work that arises in a callback of the storage. */
+  public void requestTick() {
+    guardedExecutor.execute(() -> {});
+  }
+}

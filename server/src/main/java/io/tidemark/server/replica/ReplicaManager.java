@@ -6,6 +6,7 @@ import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.shard.NodeDirectory;
+import io.tidemark.server.shard.PeerMonitor;
 import io.tidemark.server.shard.Shard;
 import io.tidemark.storage.DataDirectory;
 import io.tidemark.transport.EventLoop;
@@ -46,6 +47,10 @@ public final class ReplicaManager {
 
   public NodeConfig getConfig() {
     return config;
+  }
+
+  public PeerMonitor getPeerMonitor() {
+    return shards.getFirst().peerMonitor();
   }
 
   public NodeDirectory getNodeDirectory() {

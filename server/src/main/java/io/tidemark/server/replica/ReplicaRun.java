@@ -31,6 +31,10 @@ import org.slf4j.LoggerFactory;
 final class ReplicaRun implements ReplicaHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRun.class);
   private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
+  /** The same deadline is computed from different readings of the clock. */
+  private static final long TIMER_TOLERANCE_NANOS = Duration.ofMillis(1).toNanos();
+  /** Ticks go on for this long after the last entry, until the tail cache has expired and old blobs are deleted. */
+  private static final long TICK_LINGER_NANOS = Duration.ofMillis(2500).toNanos();
 
   record Setup(NodeConfig config, NodeEnvironment environment, Shard shard, LogDescriptor descriptor,
       Response.LogLocation location, ReplicaStore store) {}
@@ -44,12 +48,16 @@ final class ReplicaRun implements ReplicaHost {
   private final FanOut fanOut;
   private final ReplicaRequests requests;
 
+  private final SleepController sleep;
+  private final Runnable scrubTurn;
   private boolean closed;
   private boolean failed;
   private boolean drainQueued;
   private EventLoop.@Nullable Timer timer;
   private long timerNanos;
   private long nextTickNanos;
+  private long lastTickedIndex;
+  private long lingerEndNanos;
 
   ReplicaRun(LogReplica owner, Setup setup, WitnessStore witnessStore, boolean founding) {
     this.owner = owner;
@@ -60,6 +68,7 @@ final class ReplicaRun implements ReplicaHost {
     ConsensusConfig consensusConfig = new ConsensusConfig(descriptor.logId(), config.nodeId(), descriptor.voters(),
         setup.shard().random().nextLong() | 1, config.heartbeatInterval().toNanos(), config.electionTimeout().toNanos(),
         config.leaderStallTimeout().toNanos(), config.tailCacheBytes(), config.maxUnflushedBytes());
+    sleep = new SleepController(consensusConfig, setup.shard().peerMonitor(), eventLoop, this::requestDrain);
     replica = new Replica(consensusConfig, descriptor, this, setup.store(), setup.store().getRecoveredLog(),
         witnessStore, founding);
     ReplicaContext context = new ReplicaContext(config, descriptor, setup.location(), replica, setup.store(), eventLoop,
@@ -69,7 +78,9 @@ final class ReplicaRun implements ReplicaHost {
         new TrustService(context));
     fanOut = new FanOut(context);
     requests = new ReplicaRequests(context, services);
-    nextTickNanos = getNanoTime();
+    nextTickNanos = eventLoop.getNanoTime();
+    lingerEndNanos = nextTickNanos;
+    scrubTurn = () -> eventLoop.execute(() -> runGuarded(this::takeScrubTurn));
   }
 
   Replica getReplica() {
@@ -85,6 +96,7 @@ final class ReplicaRun implements ReplicaHost {
   }
 
   void start() {
+    setup.shard().scrubScheduler().addReplica(scrubTurn);
     requestDrain();
   }
 
@@ -98,6 +110,14 @@ final class ReplicaRun implements ReplicaHost {
 
   /** Runs a task unless the run has ended. An exception means that its state can no longer be trusted. */
   void runGuarded(Runnable task) {
+    runOrFail(task);
+    if (timer == null) {
+      // The task may have given a service of an idle log something to do.
+      requestDrain();
+    }
+  }
+
+  private void runOrFail(Runnable task) {
     if (isClosed()) {
       return;
     }
@@ -114,6 +134,8 @@ final class ReplicaRun implements ReplicaHost {
     if (timer != null) {
       timer.cancel();
     }
+    sleep.close();
+    setup.shard().scrubScheduler().removeReplica(scrubTurn);
     replica.close();
     fanOut.close();
     services.forEach(ReplicaService::close);
@@ -123,7 +145,7 @@ final class ReplicaRun implements ReplicaHost {
 
   @Override
   public long getNanoTime() {
-    return eventLoop.getNanoTime();
+    return sleep.getNanoTime();
   }
 
   @Override
@@ -155,7 +177,7 @@ final class ReplicaRun implements ReplicaHost {
   public void requestDrain() {
     if (!drainQueued) {
       drainQueued = true;
-      eventLoop.execute(() -> runGuarded(this::drain));
+      eventLoop.execute(() -> runOrFail(this::drain));
     }
   }
 
@@ -180,10 +202,9 @@ final class ReplicaRun implements ReplicaHost {
 
   private void drain() {
     drainQueued = false;
-    if (getNanoTime() - nextTickNanos >= 0) {
-      nextTickNanos = getNanoTime() + TICK_NANOS;
-      services.forEach(ReplicaService::onTick);
-      fanOut.onTick();
+    boolean isTick = eventLoop.getNanoTime() - nextTickNanos >= 0;
+    if (isTick) {
+      runTick();
     }
     replica.drain();
     fanOut.publishRecords();
@@ -191,21 +212,46 @@ final class ReplicaRun implements ReplicaHost {
     if (owner.getLeaderId() != replica.getRaft().getLeaderId()) {
       owner.setLeaderId(replica.getRaft().getLeaderId());
     }
-    scheduleTimer();
+    sleep.updateState(replica.getRaft(), isTick);
+    if (!sleep.isAsleep()) {
+      long delayNanos = replica.getRaft().getDeadlineNanos() - getNanoTime();
+      scheduleTimer(Math.min(delayNanos, nextTickNanos - eventLoop.getNanoTime()));
+    } else if (!isTick || needsTicks()) {
+      scheduleTimer(nextTickNanos - eventLoop.getNanoTime());
+    }
+  }
+
+  private void runTick() {
+    long now = eventLoop.getNanoTime();
+    nextTickNanos = now + TICK_NANOS;
+    if (lastTickedIndex != replica.getRaft().getTail().getIndex()) {
+      lastTickedIndex = replica.getRaft().getTail().getIndex();
+      lingerEndNanos = now + TICK_LINGER_NANOS;
+    }
+    services.forEach(ReplicaService::onTick);
+    fanOut.onTick();
+  }
+
+  private boolean needsTicks() {
+    return eventLoop.getNanoTime() - lingerEndNanos < 0 || fanOut.hasPendingWork()
+        || services.stream().anyMatch(ReplicaService::hasPendingWork);
+  }
+
+  private void takeScrubTurn() {
+    services.forEach(service -> service.onScrubTurn(() -> setup.shard().scrubScheduler().requestTurn(scrubTurn)));
   }
 
   /** A follower's deadline moves with every message, so an early timer is left to fire rather than replaced. */
-  private void scheduleTimer() {
-    long deadlineNanos = replica.getRaft().getDeadlineNanos();
-    long dueNanos = deadlineNanos - nextTickNanos < 0 ? deadlineNanos : nextTickNanos;
-    if (timer != null && timerNanos - dueNanos <= 0) {
+  private void scheduleTimer(long delayNanos) {
+    long dueNanos = eventLoop.getNanoTime() + delayNanos;
+    if (timer != null && timerNanos - dueNanos < TIMER_TOLERANCE_NANOS) {
       return;
     }
     if (timer != null) {
       timer.cancel();
     }
     timerNanos = dueNanos;
-    timer = eventLoop.schedule(Math.max(0, dueNanos - getNanoTime()), () -> {
+    timer = eventLoop.schedule(Math.max(0, delayNanos), () -> {
       timer = null;
       requestDrain();
     });

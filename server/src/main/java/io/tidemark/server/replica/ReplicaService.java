@@ -12,8 +12,16 @@ public interface ReplicaService {
    */
   boolean handleRequest(LogRequest request, ByteBuf payload, Responder responder);
 
-  /** Called about ten times a second. */
+  /** Called about ten times a second, and once after every event, but not while the log is idle. */
   void onTick();
+
+  /** Returns whether {@link #onTick} must go on although the log is idle. */
+  default boolean hasPendingWork() {
+    return true;
+  }
+
+  /** Verifies the next part of the service's files. All replicas of a node take turns, and share one rate. */
+  default void onScrubTurn(Runnable requestNextTurn) {}
 
   /**
    * Called after an entry is applied and before any checkpoint that covers it is saved. It must not propose entries.

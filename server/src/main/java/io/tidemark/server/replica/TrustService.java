@@ -68,6 +68,11 @@ final class TrustService implements ReplicaService {
   }
 
   @Override
+  public boolean hasPendingWork() {
+    return unrecordedDecision != null;
+  }
+
+  @Override
   public void close() {
     unrecordedDecision = null;
   }

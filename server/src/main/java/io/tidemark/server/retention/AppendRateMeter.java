@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 /** Measures how fast a replica's applied log has grown in the last few seconds. */
 final class AppendRateMeter {
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final int SAMPLE_COUNT = 20;
+  private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private record Sample(long nanoTime, long bytePosition) {}
 
@@ -16,7 +16,8 @@ final class AppendRateMeter {
   void addSample(long nanoTime, long bytePosition) {
     if (samples.isEmpty() || nanoTime - samples.getLast().nanoTime() >= SAMPLE_INTERVAL_NANOS) {
       samples.add(new Sample(nanoTime, bytePosition));
-      if (samples.size() > SAMPLE_COUNT) {
+      // An idle log takes no samples, so their number does not bound their age.
+      while (nanoTime - samples.getFirst().nanoTime() > WINDOW_NANOS) {
         samples.removeFirst();
       }
     }

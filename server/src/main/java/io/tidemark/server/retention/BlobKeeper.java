@@ -63,6 +63,10 @@ final class BlobKeeper {
     return fetchQueue.stream().allMatch(replica.getBlobStore()::containsBlob);
   }
 
+  boolean hasPendingWork() {
+    return reconciledRequirements == null || !fetchQueue.isEmpty() || !writingArchives.isEmpty();
+  }
+
   void maintainBlobs() {
     reconcileBlobs();
     startFetch();
@@ -83,6 +87,7 @@ final class BlobKeeper {
   void reportDamage(String name) {
     if (damagedNames.add(name)) {
       reconciledRequirements = null;
+      replica.context().requestTick();
       LOGGER.warn("Blob {} of log {} is damaged; fetching it from peers", name, replica.context().descriptor().name());
     }
   }

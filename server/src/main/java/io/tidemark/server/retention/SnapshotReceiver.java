@@ -98,6 +98,10 @@ final class SnapshotReceiver {
     }
   }
 
+  boolean hasPendingWork() {
+    return !copies.isEmpty();
+  }
+
   private @Nullable Copy openCopy(long snapshotId) {
     String name = BlobNames.formatSnapshotName(snapshotId);
     // A blob that is held has been reported as flushed, so nothing but a repair may replace it.

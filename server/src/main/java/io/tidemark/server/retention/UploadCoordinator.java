@@ -64,6 +64,10 @@ final class UploadCoordinator {
     }
   }
 
+  boolean hasPendingWork() {
+    return !replications.isEmpty() || !abortingIds.isEmpty();
+  }
+
   void cancelUploads() {
     replications.values().forEach(upload -> upload.cancelUpload(replica.context().replica().createNotLeaderFailure()));
     replications.clear();

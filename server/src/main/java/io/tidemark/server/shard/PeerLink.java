@@ -24,12 +24,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class PeerLink implements ConnectionListener {
   /** While messages arrive, the receiver confirms that at this interval. */
-  public static final long RECEIPT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+  public static final long RECEIPT_INTERVAL_NANOS = Duration.ofMillis(900).toNanos();
 
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
   private static final long RECONNECT_DELAY_NANOS = Duration.ofMillis(50).toNanos();
   /** After a partition, TCP can take minutes to retransmit; a new connection works as soon as the network does. */
-  private static final long RECEIPT_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long RECEIPT_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
   private static final long MAX_QUEUED_BYTES = 64 << 20;
 
   private final Network network;
@@ -55,7 +55,7 @@ public final class PeerLink implements ConnectionListener {
   }
 
   /** Takes over one reference to each payload buffer. */
-  public void send(PeerMessage.Consensus message, List<ByteBuf> payload) {
+  public void send(PeerMessage message, List<ByteBuf> payload) {
     long now = eventLoop.getNanoTime();
     if (connection != null && awaitingReceipt && now - receiptDeadlineNanos > 0) {
       reportFailure("it has confirmed no message for " + Units.formatDuration(Duration.ofNanos(RECEIPT_TIMEOUT_NANOS)));
@@ -67,13 +67,13 @@ public final class PeerLink implements ConnectionListener {
         connection.send(0, hello);
       });
       awaitingReceipt = false;
-      lastReceiptNanos = now - 2 * RECEIPT_INTERVAL_NANOS;
+      lastReceiptNanos = now - RECEIPT_INTERVAL_NANOS;
     }
     if (connection == null || connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
       payload.forEach(ByteBuf::release);
       return;
     }
-    if (!awaitingReceipt && now - lastReceiptNanos >= 2 * RECEIPT_INTERVAL_NANOS) {
+    if (!awaitingReceipt && now - lastReceiptNanos >= RECEIPT_INTERVAL_NANOS) {
       awaitingReceipt = true;
       receiptDeadlineNanos = now + RECEIPT_TIMEOUT_NANOS;
     }

@@ -8,6 +8,7 @@ import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,20 +27,26 @@ public final class Shard {
   private final EventLoop eventLoop;
   private final SplittableRandom random;
   private final AsyncClient client;
+  private final PeerMonitor peerMonitor;
+  private final ScrubScheduler scrubScheduler;
   private final Map<Integer, PeerLink> links = new HashMap<>();
   private boolean closed;
 
-  public Shard(NodeConfig config, NodeEnvironment environment, NodeDirectory nodeDirectory, int lane,
-      EventLoop eventLoop) {
+  /** The first shard of a node creates the services that all share; {@code earlierShards} gives the others access. */
+  public Shard(NodeConfig config, NodeEnvironment environment, NodeDirectory nodeDirectory, EventLoop eventLoop,
+      List<Shard> earlierShards) {
     this.config = config;
     this.nodeDirectory = nodeDirectory;
-    this.lane = lane;
+    lane = earlierShards.size();
     this.eventLoop = eventLoop;
     network = environment.network();
     random = new SplittableRandom(environment.random().nextLong());
     ClientOptions options = ClientOptions.builder().rack(config.getOwnNode().rack())
         .actor(NODE_ACTOR_PREFIX + config.nodeId()).build();
     client = new AsyncClient(network, eventLoop, List.of(config.getOwnNode().address()), options, random.split());
+    Duration peerTimeout = config.electionTimeout().multipliedBy(10).dividedBy(3);
+    peerMonitor = lane == 0 ? new PeerMonitor(this, peerTimeout) : earlierShards.getFirst().peerMonitor;
+    scrubScheduler = lane == 0 ? new ScrubScheduler(eventLoop) : earlierShards.getFirst().scrubScheduler;
   }
 
   public EventLoop eventLoop() {
@@ -53,6 +60,14 @@ public final class Shard {
 
   public SplittableRandom random() {
     return random;
+  }
+
+  public PeerMonitor peerMonitor() {
+    return peerMonitor;
+  }
+
+  public ScrubScheduler scrubScheduler() {
+    return scrubScheduler;
   }
 
   public NodeDirectory nodeDirectory() {
@@ -73,6 +88,7 @@ public final class Shard {
   /** May be called from any thread. */
   public void close() {
     client.close();
+    peerMonitor.close();
     eventLoop.execute(() -> {
       closed = true;
       links.values().forEach(PeerLink::close);

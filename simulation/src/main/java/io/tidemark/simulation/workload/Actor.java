@@ -25,7 +25,7 @@ abstract class Actor {
 
   /** Runs {@code step} after a random pause of up to {@code maxPauseNanos}. */
   final void scheduleStep(long maxPauseNanos, Runnable step) {
-    client.getAsyncClient().getEventLoop().schedule(random.nextLong(maxPauseNanos), () -> {
+    client.getAsyncClient().getEventLoop().schedule(context.skipIdlePeriod(random.nextLong(maxPauseNanos)), () -> {
       if (!context.isStopped().getAsBoolean()) {
         step.run();
       }

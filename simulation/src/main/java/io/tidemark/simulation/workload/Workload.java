@@ -23,7 +23,8 @@ public final class Workload {
           .batchBytes(random.drawElement(List.of(1, 2048, 512 << 10))).batchesInFlight(random.nextInt(1, 9))
           .readWindowBytes(random.drawElement(List.of(1024, 16 << 10, 8 << 20))));
     }
-    WorkloadContext context = new WorkloadContext(cluster, log, parameters, random, () -> stopped);
+    WorkloadContext context = new WorkloadContext(cluster, log, parameters, random, () -> stopped,
+        random.drawChance(0.25) ? random.drawNanos(700, 4000) : 0);
     List<Actor> actors = new ArrayList<>(List.of(new Operator(context)));
     IntStream.range(0, parameters.producerCount()).forEach(_ -> actors.add(new Producer(context)));
     IntStream.range(0, parameters.readerCount()).forEach(_ -> actors.add(new Reader(context)));

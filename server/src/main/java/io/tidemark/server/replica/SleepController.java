@@ -1,0 +1,148 @@
+package io.tidemark.server.replica;
+
+import io.tidemark.core.consensus.ConsensusConfig;
+import io.tidemark.core.consensus.FollowerStatus;
+import io.tidemark.core.consensus.Leader;
+import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.server.shard.PeerMonitor;
+import io.tidemark.transport.EventLoop;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Stops the consensus clock of an idle replica, so that none of its timeouts expires and it needs no timer. A sleeping
+ * replica still handles every event, and no safety rule reads the clock.
+ *
+ * <p>
+ * A leader sleeps once every follower that is up has all entries, and announces that through the {@link PeerMonitor}.
+ * A follower sleeps while that announcement stands and the leader's node is up. Used on the replica's event loop.
+ */
+final class SleepController {
+  private final ConsensusConfig config;
+  private final PeerMonitor monitor;
+  private final EventLoop eventLoop;
+  private final Runnable onPeerChanged;
+  private final Runnable onAnnouncementChanged;
+  private Set<Integer> watchedNodeIds = Set.of();
+  private Set<Integer> announcedNodeIds = Set.of();
+  private boolean asleep;
+  private long sleepStartNanos;
+  private long totalSleepNanos;
+  /** The term and the leader when the peers were last chosen, and the last index at the last activity. */
+  private long term;
+  private int leaderId;
+  private long lastIndex;
+  private long lastActivityNanos;
+  private boolean peerChanged;
+
+  /** {@code requestDrain} must lead to a call of {@link #updateState}. */
+  SleepController(ConsensusConfig config, PeerMonitor monitor, EventLoop eventLoop, Runnable requestDrain) {
+    this.config = config;
+    this.monitor = monitor;
+    this.eventLoop = eventLoop;
+    onAnnouncementChanged = () -> eventLoop.execute(requestDrain);
+    onPeerChanged = () -> eventLoop.execute(() -> {
+      peerChanged = true;
+      requestDrain.run();
+    });
+    monitor.addSleepListener(config.logId(), onAnnouncementChanged);
+  }
+
+  boolean isAsleep() {
+    return asleep;
+  }
+
+  /** Returns the consensus clock: the monotonic clock without the time spent asleep. */
+  long getNanoTime() {
+    return (asleep ? sleepStartNanos : eventLoop.getNanoTime()) - totalSleepNanos;
+  }
+
+  /**
+   * Decides, after a turn of the replica, whether it sleeps.
+   *
+   * @param isTick whether to do the checks that are too costly for every turn of a busy log
+   */
+  void updateState(RaftReplica raft, boolean isTick) {
+    boolean roleChanged = raft.getTerm() != term || raft.getLeaderId() != leaderId;
+    if (isTick || roleChanged) {
+      watchPeers(raft);
+    }
+    if (roleChanged || peerChanged || raft.getTail().getIndex() != lastIndex) {
+      recordActivity(raft);
+    }
+    Leader leader = raft.getLeader();
+    if (leader != null) {
+      setAsleep(updateLeader(raft, leader));
+      return;
+    }
+    if (asleep && leaderId != 0 && !monitor.isUp(leaderId)) {
+      // The monitor has already waited longer than an election timeout.
+      raft.onPeerDisconnected(leaderId);
+    }
+    setAsleep(raft.isIdle() && monitor.getSleepTerm(leaderId, config.logId()) == term);
+  }
+
+  void close() {
+    withdrawAnnouncement();
+    monitor.removeSleepListener(config.logId(), onAnnouncementChanged);
+    monitor.watchPeers(this, Set.of(), () -> {});
+  }
+
+  /** A round of heartbeats for a reader runs the clock, but does not withdraw the announcement. */
+  private boolean updateLeader(RaftReplica raft, Leader leader) {
+    if (getNanoTime() - lastActivityNanos <= config.electionTimeoutNanos() || !raft.isIdle()
+        || !leader.getFollowers().stream().allMatch(this::isCurrentOrDown)) {
+      return false;
+    }
+    if (announcedNodeIds.isEmpty()) {
+      announcedNodeIds = watchedNodeIds;
+      monitor.announceSleep(config.logId(), term, announcedNodeIds);
+    }
+    return true;
+  }
+
+  private boolean isCurrentOrDown(FollowerStatus follower) {
+    return (follower.active() && follower.responsive() && follower.durable().getIndex() == lastIndex)
+        || !monitor.isUp(follower.nodeId());
+  }
+
+  /** A replica without a leader keeps watching its last peers, whose failure may be the cause. */
+  private void watchPeers(RaftReplica raft) {
+    Leader leader = raft.getLeader();
+    Set<Integer> nodeIds = new TreeSet<>();
+    if (leader != null) {
+      leader.getFollowers().forEach(follower -> nodeIds.add(follower.nodeId()));
+    } else if (raft.getLeaderId() != 0) {
+      nodeIds.add(raft.getLeaderId());
+    }
+    if (raft.getLeaderId() != 0 && !nodeIds.equals(watchedNodeIds)) {
+      watchedNodeIds = nodeIds;
+      monitor.watchPeers(this, nodeIds, onPeerChanged);
+    }
+  }
+
+  private void recordActivity(RaftReplica raft) {
+    term = raft.getTerm();
+    leaderId = raft.getLeaderId();
+    lastIndex = raft.getTail().getIndex();
+    lastActivityNanos = getNanoTime();
+    peerChanged = false;
+    withdrawAnnouncement();
+  }
+
+  private void withdrawAnnouncement() {
+    if (!announcedNodeIds.isEmpty()) {
+      monitor.announceSleep(config.logId(), 0, announcedNodeIds);
+      announcedNodeIds = Set.of();
+    }
+  }
+
+  private void setAsleep(boolean value) {
+    if (value && !asleep) {
+      sleepStartNanos = eventLoop.getNanoTime();
+    } else if (asleep && !value) {
+      totalSleepNanos += eventLoop.getNanoTime() - sleepStartNanos;
+    }
+    asleep = value;
+  }
+}
