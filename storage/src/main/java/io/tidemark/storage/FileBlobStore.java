@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -21,8 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps each blob in one file. Content is streamed on a queue of its own. Files get and lose their final names on the
- * maintenance queue, which orders all changes to one name.
+ * Keeps each blob in one file. Streamed blobs are written, published and deleted on a queue of their own: a snapshot is
+ * what allows a full log to be cut, so it must not wait for the log's maintenance. {@link #putBlob} uses the
+ * maintenance queue, which orders it before later checkpoints.
  */
 final class FileBlobStore implements BlobStore, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileBlobStore.class);
@@ -38,6 +40,8 @@ final class FileBlobStore implements BlobStore, Closeable {
   private final Set<String> names = new TreeSet<>();
   /** The names whose files a queued task will replace, once per task. */
   private final List<String> publishingNames = new ArrayList<>();
+  /** The names whose files a queued task will delete. The two queues remove names under its lock. */
+  private final Set<String> deletingNames = ConcurrentHashMap.newKeySet();
   private final Set<BlobUpload> openUploads = new LinkedHashSet<>();
   private long nextTemporaryNumber;
 
@@ -69,8 +73,12 @@ final class FileBlobStore implements BlobStore, Closeable {
         file.appendContent(ByteBuffer.wrap(content));
         file.finishFile();
       }
+      // An earlier deletion may still be on the other queue, and must not remove the new file.
+      synchronized (deletingNames) {
+        deletingNames.remove(name);
+      }
     });
-    publishFile(temporary, name, onDurable);
+    publishFile(maintenanceQueue, temporary, name, onDurable);
   }
 
   @Override
@@ -108,7 +116,14 @@ final class FileBlobStore implements BlobStore, Closeable {
   public void deleteBlob(String name) {
     // With a replacement queued, the deletion takes effect before it, and the rename removes the old file.
     if (names.remove(name) && !publishingNames.contains(name)) {
-      scope.submitTask(maintenanceQueue, () -> context.fileSystem().delete(getPath(name)));
+      deletingNames.add(name);
+      scope.submitTask(streamingQueue, () -> {
+        synchronized (deletingNames) {
+          if (deletingNames.remove(name)) {
+            context.fileSystem().delete(getPath(name));
+          }
+        }
+      });
     }
   }
 
@@ -120,9 +135,9 @@ final class FileBlobStore implements BlobStore, Closeable {
     }
   }
 
-  private void publishFile(Path temporary, String name, Runnable onDurable) {
+  private void publishFile(Executor queue, Path temporary, String name, Runnable onDurable) {
     publishingNames.add(name);
-    scope.submitTask(maintenanceQueue, () -> {
+    scope.submitTask(queue, () -> {
       FileOperations.renameDurably(context.fileSystem(), temporary, getPath(name));
       scope.postCallback(() -> {
         publishingNames.remove(name);
@@ -197,7 +212,7 @@ final class FileBlobStore implements BlobStore, Closeable {
         scope.postCallback(() -> {
           openUploads.remove(upload);
           if (result == CommitResult.COMMITTED) {
-            publishFile(upload.getPath(), name, () -> onResult.accept(result));
+            publishFile(streamingQueue, upload.getPath(), name, () -> onResult.accept(result));
           } else {
             onResult.accept(result);
           }

@@ -9,19 +9,41 @@ import io.tidemark.storage.fs.FileSystem.OpenOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
-/** The maintenance queue's work on a log: checkpoints, sealing, index files, deletion and spare files. */
+/**
+ * The maintenance queue's work on a log: checkpoints, sealing, index files, deletion and spare files. Requests that
+ * arrive while the queue is busy share one task, so that a slow disk gets fewer flushes per segment; see journal/35.
+ */
 final class LogMaintenance {
   /** A sealed segment gives back its unused space if that exceeds this fraction of the used space. */
   private static final int MAX_UNUSED_DIVISOR = 8;
+
+  /** Consecutive requests for one generation. */
+  private static final class Batch {
+    final LogDirectory directory;
+    final List<StateCheckpoint> checkpoints = new ArrayList<>();
+    final List<Runnable> checkpointCallbacks = new ArrayList<>();
+    final List<Runnable> deletionCallbacks = new ArrayList<>();
+    long startIndex;
+    boolean spareRequested;
+
+    Batch(LogDirectory directory) {
+      this.directory = directory;
+    }
+  }
 
   private final FileSystem fileSystem;
   private final TaskScope scope;
   private final Executor queue;
   private final SparePool spares;
+  /** The batch whose task is the last in the queue and has not begun. */
+  private @Nullable Batch openBatch;
 
   LogMaintenance(FileSystem fileSystem, TaskScope scope, Executor queue, SparePool spares) {
     this.fileSystem = fileSystem;
@@ -30,52 +52,97 @@ final class LogMaintenance {
     this.spares = spares;
   }
 
-  /** Seals the segments before the checkpoint and stores it, unless the log now starts after it. */
-  void saveCheckpoint(LogDirectory directory, StateCheckpoint checkpoint, Runnable onDurable) {
-    scope.submitTask(queue, () -> {
-      if (checkpoint.tail().getIndex() >= directory.getStartIndex()) {
-        sealSegmentsBefore(directory, checkpoint.tail());
-        directory.writeCheckpoint(checkpoint);
-      }
-      scope.postCallback(onDurable);
-    });
+  /** Runs {@code task} after all earlier requests and before all later ones. */
+  synchronized void executeInOrder(Runnable task) {
+    openBatch = null;
+    queue.execute(task);
   }
 
-  void deleteSegmentsBefore(LogDirectory directory, long startIndex, Runnable onDeleted) {
-    scope.submitTask(queue, () -> {
-      long oldStartIndex = directory.getStartIndex();
-      if (startIndex <= oldStartIndex) {
-        return;
-      }
-      Path oldMarker = directory.getPath(oldStartIndex, LogDirectory.START_SUFFIX);
-      Path marker = directory.getPath(startIndex, LogDirectory.START_SUFFIX);
-      if (fileSystem.exists(oldMarker)) {
-        fileSystem.rename(oldMarker, marker);
-      } else {
-        fileSystem.openFile(marker, OpenOption.CREATE).close();
-      }
-      fileSystem.flushDirectory(directory.getPath());
-      List<Segment> removed = directory.removeSegmentsBefore(startIndex);
-      for (Segment segment : removed) {
-        fileSystem.delete(directory.getPath(segment.getStartIndex(), LogDirectory.CHECKPOINT_SUFFIX));
-        fileSystem.delete(directory.getPath(segment.getStartIndex(), LogDirectory.INDEX_SUFFIX));
-      }
-      spares.disposeFiles(directory, removed.stream().map(directory::getPath).toList());
-    });
-    scope.submitTask(queue, () -> scope.postCallback(onDeleted));
+  /** Seals the segments before the checkpoint and stores it, unless the log now starts after it. */
+  synchronized void saveCheckpoint(LogDirectory directory, StateCheckpoint checkpoint, Runnable onDurable) {
+    Batch batch = joinBatch(directory);
+    batch.checkpoints.add(checkpoint);
+    batch.checkpointCallbacks.add(onDurable);
+  }
+
+  synchronized void deleteSegmentsBefore(LogDirectory directory, long startIndex, Runnable onDeleted) {
+    Batch batch = joinBatch(directory);
+    batch.startIndex = Math.max(batch.startIndex, startIndex);
+    batch.deletionCallbacks.add(onDeleted);
+  }
+
+  synchronized void prepareSpare(LogDirectory directory) {
+    joinBatch(directory).spareRequested = true;
   }
 
   void deleteGeneration(LogDirectory directory) {
-    scope.submitTask(queue, directory::deleteFiles);
+    scope.submitTask(this::executeInOrder, directory::deleteFiles);
   }
 
-  void prepareSpare(LogDirectory directory) {
-    scope.submitTask(queue, () -> spares.ensureSpare(directory));
+  void deleteUnusedSpares() {
+    scope.submitTask(queue, spares::deleteUnusedSpares);
   }
 
   /** Stores the index of a sealed segment, if a scan has rebuilt it. */
   void saveRebuiltIndex(LogDirectory directory, SparseIndex index) {
     index.takeUnsavedContent().ifPresent(content -> scope.submitTask(queue, () -> writeIndex(directory, content)));
+  }
+
+  private Batch joinBatch(LogDirectory directory) {
+    if (openBatch == null || openBatch.directory != directory) {
+      Batch batch = new Batch(directory);
+      openBatch = batch;
+      scope.submitTask(queue, () -> runBatch(batch));
+    }
+    return openBatch;
+  }
+
+  /** A deletion needs only the checkpoints up to the new start, and appends may be waiting for its space. */
+  private void runBatch(Batch batch) throws IOException {
+    synchronized (this) {
+      if (openBatch == batch) {
+        openBatch = null;
+      }
+    }
+    writeCheckpoints(batch, index -> index <= batch.startIndex);
+    deleteSegments(batch.directory, batch.startIndex);
+    batch.deletionCallbacks.forEach(scope::postCallback);
+    writeCheckpoints(batch, index -> index > batch.startIndex);
+    batch.checkpointCallbacks.forEach(scope::postCallback);
+    if (batch.spareRequested) {
+      spares.ensureSpare(batch.directory);
+    }
+  }
+
+  private void writeCheckpoints(Batch batch, LongPredicate isSelectedIndex) throws IOException {
+    for (StateCheckpoint checkpoint : batch.checkpoints) {
+      long index = checkpoint.tail().getIndex();
+      if (isSelectedIndex.test(index) && index >= batch.directory.getStartIndex()) {
+        sealSegmentsBefore(batch.directory, checkpoint.tail());
+        batch.directory.writeCheckpoint(checkpoint);
+      }
+    }
+  }
+
+  private void deleteSegments(LogDirectory directory, long startIndex) throws IOException {
+    long oldStartIndex = directory.getStartIndex();
+    if (startIndex <= oldStartIndex) {
+      return;
+    }
+    Path oldMarker = directory.getPath(oldStartIndex, LogDirectory.START_SUFFIX);
+    Path marker = directory.getPath(startIndex, LogDirectory.START_SUFFIX);
+    if (fileSystem.exists(oldMarker)) {
+      fileSystem.rename(oldMarker, marker);
+    } else {
+      fileSystem.openFile(marker, OpenOption.CREATE).close();
+    }
+    fileSystem.flushDirectory(directory.getPath());
+    List<Segment> removed = directory.removeSegmentsBefore(startIndex);
+    for (Segment segment : removed) {
+      fileSystem.delete(directory.getPath(segment.getStartIndex(), LogDirectory.CHECKPOINT_SUFFIX));
+      fileSystem.delete(directory.getPath(segment.getStartIndex(), LogDirectory.INDEX_SUFFIX));
+    }
+    spares.disposeFiles(directory, removed.stream().map(directory::getPath).toList());
   }
 
   private void sealSegmentsBefore(LogDirectory directory, LogTail checkpointTail) throws IOException {

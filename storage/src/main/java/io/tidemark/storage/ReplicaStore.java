@@ -47,7 +47,7 @@ public final class ReplicaStore implements LogStorage {
     writeQueue = new WriteQueue(scope, context.writeExecutor(),
         new LogWriter(context, scope, maintenance, spares, replica));
     reader = new LogReader(context, scope, listener, indexCache, maintenance, replica);
-    blobStore = new FileBlobStore(context, scope, maintenanceQueue, directory.getBlobPath());
+    blobStore = new FileBlobStore(context, scope, maintenance::executeInOrder, directory.getBlobPath());
   }
 
   /** Returns what the disk held when the replica was opened. */
@@ -127,6 +127,13 @@ public final class ReplicaStore implements LogStorage {
   @Override
   public void setSegmentBytes(long segmentBytes) {
     spares.setSegmentBytes(segmentBytes);
+  }
+
+  /** Deletes the spare segment files that the log has not needed since the previous call, except for one. */
+  public void deleteUnusedSpares() {
+    if (spares.hasSurplus()) {
+      maintenance.deleteUnusedSpares();
+    }
   }
 
   @Override

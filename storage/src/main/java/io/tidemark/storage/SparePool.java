@@ -7,6 +7,7 @@ import io.tidemark.storage.fs.FileSystem.OpenOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -30,9 +31,12 @@ final class SparePool {
   /**
    * Grows whenever a file must be allocated although one was deleted before. A log that is cut continually then stops
    * freeing blocks, which stalls every write on a file system mounted with {@code discard}; see journal/09.
+   * {@link #deleteUnusedSpares} lowers it again.
    */
   private int spareLimit = MIN_SPARE_LIMIT;
   private int deletedFileCount;
+  /** The lowest number of spares since the last call of {@link #deleteUnusedSpares}. */
+  private int minSpareCount;
   private volatile long segmentBytes;
   /** Used only on the maintenance queue. */
   private long nextSpareNumber;
@@ -55,7 +59,9 @@ final class SparePool {
   synchronized Optional<Path> takeSpare(LogDirectory directory) {
     rolledSinceDeletion = true;
     dropForeignSpares(directory);
-    return Optional.ofNullable(spares.poll());
+    Optional<Path> spare = Optional.ofNullable(spares.poll());
+    minSpareCount = Math.min(minSpareCount, spares.size());
+    return spare;
   }
 
   /** Allocates a new spare if none is ready. */
@@ -65,60 +71,81 @@ final class SparePool {
         deletedFileCount--;
         spareLimit = Math.min(spareLimit + 1, MAX_SPARE_LIMIT);
       }
-      prepareSpare(directory, null);
+      publishSpares(directory, prepareSpare(directory, null).stream().toList());
     }
   }
 
   /** Deletes segment files that are before the durable start index; an actively rolling log keeps some as spares. */
   void disposeFiles(LogDirectory directory, List<Path> files) throws IOException {
     boolean reusing = (takeRolledFlag() || spareLimit > MIN_SPARE_LIMIT) && reuseSegments && segmentBytes > 0;
+    List<Path> prepared = new ArrayList<>();
     for (Path file : files) {
-      if (reusing && countSpares(directory) < spareLimit && fileSystem.exists(file)) {
-        prepareSpare(directory, file);
+      if (reusing && countSpares(directory) + prepared.size() < spareLimit && fileSystem.exists(file)) {
+        prepareSpare(directory, file).ifPresent(prepared::add);
       } else {
         deletedFileCount = Math.min(deletedFileCount + 1, MAX_SPARE_LIMIT);
       }
       fileSystem.delete(file);
     }
+    publishSpares(directory, prepared);
   }
 
-  private void prepareSpare(LogDirectory directory, @Nullable Path reusedFile) throws IOException {
+  /** Returns whether {@link #deleteUnusedSpares} could have anything to delete, now or at its next call. */
+  synchronized boolean hasSurplus() {
+    return spares.size() > 1;
+  }
+
+  /** Deletes all but one of the spares that stayed unused since the previous call, and lowers the limit as much. */
+  void deleteUnusedSpares() throws IOException {
+    for (Path spare : removeUnusedSpares()) {
+      spareLimit = Math.max(spareLimit - 1, MIN_SPARE_LIMIT);
+      deletedFileCount = 0;
+      fileSystem.delete(spare);
+    }
+  }
+
+  private synchronized List<Path> removeUnusedSpares() {
+    List<Path> unused = new ArrayList<>();
+    while (unused.size() < minSpareCount - 1) {
+      unused.add(spares.removeLast());
+    }
+    minSpareCount = spares.size();
+    return unused;
+  }
+
+  /** Returns a file of the right size, whose directory entry is not yet durable; nothing if the disk is full. */
+  private Optional<Path> prepareSpare(LogDirectory directory, @Nullable Path reusedFile) throws IOException {
     Path spare = directory.getPath(nextSpareNumber++, LogDirectory.SPARE_SUFFIX);
-    long spareBytes = Blocks.alignUp(segmentBytes + segmentBytes / SLACK_DIVISOR);
-    FileHandle file;
     try {
       if (reusedFile != null) {
         fileSystem.rename(reusedFile, spare);
       }
-      file = openWithSize(spare, spareBytes);
+      resizeFile(spare, Blocks.alignUp(segmentBytes + segmentBytes / SLACK_DIVISOR));
+      return Optional.of(spare);
     } catch (DiskFullException e) {
       // A spare is optional: the writer can create the segment itself.
       fileSystem.delete(spare);
-      return;
+      return Optional.empty();
     }
-    try (file) {
-      file.flush();
-    }
-    fileSystem.flushDirectory(directory.getPath());
-    addSpare(spare);
   }
 
-  private FileHandle openWithSize(Path spare, long size) throws IOException {
-    FileHandle file = fileSystem.openFile(spare, OpenOption.CREATE);
-    try {
+  /** The size needs no flush of its own: the flush of the first entries covers it. */
+  private void resizeFile(Path spare, long size) throws IOException {
+    try (FileHandle file = fileSystem.openFile(spare, OpenOption.CREATE)) {
       if (file.getSize() > 2 * size) {
         file.truncate(size);
       }
       file.allocate(size);
-      return file;
-    } catch (IOException e) {
-      file.close();
-      throw e;
     }
   }
 
-  private synchronized void addSpare(Path spare) {
-    spares.add(spare);
+  private void publishSpares(LogDirectory directory, List<Path> prepared) throws IOException {
+    if (!prepared.isEmpty()) {
+      fileSystem.flushDirectory(directory.getPath());
+      synchronized (this) {
+        spares.addAll(prepared);
+      }
+    }
   }
 
   private synchronized int countSpares(LogDirectory directory) {

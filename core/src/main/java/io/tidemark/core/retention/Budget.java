@@ -8,6 +8,8 @@ public record Budget(long totalBytes, LogSettings settings) {
   public static final long MAX_BYTES = Long.MAX_VALUE / 128;
 
   private static final long MIN_SEGMENT_BYTES = 64 << 10;
+  /** Each segment costs several flushes whatever its size, so a small budget is divided into fewer of them. */
+  private static final long EFFICIENT_SEGMENT_BYTES = 1 << 20;
   private static final long MAX_SEGMENT_BYTES = 128 << 20;
 
   /** Returns the size of the entries above which the log is cut. It leaves room for {@code blobBytes}. */
@@ -28,7 +30,8 @@ public record Budget(long totalBytes, LogSettings settings) {
 
   /** Returns the size of new segments. The cap keeps one partly filled segment well within the reserve. */
   public long getSegmentBytes() {
-    long derivedBytes = Math.clamp(Math.min(totalBytes / 64, getRetainBytes(0) / 8), MIN_SEGMENT_BYTES,
+    long derivedBytes = Math.clamp(Math.min(Math.max(totalBytes / 64, EFFICIENT_SEGMENT_BYTES), getRetainBytes(0) / 8),
+        MIN_SEGMENT_BYTES,
         MAX_SEGMENT_BYTES);
     return Math.max(1, Math.min(settings.segmentBytes() > 0 ? settings.segmentBytes() : derivedBytes, totalBytes / 32));
   }

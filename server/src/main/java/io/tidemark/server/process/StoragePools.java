@@ -16,7 +16,11 @@ import java.util.random.RandomGenerator;
 final class StoragePools implements AutoCloseable {
   /** Each replica has at most one write in progress, so this many logs flush at the same time. */
   private static final int MAX_WRITE_THREADS = 64;
-  private static final int MAX_MAINTENANCE_THREADS = 4;
+  /**
+   * Maintenance waits for metadata flushes, and concurrent ones share a commit of the file system's journal. With few
+   * threads its queues grow without bound when many logs start segments; see journal/35.
+   */
+  private static final int MAX_MAINTENANCE_THREADS = 64;
   private static final int MAX_READ_THREADS = 4;
   private static final long IDLE_SECONDS = 30;
 

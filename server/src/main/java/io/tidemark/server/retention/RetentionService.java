@@ -11,9 +11,12 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.server.replica.ReplicaContext;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.server.replica.Responder;
+import java.util.concurrent.TimeUnit;
 
 /** The retention work of one running replica. It has no thread or clock of its own. */
 public final class RetentionService implements ReplicaService {
+  private static final long SPARE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final ReplicaAccess replica;
   private final AppendRateMeter appendRate = new AppendRateMeter();
   private final PlannerDriver planner;
@@ -23,6 +26,7 @@ public final class RetentionService implements ReplicaService {
   private final BlobScrubber scrubber;
   private final BlobReads blobReads;
   private final DecisionQueries decisions;
+  private long spareCheckNanos;
 
   public RetentionService(ReplicaContext context) {
     replica = new ReplicaAccess(context);
@@ -35,6 +39,7 @@ public final class RetentionService implements ReplicaService {
     blobReads = new BlobReads(replica, keeper, pacer);
     decisions = new DecisionQueries(replica, keeper);
     keeper.writeDueArchive();
+    spareCheckNanos = replica.getNanoTime();
   }
 
   @Override
@@ -73,6 +78,10 @@ public final class RetentionService implements ReplicaService {
     keeper.writeDueArchive();
     keeper.maintainBlobs();
     scrubber.continueScrub();
+    if (replica.getNanoTime() - spareCheckNanos >= SPARE_CHECK_INTERVAL_NANOS) {
+      spareCheckNanos = replica.getNanoTime();
+      replica.context().store().deleteUnusedSpares();
+    }
   }
 
   /** Plans at every segment start and command, because a small log can pass all its thresholds between two ticks. */
