@@ -24,6 +24,8 @@ import java.util.UUID;
  */
 public final class SnapshotClient {
   private static final int MAX_ARRAY_BYTES = Integer.MAX_VALUE - 8;
+  /** Bounds the dirty pages of a download. Flushing them all at its end delays every other flush on that disk. */
+  private static final int DOWNLOAD_FLUSH_BYTES = 1 << 20;
 
   private final BlockingClient client;
 
@@ -170,6 +172,9 @@ public final class SnapshotClient {
     try {
       output.seek(position);
       output.write(chunk);
+      if ((position + chunk.length) / DOWNLOAD_FLUSH_BYTES > position / DOWNLOAD_FLUSH_BYTES) {
+        output.getFD().sync();
+      }
     } catch (IOException e) {
       throw createFileException("write", file, e);
     }
