@@ -129,8 +129,18 @@ public final class ConsumerCommands {
           .addRow("checkpoint", eviction.consumer().checkpointOffset())
           .addRow("safe limit", eviction.safeLimitOffset())
           .addRow("released", Units.formatSize(eviction.releasedBytes()))
-          .addRow("restores from", eviction.snapshot().map(Formats::describeSnapshot).orElse("no snapshot"))
-          .formatRows());
+          .addRow("restores from", describeRestore(eviction)).formatRows());
+    }
+
+    private String describeRestore(Response.Eviction eviction) {
+      String kind = eviction.consumer().snapshotKind();
+      if (kind.isEmpty()) {
+        return eviction.snapshot().map(Formats::describeSnapshot).orElse("no present snapshot");
+      }
+      return eviction.snapshot().filter(snapshot -> snapshot.kind().equals(kind))
+          .map(snapshot -> Formats.describeSnapshot(snapshot)
+              + (snapshot.offset() < eviction.safeLimitOffset() ? ", until the log uses 90% of its budget" : ""))
+          .orElse("nothing: no snapshot of kind '" + kind + "' remains after the next cut; publish a newer one");
     }
   }
 

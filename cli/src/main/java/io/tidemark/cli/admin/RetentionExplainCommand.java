@@ -29,6 +29,7 @@ import picocli.CommandLine.Parameters;
     + "next, and the commands that release the floor. Without LOG, show one row per log, the fullest first.")
 final class RetentionExplainCommand extends ClientCommand {
   private static final int MAX_PRINTED_HOLDERS = 10;
+  private static final int MAX_RELEASED_HOLDERS = 3;
 
   @Parameters(arity = "0..1", paramLabel = "LOG", converter = Converters.NameConverter.class,
       description = "The log's name.")
@@ -108,15 +109,38 @@ final class RetentionExplainCommand extends ClientCommand {
         .formatRows());
     if (!explanation.holders().isEmpty()) {
       sections.add(formatHolders(explanation.holders()));
-      Holder first = explanation.holders().getFirst();
-      sections.add("To release " + describeHolder(first) + ":\n  " + String.join("\n  ", first.commands()));
     }
+    sections.add(formatChoices(log));
     return String.join("\n\n", sections);
+  }
+
+  /** Lists the first holder, and each other one that would still prevent a cut to retain-bytes without it. */
+  private static String formatChoices(ExplainedLog log) {
+    List<Holder> holders = log.explanation().holders();
+    List<String> lines = new ArrayList<>();
+    holders.stream().limit(MAX_RELEASED_HOLDERS).filter(holder -> holder.offset() == holders.getFirst().offset()
+        || holder.pinnedBytes() > log.explanation().retainBytes()).forEach(holder -> {
+          lines.add(describeChoice(holder));
+          holder.commands().forEach(command -> lines.add("  " + command));
+        });
+    lines.add("To give the log more space, if other logs can release it:");
+    lines.add("  tidemark log update " + log.name() + " --set max-bytes=SIZE");
+    return String.join("\n", lines);
+  }
+
+  private static String describeChoice(Holder holder) {
+    if (holder.type() != RetentionExplanation.Type.SNAPSHOT) {
+      return "To release consumer " + holder.name() + " (evict with --dry-run shows the effect first):";
+    }
+    return "To allow cuts "
+        + (holder.exists() ? "past offset " + holder.offset() + ", publish a newer" : "at all, publish a")
+        + " snapshot"
+        + (holder.name().isEmpty() ? ", or declare that readers keep no state:" : " of kind " + holder.name() + ":");
   }
 
   private static String formatHolders(List<Holder> holders) {
     var table = new Table("HOLDER", "TYPE", "OFFSET", "PINNED", "LAG", "TREND", "OWNER");
-    holders.stream().limit(MAX_PRINTED_HOLDERS).forEach(holder -> table.addRow(holder.name(), holder.type(),
+    holders.stream().limit(MAX_PRINTED_HOLDERS).forEach(holder -> table.addRow(formatName(holder), holder.type(),
         holder.offset(), Units.formatSize(holder.pinnedBytes()), Formats.formatMillis(holder.lagMillis()),
         holder.trend() == RetentionExplanation.Trend.UNKNOWN ? null : holder.trend(), holder.owner()));
     int omittedCount = holders.size() - MAX_PRINTED_HOLDERS;
@@ -125,8 +149,12 @@ final class RetentionExplainCommand extends ClientCommand {
 
   private static String describeHolder(Holder holder) {
     return holder.type() == RetentionExplanation.Type.SNAPSHOT
-        ? ("snapshot " + holder.name()).strip()
+        ? ((holder.exists() ? "snapshot " : "missing snapshot ") + holder.name()).strip()
         : "consumer " + holder.name();
+  }
+
+  private static String formatName(Holder holder) {
+    return (holder.name().isEmpty() ? "any kind" : holder.name()) + (holder.exists() ? "" : " (none published)");
   }
 
   private static String formatTimeUntil(Optional<Long> millis) {

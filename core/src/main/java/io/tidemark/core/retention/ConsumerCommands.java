@@ -104,7 +104,14 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     long limit = Math.min(extent.getEndOffset(), data.computeSafeLimit(other -> other.name().equals(consumer.name())));
     return new Response.Eviction(consumer.toInfo(extent, data.originTimeMillis), 0, limit,
         extent.estimateBytesFrom(data.getSafeLimit()) - extent.estimateBytesFrom(limit),
-        data.snapshots.findRestorable(consumer.snapshotKind()));
+        data.snapshots.findRestorable(consumer.snapshotKind(), snapshot -> snapshot.offset() >= limit
+            || snapshot.kind().equals(consumer.snapshotKind()) && canRetainFrom(data, extent, snapshot.offset())));
+  }
+
+  /** The planner keeps the snapshot of an evicted consumer's kind only while that leaves the log below 90%. */
+  private static boolean canRetainFrom(RetentionData data, LogExtent extent, long offset) {
+    return extent.estimateBytesFrom(offset) + data.budget.getSegmentBytes() + data.getBlobBytes() < data.budget
+        .getEvictionBytes();
   }
 
   static ConsumerRecord requireRegistered(RetentionData data, String name) {

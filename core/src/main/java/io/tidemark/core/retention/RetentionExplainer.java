@@ -67,7 +67,7 @@ public final class RetentionExplainer {
   }
 
   private Holder describeHolder(FloorLimit limit) {
-    return new Holder(limit.type(), limit.name(), data.findOwner(limit), limit.offset(),
+    return new Holder(limit.type(), limit.name(), data.findOwner(limit), limit.exists(), limit.offset(),
         extent.estimateBytesFrom(limit.offset()), extent.estimateAgeMillis(limit.offset(), data.originTimeMillis),
         findConsumer(limit).map(this::classifyTrend).orElse(Trend.UNKNOWN),
         limit.listReleaseCommands(data.getLogName()));

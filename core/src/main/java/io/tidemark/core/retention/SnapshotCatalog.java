@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The retained snapshots and the open uploads of a log. Invariant: no retained snapshot is below the floor. */
 public final class SnapshotCatalog {
@@ -60,8 +62,13 @@ public final class SnapshotCatalog {
 
   /** Returns what a reader restores from: its own kind, else what needs no particular kind of reader, else any. */
   Optional<SnapshotInfo> findRestorable(String kind) {
-    return (kind.isEmpty() ? Optional.<SnapshotInfo>empty() : findNewest(kind)).or(() -> findNewest(POSITION_KIND))
-        .or(() -> findNewest(SnapshotInfo.DEFAULT_KIND)).or(() -> findNewest(""));
+    return findRestorable(kind, _ -> true);
+  }
+
+  /** Like {@link #findRestorable(String)}, among the newest snapshots of each kind that {@code isEligible} accepts. */
+  Optional<SnapshotInfo> findRestorable(String kind, Predicate<SnapshotInfo> isEligible) {
+    return Stream.of(kind.isEmpty() ? POSITION_KIND : kind, POSITION_KIND, SnapshotInfo.DEFAULT_KIND, "")
+        .flatMap(candidate -> findNewest(candidate).stream()).filter(isEligible).findFirst();
   }
 
   boolean hasSnapshotAt(long offset) {

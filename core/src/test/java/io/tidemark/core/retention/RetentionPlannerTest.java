@@ -7,6 +7,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.DecisionChain;
 import io.tidemark.protocol.model.RetentionExplanation;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RetentionPlannerTest {
   private static final long BUDGET_BYTES = RetentionFixture.BUDGET_BYTES;
@@ -105,6 +108,24 @@ class RetentionPlannerTest {
     assertThat(log.state.checkRead(0, "indexer").orElseThrow().missingRange().orElseThrow().kindMatches()).isTrue();
     assertThat(log.appendRecords(20 * PERCENT)).isEmpty();
     assertThat(log.getFloorOffset()).isGreaterThan(20 * PERCENT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "30, true"})
+  void evictionPreviewNamesSnapshotOnlyIfItOutlastsTheNextCut(int snapshotPercent, boolean isRetained) {
+    log.registerConsumer("indexer", 0, false, "search");
+    log.appendRecords(snapshotPercent * PERCENT);
+    log.publishExternal((long) snapshotPercent * PERCENT, "search");
+    assertThat(log.appendRecords(100 * PERCENT).orElseThrow().code()).isEqualTo(ErrorCode.DISK_FULL);
+
+    var preview = (Response.Eviction) log.createExplainer(0).previewEviction("indexer");
+    var eviction = (Response.Eviction) log.applyCommand(new Command.EvictConsumer("indexer", "test"));
+    log.runPlanner();
+
+    assertThat(log.getFloorOffset()).isPositive();
+    assertThat(log.state.getSnapshots().findNewest("search").isPresent()).isEqualTo(isRetained);
+    assertThat(preview.snapshot()).isEqualTo(log.state.getSnapshots().findNewest("search"))
+        .isEqualTo(eviction.snapshot());
   }
 
   @Test

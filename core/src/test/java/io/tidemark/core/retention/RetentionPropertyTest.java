@@ -11,6 +11,7 @@ import io.tidemark.protocol.model.MissingRange;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -42,6 +43,12 @@ class RetentionPropertyTest {
       coveredOffset = cut.floorOffset();
     }
     assertThat(coveredOffset).isEqualTo(log.getFloorOffset());
+  }
+
+  /** The planner's own entries used up the room of the blocked batch, which then needed a second retry. */
+  @Example
+  void refusesAppendWhoseRoomThePlannersEntriesHaveTaken() {
+    randomHistoriesKeepEveryRetentionPromiseOnEveryReplica(-9123976716809444800L, true);
   }
 
   private static void checkPromises(RetentionFixture log) {

@@ -17,10 +17,12 @@ public record RetentionExplanation(long budgetBytes, long usedBytes, long retain
    * A limit on the floor.
    *
    * @param name the consumer's name or the snapshot kind
+   * @param exists false for a snapshot that the log needs but that nobody has published
    * @param pinnedBytes the estimated size of the log from {@code offset} to the end
    * @param commands command lines, each of which would release this limit
    */
-  public record Holder(Type type, String name, String owner, long offset, long pinnedBytes, long lagMillis,
+  public record Holder(Type type, String name, String owner, boolean exists, long offset, long pinnedBytes,
+      long lagMillis,
       Trend trend, List<String> commands) {}
 
   /** The kind of a holder. */
