@@ -45,7 +45,13 @@ public enum ErrorCode {
   CORRUPT_DATA,
   /** The client or session was closed before the request was sent. */
   CLOSED,
-  INTERNAL_ERROR;
+  INTERNAL_ERROR,
+  /** TLS failed, or the certificate or token is missing or not accepted. */
+  UNAUTHENTICATED,
+  /** The identity lacks the right that the request needs. */
+  ACCESS_DENIED,
+  /** The two sides of a connection have no protocol version in common. */
+  UNSUPPORTED_VERSION;
 
   /** Returns whether the same request may succeed later or on another node. */
   public boolean isRetriable() {

@@ -17,6 +17,8 @@ public final class Limits {
    */
   public static final int MAX_REQUEST_MESSAGE_BYTES = 128 << 10;
 
+  /** A connection with this many bytes of responses that its client has not read is closed. */
+  public static final int MAX_UNREAD_RESPONSE_BYTES = 256 << 20;
   /** The number of batches per session whose offsets a log remembers; a client has at most this many unanswered. */
   public static final int SESSION_WINDOW_BATCHES = 8;
 

@@ -4,8 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.replica.Proposal;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.message.AccessRequest;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
@@ -28,8 +31,6 @@ import java.util.Objects;
 /** The requests of one client. Checks what needs no replica state here, off the replica's event loop. */
 final class ClientConnection implements ConnectionListener {
   private static final int MAX_SUBSCRIPTIONS = 16_384;
-  /** A client with this much unread data is not reading its responses. */
-  private static final long MAX_QUEUED_BYTES = 256 << 20;
 
   private final ReplicaManager replicas;
   private final MetadataService metadata;
@@ -43,7 +44,7 @@ final class ClientConnection implements ConnectionListener {
 
   @Override
   public void onMessage(Connection connection, long requestId, Message message, ByteBuf payload) {
-    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+    if (connection.getQueuedBytes() > Limits.MAX_UNREAD_RESPONSE_BYTES) {
       connection.close();
       return;
     }
@@ -69,7 +70,7 @@ final class ClientConnection implements ConnectionListener {
         }
       }
       case StreamControl control -> controlSubscription(requestId, control);
-      case Response _,PeerMessage _ -> responder.respond(
+      case Response _,PeerMessage _,Handshake _,AccessRequest _ -> responder.respond(
           Failure.of(ErrorCode.MALFORMED_REQUEST, message.getClass().getSimpleName() + " is not a client request"));
     }
   }

@@ -2,7 +2,9 @@ package io.tidemark.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.message.Message;
+import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /** An ordered stream of frames in each direction. All methods may be called from any thread and never block. */
@@ -25,6 +27,11 @@ public interface Connection {
   /** Like {@link #send}, but adds no framing. Only for a connection that has a {@link RawFrameListener}. */
   default void sendBytes(List<ByteBuf> bytes) {
     throw new UnsupportedOperationException(getClass().getSimpleName() + " carries only native frames");
+  }
+
+  /** Returns the other side's verified TLS certificate, if any. Call it while the listener handles a frame. */
+  default Optional<X509Certificate> getPeerCertificate() {
+    return Optional.empty();
   }
 
   /** Returns the bytes passed to {@link #send} that the operating system has not yet accepted. */

@@ -1,12 +1,18 @@
 package io.tidemark.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Message;
 
 /** Receives the events of a connection, on that connection's event loop. */
 public interface ConnectionListener {
   /** Handles a frame. {@code payload} is valid only during the call, unless the listener retains it. */
   void onMessage(Connection connection, long requestId, Message message, ByteBuf payload);
+
+  /** Returns the largest length that the next frame may declare. A larger one closes the connection. */
+  default int getMaxFrameBytes() {
+    return Limits.MAX_FRAME_BYTES;
+  }
 
   /** Called once, before any message, when an outgoing connection is established. */
   default void onConnected(Connection connection) {}

@@ -1,6 +1,7 @@
 package io.tidemark.transport;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.model.Address;
 import java.io.IOException;
 import java.util.List;
@@ -27,6 +28,22 @@ public interface Network extends AutoCloseable {
    * @throws IOException if the address cannot be bound; the message names it
    */
   void listen(Address address, Function<Connection, ConnectionListener> acceptor) throws IOException;
+
+  /**
+   * Returns a view of this network whose connections begin with a {@link Handshake}, and which uses TLS in both
+   * directions if the credentials have it. Absent parts are taken from this network's own. Closing either closes both.
+   */
+  default Network withCredentials(Credentials credentials) {
+    if (credentials.tls().isPresent()) {
+      throw new UnsupportedOperationException(getClass().getSimpleName() + " does not support TLS");
+    }
+    return this;
+  }
+
+  /** Returns what this network's connections present. */
+  default Credentials getCredentials() {
+    return Credentials.NONE;
+  }
 
   /** Closes all connections and stops the event loops. */
   @Override

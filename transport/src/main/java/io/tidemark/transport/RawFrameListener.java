@@ -9,6 +9,7 @@ import io.tidemark.protocol.message.Message;
  */
 public interface RawFrameListener extends ConnectionListener {
   /** Returns the largest size that the next frame may declare. A larger one closes the connection. */
+  @Override
   int getMaxFrameBytes();
 
   /** Handles the bytes after the size. {@code frame} is valid only during the call, unless the listener retains it. */

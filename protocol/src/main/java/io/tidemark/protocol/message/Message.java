@@ -1,4 +1,5 @@
 package io.tidemark.protocol.message;
 
 /** Anything that a frame carries. Tags are unique across all subtypes. */
-public sealed interface Message permits NodeRequest, LogRequest, StreamControl, Response, PeerMessage {}
+public sealed interface Message
+    permits NodeRequest, LogRequest, StreamControl, Response, PeerMessage, Handshake, AccessRequest {}

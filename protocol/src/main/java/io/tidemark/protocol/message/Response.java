@@ -14,7 +14,7 @@ import java.util.Optional;
 
 /** A node's answer. It repeats the request id of the frame that it answers. */
 public sealed interface Response extends Message
-    permits Failure, Response.StartPoint, Response.SnapshotFlushed, Response.Usage, Response.SpaceReserved,
+    permits Failure, AccessList, Response.StartPoint, Response.SnapshotFlushed, Response.Usage, Response.SpaceReserved,
     Response.MembershipReport, Response.Done, Response.ClusterDescription,
     Response.LogLocation, Response.LogList, Response.Appended, Response.SessionOpened, Response.Subscribed,
     Response.Records, Response.ReplicaReport, Response.Offsets, Response.OffsetFound, Response.Settings,

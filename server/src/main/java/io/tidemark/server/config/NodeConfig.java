@@ -29,7 +29,7 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     Map<Integer, Address> peerAddresses, Path dataDirectory, Optional<Path> witnessDirectory, long diskCapacityBytes,
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
     long tailCacheBytes, long maxUnflushedBytes, long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
-    Optional<Duration> trustDisksAfter, boolean insecure) {
+    Optional<Duration> trustDisksAfter, boolean insecure, SecurityConfig security) {
   /**
    * Parses settings. Letter case of keys and surrounding spaces do not matter, and relative paths resolve against the
    * working directory.
@@ -57,6 +57,19 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
       return NodeConfigParser.parse(settings, file.toAbsolutePath().resolveSibling(""));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Checks the address of any listener of this node.
+   *
+   * @throws IllegalArgumentException if other hosts could reach it without TLS, unless {@link #insecure} allows that
+   */
+  public void checkListenAddress(Address address) {
+    if (!insecure && security.tlsFiles().isEmpty() && !NodeConfigParser.isLoopback(address.host())) {
+      throw new IllegalArgumentException("listen address " + address + " is not a loopback address, so it requires "
+          + "TLS: set tls-ca-file, tls-certificate-file and tls-key-file ('tidemark certificate init' creates them); "
+          + "in a trusted network, set insecure=true or pass --insecure");
     }
   }
 

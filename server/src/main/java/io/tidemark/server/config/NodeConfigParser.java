@@ -4,6 +4,7 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.transport.tls.TlsFiles;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +18,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Converts and validates the values of a node's settings. */
 final class NodeConfigParser {
@@ -66,7 +69,22 @@ final class NodeConfigParser {
         parseValue(NodeSetting.REUSE_SEGMENTS, NodeConfigParser::parseBoolean),
         parseValue(NodeSetting.TRUST_DISKS_AFTER,
             text -> text.equalsIgnoreCase("off") ? Optional.<Duration>empty() : Optional.of(parseDuration(text))),
-        parseValue(NodeSetting.INSECURE, NodeConfigParser::parseBoolean));
+        parseValue(NodeSetting.INSECURE, NodeConfigParser::parseBoolean), buildSecurityConfig());
+  }
+
+  private SecurityConfig buildSecurityConfig() {
+    List<Path> files = Stream.of(NodeSetting.TLS_CA_FILE, NodeSetting.TLS_CERTIFICATE_FILE, NodeSetting.TLS_KEY_FILE)
+        .flatMap(key -> parseValue(key, text -> text.isEmpty() ? Stream.<Path>empty() : Stream.of(parsePath(text))))
+        .toList();
+    if (!files.isEmpty() && files.size() < 3) {
+      throw new IllegalArgumentException("set all of tls-ca-file, tls-certificate-file and tls-key-file, or none");
+    }
+    return new SecurityConfig(
+        files.isEmpty() ? Optional.empty() : Optional.of(new TlsFiles(files.get(0), files.get(1), files.get(2))),
+        parseValue(NodeSetting.ADMIN_USERS, text -> splitEntries(text, "NAME").stream()
+            .map(fields -> Names.requireValidName("user name", fields[0])).collect(Collectors.toUnmodifiableSet())),
+        parseValue(NodeSetting.MAX_CONNECTIONS, text -> parseInteger(text, Integer.MAX_VALUE)),
+        parseValue(NodeSetting.AUTHENTICATION_TIMEOUT, NodeConfigParser::parseDuration));
   }
 
   /** A founding member takes its rack and address from its entry in {@code nodes}, a joining node from two keys. */
@@ -104,11 +122,7 @@ final class NodeConfigParser {
       throw new IllegalArgumentException("election-timeout=" + config.electionTimeout().toMillis()
           + "ms must be at least twice heartbeat-interval=" + config.heartbeatInterval().toMillis() + "ms");
     }
-    if (!config.insecure() && !isLoopback(config.listenAddress().host())) {
-      throw new IllegalArgumentException("listen address " + config.listenAddress() + " is not a loopback address, "
-          + "and connections are neither encrypted nor authenticated; in a trusted network, set insecure=true or "
-          + "pass --insecure");
-    }
+    config.checkListenAddress(config.listenAddress());
   }
 
   private <T> T parseValue(NodeSetting setting, Function<String, T> parser) {
@@ -221,7 +235,7 @@ final class NodeConfigParser {
   }
 
   /** Host names other than localhost are not resolved: the answer could change before the node binds its socket. */
-  private static boolean isLoopback(String host) {
+  static boolean isLoopback(String host) {
     try {
       return host.equalsIgnoreCase("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
     } catch (IllegalArgumentException _) {

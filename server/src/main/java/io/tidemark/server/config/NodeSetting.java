@@ -40,8 +40,14 @@ public enum NodeSetting {
    */
   TRUST_DISKS_AFTER("off"),
 
+  TLS_CA_FILE(""),
+  TLS_CERTIFICATE_FILE(""),
+  TLS_KEY_FILE(""),
+  ADMIN_USERS(""),
+  MAX_CONNECTIONS("20000"),
+  AUTHENTICATION_TIMEOUT("10s"),
   /**
-   * Lets a node serve other hosts. It is off because connections are neither encrypted nor authenticated, so anyone who
+   * Lets a node serve other hosts without TLS, which saves the CPU time of encryption. It is off because anyone who
    * reaches the port can read and delete logs. Turn it on only in a trusted network. See journal/19-command-line.md.
    */
   INSECURE("false");

@@ -6,7 +6,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
+import io.tidemark.transport.tls.TlsContext;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -20,10 +22,12 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   private final List<NettyEventLoop> eventLoops;
   private final ByteBufAllocator allocator;
   private final Function<Connection, ConnectionListener> listenerFactory;
+  private final Optional<TlsContext> tls;
   private int nextLoopIndex;
 
   Acceptor(List<NettyEventLoop> eventLoops, ByteBufAllocator allocator,
-      Function<Connection, ConnectionListener> listenerFactory) {
+      Function<Connection, ConnectionListener> listenerFactory, Optional<TlsContext> tls) {
+    this.tls = tls;
     this.eventLoops = eventLoops;
     this.allocator = allocator;
     this.listenerFactory = listenerFactory;
@@ -52,6 +56,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   private void openConnection(NettyEventLoop eventLoop, Channel channel) {
     NettyConnection connection = new NettyConnection(eventLoop, allocator, String.valueOf(channel.remoteAddress()));
     if (connection.open(listenerFactory)) {
+      tls.ifPresent(context -> TlsPipeline.addServerHandlers(channel, context, allocator));
       connection.attachChannel(channel, connection::scheduleFlush);
     } else {
       // Channel.close requires a registered channel.

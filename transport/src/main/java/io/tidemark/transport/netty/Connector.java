@@ -7,8 +7,11 @@ import io.netty.util.NetUtil;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
+import io.tidemark.transport.tls.TlsContext;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** Establishes one outgoing connection. Each step but name resolution runs on the connection's event loop. */
 final class Connector {
@@ -18,12 +21,16 @@ final class Connector {
   private final NettyEventLoop eventLoop;
   private final SocketProvider socketProvider;
   private final NettyConnection connection;
+  private final Consumer<Channel> tlsInstaller;
 
-  Connector(Address address, NettyEventLoop eventLoop, SocketProvider socketProvider, ByteBufAllocator allocator) {
+  Connector(Address address, NettyEventLoop eventLoop, SocketProvider socketProvider, ByteBufAllocator allocator,
+      Optional<TlsContext> tls) {
     this.address = address;
     this.eventLoop = eventLoop;
     this.socketProvider = socketProvider;
     connection = new NettyConnection(eventLoop, allocator, address.toString());
+    tlsInstaller =
+        channel -> tls.ifPresent(context -> TlsPipeline.addClientHandlers(channel, context, allocator, address));
   }
 
   Connection start(ConnectionListener listener, Executor resolverExecutor) {
@@ -55,6 +62,7 @@ final class Connector {
     try {
       Channel channel = socketProvider.createChannel();
       channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+      tlsInstaller.accept(channel);
       connection.attachChannel(channel, () -> connectChannel(channel, socketAddress));
     } catch (ChannelException e) {
       reportFailure(e.toString());

@@ -2,8 +2,10 @@ package io.tidemark.transport.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.codec.FrameCodec;
+import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.RawFrameListener;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
@@ -28,8 +30,9 @@ final class FrameDecoder {
 
   /** The received part of an incomplete frame. Its capacity never exceeds the frame's length. */
   private @Nullable ByteBuf partialFrame;
-  /** Present if frames have only a size before their content. */
-  private @Nullable IntSupplier maxRawFrameBytes;
+  private IntSupplier maxFrameBytes = () -> Limits.MAX_FRAME_BYTES;
+  /** Whether frames have only a size before their content. */
+  private boolean hasRawFrames;
 
   /** {@code frameConsumer} receives the buffer and the start index of each complete frame. */
   FrameDecoder(ByteBufAllocator allocator, ObjIntConsumer<ByteBuf> frameConsumer) {
@@ -37,9 +40,10 @@ final class FrameDecoder {
     this.frameConsumer = frameConsumer;
   }
 
-  /** Selects the framing of a {@link RawFrameListener}. Call it before the first input. */
-  void useSizePrefix(IntSupplier maxFrameBytes) {
-    maxRawFrameBytes = maxFrameBytes;
+  /** Adopts the listener's framing and its limit on the size of frames. Call it before the first input. */
+  void configureFraming(ConnectionListener listener) {
+    maxFrameBytes = listener::getMaxFrameBytes;
+    hasRawFrames = listener instanceof RawFrameListener;
   }
 
   /** Returns a new reference to the buffer that the next socket read should append to, or null for any buffer. */
@@ -81,7 +85,7 @@ final class FrameDecoder {
 
   private void decodeFrameStart(ByteBuf input) {
     int index = input.readerIndex();
-    int headerBytes = maxRawFrameBytes == null ? FrameCodec.HEADER_BYTES : Integer.BYTES;
+    int headerBytes = hasRawFrames ? Integer.BYTES : FrameCodec.HEADER_BYTES;
     int requiredBytes = input.readableBytes() < headerBytes ? headerBytes : readFrameLength(input, index);
     if (requiredBytes <= input.readableBytes()) {
       input.skipBytes(requiredBytes);
@@ -92,14 +96,11 @@ final class FrameDecoder {
   }
 
   private int readFrameLength(ByteBuf input, int index) {
-    if (maxRawFrameBytes == null) {
-      return FrameCodec.readFrameLength(input, index);
+    int size = hasRawFrames ? input.getInt(index) : FrameCodec.readFrameLength(input, index);
+    if (size < 0 || size > maxFrameBytes.getAsInt()) {
+      throw new MalformedDataException("frame size " + size + " is outside [0, " + maxFrameBytes.getAsInt() + "]");
     }
-    int size = input.getInt(index);
-    if (size < 0 || size > maxRawFrameBytes.getAsInt()) {
-      throw new MalformedDataException("frame size " + size + " is outside [0, " + maxRawFrameBytes.getAsInt() + "]");
-    }
-    return Integer.BYTES + size;
+    return hasRawFrames ? Integer.BYTES + size : size;
   }
 
   /** Once {@code buffer} is full, delivers its frame or makes room for more of it. */

@@ -17,9 +17,12 @@ import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.RawFrameListener;
+import io.tidemark.transport.tls.TlsContext;
 import java.io.IOException;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -86,6 +89,11 @@ final class NettyConnection implements Connection {
   }
 
   @Override
+  public Optional<X509Certificate> getPeerCertificate() {
+    return Optional.ofNullable(channel).flatMap(TlsContext::findPeerCertificate);
+  }
+
+  @Override
   public long getQueuedBytes() {
     return outboundQueue.getQueuedBytes();
   }
@@ -122,9 +130,7 @@ final class NettyConnection implements Connection {
   boolean open(Function<Connection, ConnectionListener> listenerFactory) {
     try {
       listener = listenerFactory.apply(this);
-      if (listener instanceof RawFrameListener rawListener) {
-        decoder.useSizePrefix(rawListener::getMaxFrameBytes);
-      }
+      decoder.configureFraming(listener);
     } catch (RuntimeException e) {
       handleException(e);
     }
@@ -138,7 +144,9 @@ final class NettyConnection implements Connection {
   void attachChannel(Channel newChannel, Runnable onRegistered) {
     SocketChannelConfig config = (SocketChannelConfig) newChannel.config();
     newChannel.pipeline().addLast(new ChannelEventHandler());
-    config.setAllocator(allocator).setRecvByteBufAllocator(new ReadBufferAllocator(decoder)).setAutoRead(reading);
+    // Ciphertext cannot be read into the buffer of a frame.
+    var readBuffers = new ReadBufferAllocator(TlsPipeline.hasTls(newChannel) ? () -> null : decoder::retainReadBuffer);
+    config.setAllocator(allocator).setRecvByteBufAllocator(readBuffers).setAutoRead(reading);
     eventLoop.registerChannel(newChannel).addListener(registration -> {
       if (!registration.isSuccess()) {
         closeNow("cannot register the socket: " + registration.cause());

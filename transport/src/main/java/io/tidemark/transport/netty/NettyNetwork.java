@@ -10,11 +10,14 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
+import io.tidemark.transport.Credentials;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
+import io.tidemark.transport.tls.TlsContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
@@ -72,21 +75,30 @@ public final class NettyNetwork implements Network {
   /** After {@link #close}, the returned connection drops all frames and its listener is never called. */
   @Override
   public Connection connect(Address address, EventLoop eventLoop, ConnectionListener listener) {
+    return connect(address, eventLoop, listener, Optional.empty());
+  }
+
+  Connection connect(Address address, EventLoop eventLoop, ConnectionListener listener, Optional<TlsContext> tls) {
     if (!(eventLoop instanceof NettyEventLoop nettyEventLoop) || !eventLoops.contains(nettyEventLoop)) {
       throw new IllegalArgumentException("eventLoop=" + eventLoop + " is not one of this network's event loops");
     }
-    return new Connector(address, nettyEventLoop, socketProvider, allocator).start(listener, resolverExecutor);
+    return new Connector(address, nettyEventLoop, socketProvider, allocator, tls).start(listener, resolverExecutor);
   }
 
   @Override
   public void listen(Address address, Function<Connection, ConnectionListener> acceptor) throws IOException {
+    listen(address, acceptor, Optional.empty());
+  }
+
+  void listen(Address address, Function<Connection, ConnectionListener> acceptor, Optional<TlsContext> tls)
+      throws IOException {
     InetSocketAddress socketAddress = new InetSocketAddress(address.host(), address.port());
     if (socketAddress.isUnresolved()) {
       throw new IOException("cannot listen on " + address + ": the host name cannot be resolved");
     }
     Channel channel = socketProvider.createServerChannel();
     channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
-    channel.pipeline().addLast(new Acceptor(eventLoops, allocator, acceptor));
+    channel.pipeline().addLast(new Acceptor(eventLoops, allocator, acceptor, tls));
     ChannelFuture result = eventLoops.get(0).registerChannel(channel).awaitUninterruptibly();
     if (result.isSuccess()) {
       result = channel.bind(socketAddress).addListener(ChannelFutureListener.CLOSE_ON_FAILURE).awaitUninterruptibly();
@@ -94,6 +106,11 @@ public final class NettyNetwork implements Network {
     if (!result.isSuccess()) {
       throw new IOException("cannot listen on " + address + ": " + result.cause().getMessage(), result.cause());
     }
+  }
+
+  @Override
+  public Network withCredentials(Credentials credentials) {
+    return new AuthenticatingNetwork(this, credentials);
   }
 
   /** Unless the caller is one of the event loops, returns once the listeners are notified and the ports are free. */

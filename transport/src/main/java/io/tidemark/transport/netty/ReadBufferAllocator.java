@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the buffer of each socket read: the decoder's incomplete frame, or a new buffer. The size of a new buffer
@@ -18,11 +20,11 @@ final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
   /** Bounds the time for which one connection delays the tasks and the other connections of its event loop. */
   private static final int MAX_READS_PER_ITERATION = 4;
 
-  private final FrameDecoder decoder;
+  private final Supplier<@Nullable ByteBuf> partialFrames;
 
-  ReadBufferAllocator(FrameDecoder decoder) {
+  ReadBufferAllocator(Supplier<@Nullable ByteBuf> partialFrames) {
     super(MIN_READ_BYTES, INITIAL_READ_BYTES, MAX_READ_BYTES);
-    this.decoder = decoder;
+    this.partialFrames = partialFrames;
     maxMessagesPerRead(MAX_READS_PER_ITERATION);
   }
 
@@ -38,7 +40,7 @@ final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
 
     @Override
     public ByteBuf allocate(ByteBufAllocator allocator) {
-      ByteBuf partialFrame = decoder.retainReadBuffer();
+      ByteBuf partialFrame = partialFrames.get();
       return partialFrame != null ? partialFrame : super.allocate(allocator);
     }
 

@@ -1,0 +1,18 @@
+package io.tidemark.protocol.message;
+
+import io.tidemark.protocol.codec.WireTag;
+
+/** A request about identities and rights, which any node answers. */
+public sealed interface AccessRequest extends Message {
+  /**
+   * Commits a change. Answered with {@link Response.Done}.
+   *
+   * @param token a random nonzero number; a retry with the same token has no further effect
+   */
+  @WireTag(212)
+  record ChangeAccess(long token, AccessChange change) implements AccessRequest {}
+
+  /** Answered with an {@link AccessList} of the sender's own grants and tokens and those that it manages. */
+  @WireTag(213)
+  record ListAccess() implements AccessRequest {}
+}

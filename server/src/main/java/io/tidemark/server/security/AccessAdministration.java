@@ -1,0 +1,111 @@
+package io.tidemark.server.security;
+
+import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.AccessChange;
+import io.tidemark.protocol.message.AccessList;
+import io.tidemark.protocol.message.AccessRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Grant;
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.Right;
+import io.tidemark.protocol.model.TokenInfo;
+import io.tidemark.server.replica.Responder;
+import io.tidemark.transport.EventLoop;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+
+/** Answers the requests that list and change grants and tokens. The sender's permission has been checked. */
+final class AccessAdministration {
+  private static final int MAX_ENTRY_COUNT = 100_000;
+  private static final long MAX_LIFETIME_MILLIS = Duration.ofDays(36_500).toMillis();
+  private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
+
+  private final NodeSecurity security;
+  private final AccessPolicy policy;
+  private final MetadataPort metadata;
+  private final EventLoop clock;
+
+  AccessAdministration(NodeSecurity security, AccessPolicy policy, MetadataPort metadata, EventLoop clock) {
+    this.security = security;
+    this.policy = policy;
+    this.metadata = metadata;
+    this.clock = clock;
+  }
+
+  void handleRequest(Identity identity, AccessRequest request, Responder responder) {
+    metadata.readCommittedRecords().<Response>thenCompose(_ -> switch (request) {
+      case AccessRequest.ListAccess _ -> CompletableFuture.completedFuture(listAccess(identity));
+      case AccessRequest.ChangeAccess change -> commitChange(identity, change);
+    }).whenComplete((response, error) -> responder.respond(error == null ? response : metadata.describeError(error)));
+  }
+
+  private CompletableFuture<Response> commitChange(Identity identity, AccessRequest.ChangeAccess request) {
+    if (policy.wasApplied(request.token())) {
+      return CompletableFuture.completedFuture(Response.DONE);
+    }
+    validateChange(request.change());
+    var record = new AccessRecord(request.token(), identity.getActor(), clock.getTimeMillis(), request.change());
+    return metadata.appendAccessRecord(record).thenApply(_ -> Response.DONE);
+  }
+
+  /** Removing what does not exist is an error, so that a mistyped revocation is not taken for a success. */
+  private void validateChange(AccessChange change) {
+    switch (change) {
+      case AccessChange.AddGrant add -> {
+        add.grant().requireValid();
+        checkEntryCount();
+      }
+      case AccessChange.AddToken add -> {
+        Names.requireValidName("user name", add.user());
+        if (!HASH.matcher(add.hash()).matches()) {
+          throw new IllegalArgumentException("the hash of a token must have 64 lowercase hexadecimal digits");
+        }
+        if (add.lifetimeMillis() < 0 || add.lifetimeMillis() > MAX_LIFETIME_MILLIS) {
+          throw new IllegalArgumentException(
+              "lifetimeMillis=" + add.lifetimeMillis() + " is outside [0, " + MAX_LIFETIME_MILLIS + "]");
+        }
+        checkEntryCount();
+      }
+      case AccessChange.RemoveGrant(Grant grant) -> {
+        if (!policy.containsGrant(grant.requireValid())) {
+          throw new IllegalArgumentException("user " + grant.user() + " has no grant of the right '"
+              + grant.right().getKey() + "' with exactly these patterns; see 'tidemark access list'");
+        }
+      }
+      case AccessChange.RemoveToken(String tokenId) -> {
+        // The argument is not quoted, because it may be the token itself.
+        if (policy.findToken(tokenId).isEmpty()) {
+          throw new IllegalArgumentException("no token has this id; see 'tidemark token list'");
+        }
+      }
+    }
+  }
+
+  private void checkEntryCount() {
+    if (policy.getEntryCount() >= MAX_ENTRY_COUNT) {
+      throw TidemarkException.of(ErrorCode.LIMIT_EXCEEDED, "the cluster has " + MAX_ENTRY_COUNT
+          + " grants and tokens; revoke some, or replace grants with one on a prefix such as 'orders.*'");
+    }
+  }
+
+  private Response listAccess(Identity identity) {
+    AccessPolicy.Image image = policy.createImage();
+    return new AccessList(identity,
+        image.grants().stream()
+            .filter(grant -> isVisible(identity, grant.user(), Permission.of(Right.ADMIN, grant.logPattern())))
+            .sorted(Comparator.comparing(Grant::user).thenComparing(Grant::logPattern).thenComparing(Grant::right)
+                .thenComparing(Grant::consumerPattern))
+            .toList(),
+        image.tokens().stream().map(AccessPolicy.StoredToken::info)
+            .filter(token -> isVisible(identity, token.user(), Permission.CLUSTER_ADMIN))
+            .sorted(Comparator.comparing(TokenInfo::user).thenComparingLong(TokenInfo::createdMillis)).toList());
+  }
+
+  private boolean isVisible(Identity identity, String owner, Permission toManage) {
+    return owner.equals(identity.name()) || security.checkAccess(identity, toManage).isEmpty();
+  }
+}

@@ -1,0 +1,127 @@
+package io.tidemark.server.security;
+
+import io.tidemark.protocol.Tokens;
+import io.tidemark.protocol.message.AccessChange;
+import io.tidemark.protocol.model.Grant;
+import io.tidemark.protocol.model.TokenInfo;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+
+/** The grants and tokens after a prefix of the metadata log. One thread changes it at a time; any thread reads it. */
+final class AccessPolicy {
+  private static final int REMEMBERED_REQUEST_COUNT = 1024;
+
+  /** A token as it is stored. */
+  record StoredToken(TokenInfo info, String hash) {}
+
+  /** The whole policy. Its encoding is a disk format. */
+  record Image(long nextOffset, List<Grant> grants, List<StoredToken> tokens, List<Long> recentRequests) {}
+
+  /** All of a user's grants with a wildcard share one key, so a check scans only those and one log's. */
+  private record Key(String user, String logName) {
+    static Key of(Grant grant) {
+      return new Key(grant.user(), grant.logPattern().endsWith(Grant.WILDCARD) ? Grant.WILDCARD : grant.logPattern());
+    }
+  }
+
+  private final Map<Key, Set<Grant>> grants = new ConcurrentHashMap<>();
+  private final Map<String, StoredToken> tokens = new ConcurrentHashMap<>();
+  private final Set<Long> recentRequests = new LinkedHashSet<>();
+  private long nextOffset;
+  private int grantCount;
+
+  synchronized void restoreImage(Image image) {
+    nextOffset = image.nextOffset();
+    image.grants().forEach(this::addGrant);
+    image.tokens().forEach(token -> tokens.put(token.info().tokenId(), token));
+    recentRequests.addAll(image.recentRequests());
+  }
+
+  synchronized Image createImage() {
+    return new Image(nextOffset, grants.values().stream().flatMap(Set::stream).toList(), List.copyOf(tokens.values()),
+        List.copyOf(recentRequests));
+  }
+
+  /** Applies the record at {@code offset}, and returns false if it or its request was applied before. */
+  synchronized boolean applyRecord(long offset, AccessRecord record) {
+    if (offset < nextOffset || !recentRequests.add(record.token())) {
+      return false;
+    }
+    nextOffset = offset + 1;
+    if (recentRequests.size() > REMEMBERED_REQUEST_COUNT) {
+      recentRequests.remove(recentRequests.iterator().next());
+    }
+    switch (record.change()) {
+      case AccessChange.AddGrant add -> addGrant(add.grant());
+      case AccessChange.RemoveGrant remove -> removeGrant(remove.grant());
+      case AccessChange.AddToken add -> {
+        String tokenId = Tokens.getTokenId(add.hash());
+        long expiresMillis = add.lifetimeMillis() == 0 ? 0 : record.timeMillis() + add.lifetimeMillis();
+        tokens.putIfAbsent(tokenId,
+            new StoredToken(new TokenInfo(tokenId, add.user(), record.timeMillis(), expiresMillis), add.hash()));
+      }
+      case AccessChange.RemoveToken remove -> tokens.remove(remove.tokenId());
+    }
+    return true;
+  }
+
+  synchronized boolean wasApplied(long requestToken) {
+    return recentRequests.contains(requestToken);
+  }
+
+  /** Returns the number of grants plus the number of tokens. */
+  synchronized int getEntryCount() {
+    return grantCount + tokens.size();
+  }
+
+  Optional<StoredToken> findToken(String tokenId) {
+    return Optional.ofNullable(tokens.get(tokenId));
+  }
+
+  boolean containsGrant(Grant grant) {
+    return grants.getOrDefault(Key.of(grant), Set.of()).contains(grant);
+  }
+
+  /** Returns whether the user's grants include {@code permission}. */
+  boolean isGranted(String user, Permission permission) {
+    return switch (permission) {
+      case Permission.Authenticated _ -> true;
+      case Permission.NodeOnly _ -> false;
+      case Permission.Either either -> isGranted(user, either.first()) || isGranted(user, either.second());
+      case Permission.Describe describe -> hasGrant(user, describe.logName(), _ -> true);
+      case Permission.LogRight needed -> hasGrant(user, needed.logName(), grant -> grant.right() == needed.right()
+          && Grant.matchesPattern(grant.consumerPattern(), needed.consumerName()));
+    };
+  }
+
+  private boolean hasGrant(String user, String logName, Predicate<Grant> condition) {
+    for (String keyName : List.of(logName, Grant.WILDCARD)) {
+      for (Grant grant : grants.getOrDefault(new Key(user, keyName), Set.of())) {
+        if (Grant.matchesPattern(grant.logPattern(), logName) && condition.test(grant)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void addGrant(Grant grant) {
+    if (grants.computeIfAbsent(Key.of(grant), _ -> ConcurrentHashMap.newKeySet()).add(grant)) {
+      grantCount++;
+    }
+  }
+
+  private void removeGrant(Grant grant) {
+    grants.computeIfPresent(Key.of(grant), (_, keyGrants) -> {
+      if (keyGrants.remove(grant)) {
+        grantCount--;
+      }
+      return keyGrants.isEmpty() ? null : keyGrants;
+    });
+  }
+}

@@ -1,0 +1,73 @@
+package io.tidemark.server.security;
+
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.model.Identity;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+
+/**
+ * Reads the identity in a certificate: the subject alternative name {@code tidemark://CLUSTER/node/ID} or
+ * {@code tidemark://CLUSTER/user/NAME}, or else the common name as a user name. A common name never makes a node.
+ */
+final class CertificateIdentities {
+  private static final String URI_PREFIX = "tidemark://";
+  private static final Pattern URI_PATTERN = Pattern
+      .compile(URI_PREFIX + "([^/]+)/(?:node/([1-9]\\d{0,9})|user/([^/]+))");
+  private static final int URI_NAME_TYPE = 6;
+
+  private CertificateIdentities() {}
+
+  static String formatUri(String clusterId, Identity identity) {
+    return URI_PREFIX + clusterId + (identity.kind() == Identity.Kind.NODE ? "/node/" : "/user/") + identity.name();
+  }
+
+  /** Throws if the certificate names no valid identity, or one of another cluster. */
+  static Identity parseIdentity(X509Certificate certificate, String clusterId) throws CertificateException {
+    List<String> uris = Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of())
+        .stream().filter(name -> name.getFirst().equals(URI_NAME_TYPE)).map(name -> (String) name.get(1))
+        .filter(uri -> uri.startsWith(URI_PREFIX)).toList();
+    if (uris.isEmpty()) {
+      return createUser(getCommonName(certificate));
+    }
+    Matcher matcher = URI_PATTERN.matcher(uris.getFirst());
+    if (uris.size() > 1 || !matcher.matches()) {
+      throw new CertificateException("the certificate names " + Names.quote(uris.toString()) + "; expected one URI "
+          + URI_PREFIX + "CLUSTER/node/ID or " + URI_PREFIX + "CLUSTER/user/NAME");
+    }
+    if (!matcher.group(1).equals(clusterId)) {
+      throw new CertificateException(
+          "the certificate is for cluster " + Names.quote(matcher.group(1)) + ", not for cluster " + clusterId);
+    }
+    return matcher.group(2) != null
+        ? new Identity(Identity.Kind.NODE, matcher.group(2), "")
+        : createUser(matcher.group(3));
+  }
+
+  private static String getCommonName(X509Certificate certificate) throws CertificateException {
+    String subject = certificate.getSubjectX500Principal().getName();
+    try {
+      List<String> names = new LdapName(subject).getRdns().stream().filter(rdn -> rdn.getType().equalsIgnoreCase("CN"))
+          .map(rdn -> rdn.getValue().toString()).toList();
+      if (names.size() != 1) {
+        throw new CertificateException("the subject " + Names.quote(subject) + " must have exactly one common name");
+      }
+      return names.getFirst();
+    } catch (InvalidNameException e) {
+      throw new CertificateException("the subject " + Names.quote(subject) + " is malformed", e);
+    }
+  }
+
+  private static Identity createUser(String name) throws CertificateException {
+    try {
+      return Identity.ofUser(Names.requireValidName("the certificate's user name", name));
+    } catch (IllegalArgumentException e) {
+      throw new CertificateException(e.getMessage());
+    }
+  }
+}

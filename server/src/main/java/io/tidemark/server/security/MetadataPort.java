@@ -1,0 +1,31 @@
+package io.tidemark.server.security;
+
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.server.replica.Responder;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** What the security layer needs from the metadata log. Every method may be called from any thread. */
+public interface MetadataPort {
+  /** Completes once the {@link AccessStore} has every record that is committed now; fails without a majority. */
+  CompletableFuture<?> readCommittedRecords();
+
+  /** Completes once the record is committed and in the {@link AccessStore}. */
+  CompletableFuture<?> appendAccessRecord(AccessRecord record);
+
+  /** Returns the name of a log by the current catalog; empty if the log does not exist. */
+  CompletableFuture<Optional<String>> findLogName(long logId);
+
+  /** Returns the name of a log of which this node has a replica. */
+  Optional<String> findReplicaName(long logId);
+
+  /** Answers a request about the catalog. */
+  void submitRequest(NodeRequest request, Responder responder);
+
+  /** Answers a request for a log of which this node has no replica. */
+  void explainMissingReplica(long logId, Responder responder);
+
+  /** Returns the answer to a request whose future failed. */
+  Failure describeError(Throwable error);
+}

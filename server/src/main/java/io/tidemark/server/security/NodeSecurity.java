@@ -1,0 +1,223 @@
+package io.tidemark.server.security;
+
+import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Tokens;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.Right;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.transport.Connection;
+import io.tidemark.transport.ConnectionListener;
+import io.tidemark.transport.Credentials;
+import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.Network;
+import io.tidemark.transport.tls.TlsContext;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Authenticates clients and checks their rights, for every listener of a node. A node without TLS gives every client
+ * {@link Identity#UNRESTRICTED}, so a listener makes the same calls in both modes. Thread-safe and non-blocking.
+ */
+public final class NodeSecurity {
+  private static final String INVALID_TOKEN = "the token is unknown, expired or revoked; ask an admin for a new one";
+
+  private final NodeConfig config;
+  private final Network network;
+  private final Optional<TlsContext> tls;
+  private final AccessStore store;
+  private final MetadataPort metadata;
+  private final EventLoop clock;
+  private final ConnectionLimiter limiter;
+  private final AccessAdministration administration;
+  private final RefusalLog refusals;
+  private CompletableFuture<Boolean> runningRefresh = CompletableFuture.completedFuture(true);
+  private @Nullable CompletableFuture<Boolean> queuedRefresh;
+
+  /** {@code network} carries the node's own credentials. */
+  public NodeSecurity(NodeConfig config, Network network, AccessStore store, MetadataPort metadata) {
+    this.config = config;
+    this.network = network;
+    this.store = store;
+    this.metadata = metadata;
+    tls = network.getCredentials().tls();
+    if (tls.isPresent() != config.security().tlsFiles().isPresent()) {
+      throw new IllegalArgumentException("the network's credentials do not match the TLS settings of the node");
+    }
+    clock = network.getEventLoops().getFirst();
+    limiter = new ConnectionLimiter(config.security());
+    administration = new AccessAdministration(this, store.getPolicy(), metadata, clock);
+    refusals = new RefusalLog(clock);
+  }
+
+  /** Returns the listener of a native connection, which passes to {@code target} only what its identity may send. */
+  public ConnectionListener guardConnection(Connection connection, ConnectionListener target) {
+    return new HandshakeListener(this, connection, target);
+  }
+
+  /**
+   * Returns a listener that checks each native message against the rights of {@code identity}, makes that identity its
+   * actor and passes it to {@code target}. Use one per connection.
+   */
+  public ConnectionListener guardRequests(Identity identity, ConnectionListener target) {
+    return new RequestGuard(this, metadata, administration, identity, target);
+  }
+
+  /** Counts a refused connection or request, and logs at most one per second. */
+  public void recordRefusal(String source, Failure failure) {
+    refusals.recordRefusal(source, failure);
+  }
+
+  /** Returns the number of refused connections and denied requests since the node started. */
+  public long getRefusalCount() {
+    return refusals.getCount();
+  }
+
+  /** Returns the context that every listener must use; empty on a node without TLS. */
+  public Optional<TlsContext> getTls() {
+    return tls;
+  }
+
+  public ConnectionLimiter getConnectionLimiter() {
+    return limiter;
+  }
+
+  /**
+   * Returns the node's event loops, with connections that act for {@code identity}: each receiving node checks that
+   * identity's rights and records it as the actor. Give it to a client, and never close it.
+   */
+  public Network getNetwork(Identity identity) {
+    return network.withCredentials(new Credentials(Optional.empty(), "", Optional.of(identity)));
+  }
+
+  /**
+   * Identifies a client by its token, or by its certificate if {@code token} is empty. The future is already complete
+   * unless the token is unknown here; it fails with a {@link TidemarkException}.
+   *
+   * @param certificate from {@link TlsContext#findPeerCertificate}
+   */
+  public CompletableFuture<Identity> authenticate(Optional<X509Certificate> certificate, String token) {
+    if (tls.isEmpty()) {
+      return CompletableFuture.completedFuture(Identity.UNRESTRICTED);
+    }
+    if (!token.isEmpty()) {
+      String hash = Tokens.computeHash(token);
+      return confirmDenial(() -> findTokenUser(hash).isPresent() ? Optional.empty() : refuse(INVALID_TOKEN))
+          .thenApply(denial -> findTokenUser(hash)
+              .orElseThrow(() -> TidemarkException.of(denial.or(() -> refuse(INVALID_TOKEN)).orElseThrow())));
+    }
+    try {
+      X509Certificate presented = certificate.orElseThrow(() -> new CertificateException(
+          "the client presented neither a token nor a certificate from an authority that the node trusts"));
+      presented.checkValidity();
+      return CompletableFuture.completedFuture(CertificateIdentities.parseIdentity(presented, config.clusterId()));
+    } catch (CertificateException e) {
+      return CompletableFuture
+          .failedFuture(TidemarkException.of(ErrorCode.UNAUTHENTICATED, String.valueOf(e.getMessage())));
+    }
+  }
+
+  /**
+   * Returns the denial, if any. The future is already complete if access is allowed. Before a denial the node catches
+   * up with the metadata log if it can, so an acknowledged grant holds on every node.
+   */
+  public CompletableFuture<Optional<Failure>> authorize(Identity identity, Permission permission) {
+    return confirmDenial(() -> checkAccess(identity, permission)).thenApply(denial -> {
+      denial.ifPresent(failure -> recordRefusal("request of " + identity.getActor(), failure));
+      return denial;
+    });
+  }
+
+  /** Returns the denial, if any, by this node's copy of the rights, which may lag a change by milliseconds. */
+  public Optional<Failure> checkAccess(Identity identity, Permission permission) {
+    if (tls.isEmpty() || identity.kind() == Identity.Kind.NODE) {
+      return Optional.empty();
+    }
+    if (identity.kind() != Identity.Kind.USER) {
+      return refuse("the client is not authenticated");
+    }
+    if (!identity.tokenId().isEmpty() && findValidToken(identity.tokenId()).isEmpty()) {
+      return refuse(INVALID_TOKEN);
+    }
+    boolean isAllowed = switch (permission) {
+      case Permission.Authenticated _ -> true;
+      case Permission.NodeOnly _ -> false;
+      default -> config.security().adminUsers().contains(identity.name())
+          || store.isComplete() && store.getPolicy().isGranted(identity.name(), permission);
+    };
+    return isAllowed
+        ? Optional.empty()
+        : Optional.of(Failure.of(ErrorCode.ACCESS_DENIED, describeDenial(identity.name(), permission)));
+  }
+
+  private CompletableFuture<Optional<Failure>> confirmDenial(Supplier<Optional<Failure>> check) {
+    if (check.get().isEmpty()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return refreshStore().thenApply(_ -> check.get().map(denial -> store.isComplete()
+        ? denial
+        : Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
+            "node " + config.nodeId() + " has not yet read the grants and tokens from the metadata log")));
+  }
+
+  /** Callers share one read, which starts after their calls, so denied clients cannot flood the metadata log. */
+  private synchronized CompletableFuture<Boolean> refreshStore() {
+    if (queuedRefresh != null) {
+      return queuedRefresh;
+    }
+    CompletableFuture<Boolean> refresh = new CompletableFuture<>();
+    queuedRefresh = refresh;
+    runningRefresh.thenRunAsync(() -> startRefresh(refresh), clock);
+    return refresh;
+  }
+
+  private void startRefresh(CompletableFuture<Boolean> refresh) {
+    synchronized (this) {
+      runningRefresh = refresh;
+      queuedRefresh = null;
+    }
+    metadata.readCommittedRecords().whenComplete((_, error) -> {
+      if (error == null) {
+        store.markCaughtUp();
+      }
+      refresh.complete(error == null);
+    });
+  }
+
+  private Optional<Identity> findTokenUser(String hash) {
+    return findValidToken(Tokens.getTokenId(hash))
+        .filter(token -> MessageDigest.isEqual(token.hash().getBytes(StandardCharsets.US_ASCII),
+            hash.getBytes(StandardCharsets.US_ASCII)))
+        .map(token -> new Identity(Identity.Kind.USER, token.info().user(), token.info().tokenId()));
+  }
+
+  private Optional<AccessPolicy.StoredToken> findValidToken(String tokenId) {
+    return store.getPolicy().findToken(tokenId).filter(token -> store.isComplete()
+        && (token.info().expiresMillis() == 0 || clock.getTimeMillis() < token.info().expiresMillis()));
+  }
+
+  private static Optional<Failure> refuse(String message) {
+    return Optional.of(Failure.of(ErrorCode.UNAUTHENTICATED, message));
+  }
+
+  private static String describeDenial(String user, Permission permission) {
+    String nextStep = "; an admin can add one with 'tidemark access grant'";
+    return switch (permission) {
+      case Permission.Either either -> describeDenial(user, either.first());
+      case Permission.Describe describe ->
+          "user " + user + " has no right on log " + Names.quote(describe.logName()) + nextStep;
+      case Permission.LogRight needed -> "user " + user + " has no grant of the right '" + needed.right().getKey()
+          + (needed.right() == Right.CHECKPOINT ? "' for consumer " + Names.quote(needed.consumerName()) : "'")
+          + " on log " + Names.quote(needed.logName()) + nextStep;
+      default -> "only nodes may send this request, not user " + user;
+    };
+  }
+}

@@ -1,0 +1,106 @@
+package io.tidemark.server.security;
+
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.message.AccessChange;
+import io.tidemark.protocol.message.AccessRequest;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.model.Right;
+import java.util.OptionalLong;
+
+/** The permission of each request, for every listener. A request that is not listed here is for nodes only. */
+public final class Permissions {
+  private Permissions() {}
+
+  /** Returns what {@code request} needs, given the name of its log. */
+  public static Permission forRequest(LogRequest request, String logName) {
+    if (request.logId() == LogDescriptor.METADATA_LOG_ID) {
+      return forMetadataLog(forOrdinaryLog(request, logName));
+    }
+    return forOrdinaryLog(request, logName);
+  }
+
+  /** Returns what {@code command} needs on an ordinary log. */
+  public static Permission forCommand(Command command, String logName) {
+    Permission admin = Permission.of(Right.ADMIN, logName);
+    return switch (command) {
+      case Command.SessionCommand _ -> Permission.of(Right.APPEND, logName);
+      case Command.RegisterConsumer register -> Permission.ofCheckpoint(logName, register.name());
+      case Command.OpenConsumer open -> Permission.ofCheckpoint(logName, open.name());
+      case Command.Checkpoint checkpoint -> Permission.ofCheckpoint(logName, checkpoint.name());
+      case Command.RewindConsumer rewind -> Permission.ofCheckpoint(logName, rewind.name());
+      case Command.UnregisterConsumer unregister ->
+          new Permission.Either(Permission.ofCheckpoint(logName, unregister.name()), admin);
+      case Command.BeginSnapshot _ -> Permission.of(Right.SNAPSHOT, logName);
+      case Command.AbortSnapshot _ -> Permission.of(Right.SNAPSHOT, logName);
+      case Command.PublishExternalSnapshot _ -> Permission.of(Right.SNAPSHOT, logName);
+      case Command.EvictConsumer _ -> admin;
+      case Command.Trim _ -> admin;
+      case Command.UpdateSettings _ -> admin;
+      default -> Permission.NODE;
+    };
+  }
+
+  /** Returns the id of the log that {@code message} concerns, if it names one by id. */
+  static OptionalLong findLogId(Message message) {
+    return switch (message) {
+      case LogRequest request -> OptionalLong.of(request.logId());
+      case NodeRequest.DeleteLog delete -> OptionalLong.of(delete.logId());
+      default -> OptionalLong.empty();
+    };
+  }
+
+  /** {@code logName} belongs to the result of {@link #findLogId}. */
+  static Permission forMessage(Message message, String logName) {
+    return switch (message) {
+      case LogRequest request -> forRequest(request, logName);
+      case NodeRequest.DeleteLog _ -> Permission.of(Right.ADMIN, logName);
+      case NodeRequest.Ping _ -> Permission.AUTHENTICATED;
+      case NodeRequest.DescribeCluster _ -> Permission.AUTHENTICATED;
+      case NodeRequest.ListLogs _ -> Permission.AUTHENTICATED;
+      case NodeRequest.ResolveLog resolve -> new Permission.Describe(resolve.name());
+      case NodeRequest.CreateLog create -> Permission.of(Right.ADMIN, create.name());
+      case AccessRequest.ListAccess _ -> Permission.AUTHENTICATED;
+      case AccessRequest.ChangeAccess request -> forChange(request.change());
+      default -> Permission.NODE;
+    };
+  }
+
+  private static Permission forChange(AccessChange change) {
+    return switch (change) {
+      case AccessChange.AddGrant add -> Permission.of(Right.ADMIN, add.grant().logPattern());
+      case AccessChange.RemoveGrant remove -> Permission.of(Right.ADMIN, remove.grant().logPattern());
+      case AccessChange.AddToken _ -> Permission.CLUSTER_ADMIN;
+      case AccessChange.RemoveToken _ -> Permission.CLUSTER_ADMIN;
+    };
+  }
+
+  private static Permission forOrdinaryLog(LogRequest request, String logName) {
+    return switch (request) {
+      case LogRequest.Append _ -> Permission.of(Right.APPEND, logName);
+      case LogRequest.Produce _ -> Permission.of(Right.APPEND, logName);
+      case LogRequest.Control control -> forCommand(control.command(), logName);
+      case LogRequest.Subscribe _ -> Permission.of(Right.READ, logName);
+      case LogRequest.ReadSnapshotChunk _ -> Permission.of(Right.READ, logName);
+      case LogRequest.WriteSnapshotChunk _ -> Permission.of(Right.SNAPSHOT, logName);
+      case LogRequest.FinishSnapshot _ -> Permission.of(Right.SNAPSHOT, logName);
+      case LogRequest.Inspect _ -> new Permission.Describe(logName);
+      case LogRequest.DescribeReplica _ -> new Permission.Describe(logName);
+      case LogRequest.TrustDisk _ -> Permission.of(Right.ADMIN, logName);
+      case LogRequest.TransferLeadership _ -> Permission.of(Right.ADMIN, logName);
+      default -> Permission.NODE;
+    };
+  }
+
+  /** The metadata log holds the rights themselves, so only nodes write to it and only cluster admins operate it. */
+  private static Permission forMetadataLog(Permission ordinary) {
+    return switch (ordinary) {
+      case Permission.Describe describe -> describe;
+      case Permission.LogRight needed when needed.right() == Right.ADMIN || needed.right() == Right.READ ->
+          Permission.CLUSTER_ADMIN;
+      default -> Permission.NODE;
+    };
+  }
+}

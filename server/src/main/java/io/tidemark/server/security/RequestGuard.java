@@ -1,0 +1,161 @@
+package io.tidemark.server.security;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.message.AccessRequest;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StreamControl;
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.server.replica.Responder;
+import io.tidemark.transport.Connection;
+import io.tidemark.transport.ConnectionListener;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Passes on the messages that one identity is allowed to send, with that identity as their actor. Allowed messages keep
+ * their order and their thread.
+ */
+final class RequestGuard implements ConnectionListener {
+  /** Beyond this many, a denial is answered without first catching up with the metadata log. */
+  private static final int MAX_PENDING_DENIALS = 64;
+  private static final long SUBSCRIPTION_CHECK_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final NodeSecurity security;
+  private final MetadataPort metadata;
+  private final AccessAdministration administration;
+  private final Identity identity;
+  private final ConnectionListener target;
+  private final boolean isRestricted;
+  private final AtomicInteger pendingDenialCount = new AtomicInteger();
+  private final Set<Permission> subscriptionPermissions = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
+
+  RequestGuard(NodeSecurity security, MetadataPort metadata, AccessAdministration administration, Identity identity,
+      ConnectionListener target) {
+    this.security = security;
+    this.metadata = metadata;
+    this.administration = administration;
+    this.identity = identity;
+    this.target = target;
+    isRestricted = security.getTls().isPresent() && identity.kind() != Identity.Kind.NODE;
+  }
+
+  @Override
+  public void onMessage(Connection connection, long requestId, Message message, ByteBuf payload) {
+    if (message instanceof PeerMessage.Hello hello && identity.kind() == Identity.Kind.NODE
+        && !identity.equals(Identity.ofNode(hello.senderId()))) {
+      connection.send(0, Failure.of(ErrorCode.UNAUTHENTICATED,
+          "the connection is authenticated as " + identity.getActor() + ", not as node " + hello.senderId()));
+      connection.close();
+    } else if (!isRestricted && !(message instanceof AccessRequest) || message instanceof StreamControl) {
+      target.onMessage(connection, requestId, message, payload);
+    } else {
+      guardRequest(connection, requestId, message, payload);
+    }
+  }
+
+  @Override
+  public void onClosed(Connection connection, String reason) {
+    closed = true;
+    target.onClosed(connection, reason);
+  }
+
+  private void guardRequest(Connection connection, long requestId, Message message, ByteBuf payload) {
+    if (connection.getQueuedBytes() > Limits.MAX_UNREAD_RESPONSE_BYTES) {
+      connection.close();
+      return;
+    }
+    Responder responder = (response, responsePayload) -> connection.send(requestId, response, responsePayload);
+    OptionalLong logId = Permissions.findLogId(message);
+    Optional<String> logName = logId.isPresent() ? metadata.findReplicaName(logId.getAsLong()) : Optional.of("");
+    if (message instanceof NodeRequest request && logId.isPresent()) {
+      guardRequestForAnyLog(request, logId.getAsLong(), responder);
+    } else if (logName.isEmpty()) {
+      metadata.explainMissingReplica(logId.orElseThrow(), responder);
+    } else {
+      Permission permission = Permissions.forMessage(message, logName.get());
+      if (!checkPermission(permission, responder)) {
+        return;
+      }
+      switch (message) {
+        case AccessRequest request -> administration.handleRequest(identity, request, responder);
+        case NodeRequest.ListLogs request -> listVisibleLogs(request, responder);
+        default -> {
+          if (message instanceof LogRequest.Subscribe) {
+            watchSubscription(connection, permission);
+          }
+          target.onMessage(connection, requestId, Actors.replaceActor(message, identity.getActor()), payload);
+        }
+      }
+    }
+  }
+
+  /** Such a request may name a log of which this node has no replica, so the name comes from the catalog. */
+  private void guardRequestForAnyLog(NodeRequest request, long logId, Responder responder) {
+    metadata.findLogName(logId).whenComplete((logName, error) -> {
+      if (error != null) {
+        responder.respond(metadata.describeError(error));
+      } else if (logName.isEmpty()) {
+        responder.respond(request instanceof NodeRequest.DeleteLog
+            ? Response.DONE
+            : Failure.of(ErrorCode.UNKNOWN_LOG, "no log has the id " + logId));
+      } else if (checkPermission(Permissions.forMessage(request, logName.get()), responder)) {
+        metadata.submitRequest((NodeRequest) Actors.replaceActor(request, identity.getActor()), responder);
+      }
+    });
+  }
+
+  /** Returns true if the request may proceed, and otherwise answers it. */
+  private boolean checkPermission(Permission permission, Responder responder) {
+    Optional<Failure> denial = security.checkAccess(identity, permission);
+    if (denial.isEmpty()) {
+      return true;
+    }
+    boolean mayWait = pendingDenialCount.incrementAndGet() <= MAX_PENDING_DENIALS;
+    (mayWait ? security.authorize(identity, permission) : CompletableFuture.completedFuture(denial))
+        .thenAccept(confirmed -> {
+          pendingDenialCount.decrementAndGet();
+          // Running the request now would reorder it with later ones, so the client sends it again.
+          responder.respond(confirmed.orElse(
+              Failure.of(ErrorCode.REPLICA_UNAVAILABLE, "the node has only now learned of the grant; retry")));
+        });
+    return false;
+  }
+
+  private void listVisibleLogs(NodeRequest.ListLogs request, Responder responder) {
+    metadata.submitRequest(request, (response, _) -> responder.respond(response instanceof Response.LogList list
+        ? new Response.LogList(list.logs().stream()
+            .filter(log -> security.checkAccess(identity, new Permission.Describe(log.name())).isEmpty()).toList())
+        : response));
+  }
+
+  private void watchSubscription(Connection connection, Permission permission) {
+    if (subscriptionPermissions.add(permission) && subscriptionPermissions.size() == 1) {
+      checkSubscriptions(connection);
+    }
+  }
+
+  /** Records are pushed without requests. The client reconnects and resumes those subscriptions that it still may. */
+  private void checkSubscriptions(Connection connection) {
+    if (closed) {
+      return;
+    }
+    if (subscriptionPermissions.stream().anyMatch(needed -> security.checkAccess(identity, needed).isPresent())) {
+      connection.close();
+    } else {
+      connection.getEventLoop().schedule(SUBSCRIPTION_CHECK_NANOS, () -> checkSubscriptions(connection));
+    }
+  }
+}
