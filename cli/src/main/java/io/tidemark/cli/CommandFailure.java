@@ -1,27 +1,16 @@
 package io.tidemark.cli;
 
+import io.tidemark.api.JsonObject;
+import io.tidemark.api.OperationFailure;
 /** Ends a command with exit status 1. */
-public final class CommandFailure extends RuntimeException {
-  private final String code;
-  private final JsonObject details;
-
+public final class CommandFailure extends OperationFailure {
   /** Creates a failure whose {@code code} appears under the JSON key {@code error}. */
   public CommandFailure(String code, String message) {
-    this(code, message, new JsonObject());
+    super(code, message);
   }
 
   /** Creates a failure whose JSON form also has the fields of {@code details}. */
   public CommandFailure(String code, String message, JsonObject details) {
-    super(message);
-    this.code = code;
-    this.details = details;
-  }
-
-  JsonObject getDetails() {
-    return details;
-  }
-
-  public String getCode() {
-    return code;
+    super(code, message, details);
   }
 }

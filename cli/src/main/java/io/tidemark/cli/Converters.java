@@ -1,13 +1,10 @@
 package io.tidemark.cli;
 
+import io.tidemark.api.TextArguments;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
-import io.tidemark.protocol.message.LogRequest;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
-import java.util.Locale;
 import java.util.function.Function;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -57,25 +54,19 @@ public final class Converters {
     }
   }
 
-  /** A node id. The protocol reads 0 as "any node". */
+  /** A node id. */
   public static final class NodeIdConverter implements ITypeConverter<Integer> {
     @Override
     public Integer convert(String text) {
-      if (!text.strip().matches("[1-9]\\d{0,8}")) {
-        throw new TypeConversionException(Names.quote(text) + " is not a node id; ids are integers from 1");
-      }
-      return Integer.valueOf(text.strip());
+      return parseArgument(text, TextArguments::parseNodeId);
     }
   }
 
-  /** An offset, id or count. Negative numbers have special meanings in the protocol and must not get there. */
+  /** An offset, id or count. */
   public static final class NonNegativeConverter implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {
-      if (!text.strip().matches("\\d{1,18}")) {
-        throw new TypeConversionException(Names.quote(text) + " is not a non-negative integer of at most 18 digits");
-      }
-      return Long.valueOf(text.strip());
+      return parseArgument(text, TextArguments::parseNonNegative);
     }
   }
 
@@ -83,11 +74,7 @@ public final class Converters {
   public static final class StartOffsetConverter implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {
-      return switch (text.toLowerCase(Locale.ROOT)) {
-        case "floor" -> LogRequest.FROM_FLOOR;
-        case "end" -> LogRequest.FROM_END;
-        default -> new NonNegativeConverter().convert(text);
-      };
+      return parseArgument(text, TextArguments::parseStartOffset);
     }
   }
 
@@ -95,14 +82,7 @@ public final class Converters {
   public static final class TimeConverter implements ITypeConverter<Instant> {
     @Override
     public Instant convert(String text) {
-      try {
-        return text.contains(":")
-            ? OffsetDateTime.parse(text.strip().replace(' ', 'T')).toInstant()
-            : Instant.now().minus(Units.parseDuration(text));
-      } catch (DateTimeParseException | IllegalArgumentException _) {
-        throw new TypeConversionException(Names.quote(text) + " is neither a time with a zone, such as "
-            + "2030-01-31T08:00:00Z, nor a duration before now, such as 2h");
-      }
+      return parseArgument(text, TextArguments::parseTime);
     }
   }
 

@@ -1,9 +1,8 @@
 package io.tidemark.cli;
 
+import io.tidemark.api.OperationFailure;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.model.MissingRange;
-import io.tidemark.protocol.model.SnapshotInfo;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -29,7 +28,7 @@ final class FailureReporter {
         ? "; the most similar is '" + unmatched.getSuggestions().getFirst() + "'"
         : "";
     printFailure("USAGE", failure.getMessage() + suggestion + ". See '"
-        + failure.getCommandLine().getCommandSpec().qualifiedName() + " --help'.", new JsonObject());
+        + failure.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
     return ExitCode.USAGE;
   }
 
@@ -47,32 +46,20 @@ final class FailureReporter {
         return reportFailure(wrapper.getCause());
       }
       case IllegalArgumentException _ -> {
-        printFailure(ErrorCode.INVALID_ARGUMENT.name(), message, new JsonObject());
+        printFailure(ErrorCode.INVALID_ARGUMENT.name(), message);
         return ExitCode.USAGE;
       }
-      case CommandFailure commandFailure -> printFailure(commandFailure.getCode(), message,
-          commandFailure.getDetails());
-      case TidemarkException refusal -> printFailure(refusal.getCode().name(), message,
-          refusal.getFailure().missingRange().map(FailureReporter::convertMissingRange).orElseGet(JsonObject::new));
-      case IOException ioFailure -> printFailure("IO_ERROR", message + describeFileError(ioFailure), new JsonObject());
+      case OperationFailure operationFailure -> printFailure(operationFailure);
+      case TidemarkException refusal -> printFailure(OperationFailure.fromException(refusal));
+      case IOException ioFailure -> printFailure("IO_ERROR", message + describeFileError(ioFailure));
       default -> {
         var stackTrace = new StringWriter();
         failure.printStackTrace(new PrintWriter(stackTrace));
         output.printNotice(stackTrace.toString().strip());
-        printFailure(ErrorCode.INTERNAL_ERROR.name(), failure.toString(), new JsonObject());
+        printFailure(ErrorCode.INTERNAL_ERROR.name(), failure.toString());
       }
     }
     return ExitCode.SOFTWARE;
-  }
-
-  private static JsonObject convertMissingRange(MissingRange range) {
-    return new JsonObject().put("from_offset", range.fromOffset()).put("floor_offset", range.floorOffset())
-        .put("snapshot_id", range.snapshot().map(SnapshotInfo::snapshotId))
-        .put("snapshot_offset", range.snapshot().map(SnapshotInfo::offset))
-        .put("snapshot_kind", range.snapshot().map(SnapshotInfo::kind))
-        .put("snapshot_form", range.snapshot().map(SnapshotInfo::form))
-        .put("kind_matches", range.kindMatches())
-        .put("decision_id", range.decisionId() == 0 ? null : range.decisionId());
   }
 
   /** The message of these exceptions is only a path. */
@@ -85,11 +72,15 @@ final class FailureReporter {
     };
   }
 
-  private void printFailure(String code, String message, JsonObject details) {
+  private void printFailure(String code, String message) {
+    printFailure(new OperationFailure(code, message));
+  }
+
+  private void printFailure(OperationFailure failure) {
     boolean printed;
     try {
       if (output.isJson()) {
-        output.printJson(new JsonObject().put("error", code).put("message", message).putAll(details));
+        output.printJson(failure.toJson());
       }
       output.flush();
       printed = output.isJson();
@@ -97,7 +88,7 @@ final class FailureReporter {
       printed = false;
     }
     if (!printed) {
-      output.printNotice("tidemark: " + code + ": " + message);
+      output.printNotice("tidemark: " + failure.getCode() + ": " + failure.getMessage());
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import io.tidemark.api.JsonObject;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.time.Duration;

@@ -1,5 +1,7 @@
 package io.tidemark.cli;
 
+import io.tidemark.api.JsonObject;
+import io.tidemark.api.Results;
 import picocli.CommandLine.Parameters;
 
 /** A command whose first parameter is the name of a log. */
@@ -10,6 +12,6 @@ public abstract class LogCommand extends ClientCommand {
 
   /** Returns an object whose first field is the log's name. */
   protected final JsonObject createResult() {
-    return new JsonObject().put("log", logName);
+    return Results.createLogResult(logName);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import io.tidemark.api.JsonObject;
 import java.io.Console;
 import java.io.IOException;
 import java.io.OutputStream;

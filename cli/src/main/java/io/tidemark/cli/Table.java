@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import io.tidemark.api.JsonObject;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

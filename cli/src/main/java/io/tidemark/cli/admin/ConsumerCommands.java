@@ -1,8 +1,9 @@
 package io.tidemark.cli.admin;
 
+import io.tidemark.api.JsonObject;
+import io.tidemark.api.Results;
 import io.tidemark.cli.Converters;
 import io.tidemark.cli.Formats;
-import io.tidemark.cli.JsonObject;
 import io.tidemark.cli.LogCommand;
 import io.tidemark.cli.Table;
 import io.tidemark.client.ConsumerRegistration;
@@ -30,7 +31,7 @@ public final class ConsumerCommands {
     String consumerName;
 
     final JsonObject convertConsumer(ConsumerInfo consumer) {
-      return createResult().putAll(JsonObject.fromRecord(consumer));
+      return Results.convertLogResult(logName, consumer);
     }
   }
 
@@ -81,7 +82,7 @@ public final class ConsumerCommands {
     @Override
     protected void run(TidemarkClient client) {
       client.getAdmin().checkpointConsumer(logName, consumerName, offset);
-      getOutput().printResult(createResult().put("name", consumerName).put("checkpoint_offset", offset),
+      getOutput().printResult(Results.convertCheckpoint(logName, consumerName, offset),
           "Moved the checkpoint of " + consumerName + " to offset " + offset + ".");
     }
   }
@@ -118,10 +119,7 @@ public final class ConsumerCommands {
       } else {
         throw createUsageError("Missing required option: '--reason=TEXT'");
       }
-      JsonObject result = convertConsumer(eviction.consumer()).put("dry_run", dryRun)
-          .put("decision_id", dryRun ? null : eviction.decisionId())
-          .put("safe_limit_offset", eviction.safeLimitOffset()).put("released_bytes", eviction.releasedBytes())
-          .put("restore_snapshot", eviction.snapshot());
+      JsonObject result = Results.convertEviction(logName, eviction, dryRun);
       String title = dryRun
           ? "Dry run: nothing was changed. Evicting " + consumerName + " would give:"
           : "Evicted " + consumerName + " by decision " + eviction.decisionId() + ".";
@@ -149,7 +147,7 @@ public final class ConsumerCommands {
     @Override
     protected void run(TidemarkClient client) {
       client.getAdmin().unregisterConsumer(logName, consumerName);
-      getOutput().printResult(createResult().put("name", consumerName).put("unregistered", true),
+      getOutput().printResult(Results.convertUnregistration(logName, consumerName),
           "Unregistered " + consumerName + ".");
     }
   }

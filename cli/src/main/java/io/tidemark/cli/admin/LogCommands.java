@@ -1,8 +1,9 @@
 package io.tidemark.cli.admin;
 
+import io.tidemark.api.JsonObject;
+import io.tidemark.api.Results;
 import io.tidemark.cli.ClientCommand;
 import io.tidemark.cli.Converters;
-import io.tidemark.cli.JsonObject;
 import io.tidemark.cli.LogCommand;
 import io.tidemark.cli.Output;
 import io.tidemark.cli.Table;
@@ -41,11 +42,8 @@ public final class LogCommands {
       Map<String, String> changes = parseAssignments(assignments);
       LogSettings settings = LogSettings.DEFAULTS.withChanges(changes);
       Response.LogLocation location = client.getAdmin().createLog(logName, changes);
-      Optional<String> notice = Optional.of("The log cannot be cut yet: no snapshot stands for its records. Publish "
-          + "snapshots with 'tidemark snapshot publish " + logName + "', or, if its readers keep no state, run "
-          + "'tidemark log update " + logName + " --set snapshot-policy=position'.")
-          .filter(_ -> settings.snapshotPolicy() == LogSettings.SnapshotPolicy.REQUIRED);
-      getOutput().printResult(convertLocation(location).put("settings", settings).put("notice", notice),
+      Optional<String> notice = Results.findCreationNotice(logName, settings);
+      getOutput().printResult(Results.convertCreatedLog(location, settings),
           "Created log " + logName + " on nodes " + formatReplicas(location) + "."
               + notice.map(text -> "\n" + text).orElse(""));
     }
@@ -55,7 +53,7 @@ public final class LogCommands {
   static final class ListLogs extends ClientCommand {
     @Override
     protected void run(TidemarkClient client) {
-      getOutput().printList(client.getAdmin().listLogs(), LogCommands::convertLocation,
+      getOutput().printList(client.getAdmin().listLogs(), Results::convertLocation,
           new Table("LOG", "ID", "REPLICAS"),
           (table, log) -> table.addRow(log.name(), log.logId(), formatReplicas(log)));
     }
@@ -87,7 +85,7 @@ public final class LogCommands {
     @Override
     protected void run(TidemarkClient client) {
       client.getAdmin().deleteLog(logName);
-      getOutput().printResult(createResult().put("deleted", true), "Deleted log " + logName + ".");
+      getOutput().printResult(Results.convertDeletedLog(logName), "Deleted log " + logName + ".");
     }
   }
 
@@ -100,7 +98,7 @@ public final class LogCommands {
     @Override
     protected void run(TidemarkClient client) {
       client.getAdmin().transferLeadership(logName, nodeId);
-      getOutput().printResult(createResult().put("transfer_started", true),
+      getOutput().printResult(Results.convertStartedTransfer(logName),
           "Started the transfer; 'tidemark log status " + logName + "' shows the result.");
     }
   }
@@ -124,11 +122,6 @@ public final class LogCommands {
           ? "No reachable replica is recovering with its data and without a leader; nothing was trusted."
           : "Trusted the disks of nodes " + trustedIds + ".");
     }
-  }
-
-  private static JsonObject convertLocation(Response.LogLocation location) {
-    return new JsonObject().put("log", location.name()).put("name", location.name()).put("log_id", location.logId())
-        .put("replicas", location.replicas());
   }
 
   private static String formatReplicas(Response.LogLocation location) {

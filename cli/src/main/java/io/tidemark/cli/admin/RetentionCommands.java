@@ -1,10 +1,12 @@
 package io.tidemark.cli.admin;
 
+import io.tidemark.api.DecisionLookup;
+import io.tidemark.api.JsonObject;
+import io.tidemark.api.Results;
 import io.tidemark.cli.BaseCommand;
 import io.tidemark.cli.CommandFailure;
 import io.tidemark.cli.Converters;
 import io.tidemark.cli.Formats;
-import io.tidemark.cli.JsonObject;
 import io.tidemark.cli.LogCommand;
 import io.tidemark.cli.Table;
 import io.tidemark.client.TidemarkClient;
@@ -42,7 +44,7 @@ public final class RetentionCommands {
       String change = trimmed.floorOffset() == trimmed.previousFloorOffset()
           ? "The floor stays at offset " + trimmed.floorOffset()
           : "Moved the floor from offset " + trimmed.previousFloorOffset() + " to " + trimmed.floorOffset();
-      getOutput().printResult(createResult().putAll(JsonObject.fromRecord(trimmed)),
+      getOutput().printResult(Results.convertLogResult(logName, trimmed),
           change + (trimmed.limitedBy().isEmpty() ? "." : ", limited by " + trimmed.limitedBy() + "."));
     }
   }
@@ -67,13 +69,7 @@ public final class RetentionCommands {
 
     @Override
     protected void run(TidemarkClient client) {
-      // Read first: an offset below this floor without a decision can then only mean that the record has expired.
-      long floorOffset = client.getAdmin().getOffsets(logName).floorOffset();
-      Decision decision = client.getAdmin().findDecision(logName, offset).orElseThrow(() -> offset < floorOffset
-          ? new CommandFailure("DECISION_EXPIRED", "the decision that deleted offset " + offset + " of log '" + logName
-              + "' is no longer retained; look for it in an earlier 'tidemark retention export'")
-          : new CommandFailure("NOT_DELETED",
-              "offset " + offset + " of log '" + logName + "' has not been deleted: the floor is " + floorOffset));
+      Decision decision = DecisionLookup.requireDecision(client.getAdmin(), logName, offset);
       getOutput().printResult(JsonObject.fromRecord(decision),
           "Offset " + offset + " was deleted by decision " + decision.decisionId() + ".\n" + formatEvidence(decision));
     }

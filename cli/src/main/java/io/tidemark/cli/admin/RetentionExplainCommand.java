@@ -1,9 +1,10 @@
 package io.tidemark.cli.admin;
 
+import io.tidemark.api.JsonObject;
+import io.tidemark.api.Results;
 import io.tidemark.cli.ClientCommand;
 import io.tidemark.cli.Converters;
 import io.tidemark.cli.Formats;
-import io.tidemark.cli.JsonObject;
 import io.tidemark.cli.Table;
 import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkClient;
@@ -37,7 +38,7 @@ final class RetentionExplainCommand extends ClientCommand {
 
   private record ExplainedLog(String name, RetentionExplanation explanation) {
     JsonObject toJson() {
-      return new JsonObject().put("log", name).putAll(JsonObject.fromRecord(explanation));
+      return Results.convertLogResult(name, explanation);
     }
 
     double getUsedFraction() {

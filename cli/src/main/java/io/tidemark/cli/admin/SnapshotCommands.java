@@ -1,8 +1,8 @@
 package io.tidemark.cli.admin;
 
+import io.tidemark.api.JsonObject;
 import io.tidemark.cli.Converters;
 import io.tidemark.cli.Formats;
-import io.tidemark.cli.JsonObject;
 import io.tidemark.cli.LogCommand;
 import io.tidemark.cli.Table;
 import io.tidemark.client.TidemarkClient;

@@ -1,10 +1,10 @@
 package io.tidemark.cli.bench;
 
+import io.tidemark.api.JsonObject;
 import io.tidemark.bench.cluster.ClusterOptions;
 import io.tidemark.bench.retention.RetentionDay;
 import io.tidemark.cli.CommandFailure;
 import io.tidemark.cli.Converters;
-import io.tidemark.cli.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

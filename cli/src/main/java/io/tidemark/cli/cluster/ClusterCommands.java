@@ -1,10 +1,10 @@
 package io.tidemark.cli.cluster;
 
+import io.tidemark.api.JsonObject;
 import io.tidemark.bench.cluster.LocalCluster;
 import io.tidemark.bench.cluster.LocalNode;
 import io.tidemark.bench.cluster.NodeStatus;
 import io.tidemark.cli.BaseCommand;
-import io.tidemark.cli.JsonObject;
 import io.tidemark.cli.Table;
 import java.io.IOException;
 import java.nio.file.Path;

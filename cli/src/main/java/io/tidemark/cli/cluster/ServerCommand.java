@@ -1,6 +1,6 @@
 package io.tidemark.cli.cluster;
 
-import io.tidemark.cli.JsonObject;
+import io.tidemark.api.JsonObject;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.process.NodeProcess;
 import java.io.IOException;

@@ -1,8 +1,9 @@
 package io.tidemark.cli.stream;
 
+import io.tidemark.api.OperationFailure;
+import io.tidemark.api.RecordJson;
 import io.tidemark.cli.CommandFailure;
 import io.tidemark.cli.Converters;
-import io.tidemark.cli.JsonObject;
 import io.tidemark.cli.LogCommand;
 import io.tidemark.cli.Output;
 import io.tidemark.client.AppendException;
@@ -118,10 +119,7 @@ public final class AppendCommand extends LogCommand {
       return result.join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof AppendException failure) {
-        String outcome = failure.isDefinitelyAbsent() ? "No later line was stored." : "Later lines may be stored too.";
-        throw new CommandFailure(failure.getCode().name(),
-            "line " + lineNumber + ": " + failure.getMessage() + ". " + outcome,
-            new JsonObject().put("line", lineNumber).put("definitely_absent", failure.isDefinitelyAbsent()));
+        throw OperationFailure.fromFailedLine(failure, lineNumber);
       }
       throw e;
     }
@@ -132,17 +130,7 @@ public final class AppendCommand extends LogCommand {
       getOutput().printLine(offset == ALREADY_STORED ? "duplicate" : Long.toString(offset));
       return;
     }
-    getOutput().printJson(generator -> {
-      generator.writeStartObject();
-      if (offset == ALREADY_STORED) {
-        generator.writeNullProperty("offset").writeBooleanProperty("duplicate", true);
-      } else {
-        generator.writeNumberProperty("offset", offset);
-      }
-      if (firstNumber != null) {
-        generator.writeNumberProperty("number", firstNumber + lineIndex);
-      }
-      generator.writeEndObject();
-    });
+    getOutput().printJson(generator -> RecordJson.writeAcknowledgement(generator,
+        offset == ALREADY_STORED ? null : offset, firstNumber == null ? null : firstNumber + lineIndex));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.cli.stream;
 
+import io.tidemark.api.TextArguments;
 import io.tidemark.cli.Converters;
 import io.tidemark.cli.LogCommand;
 import io.tidemark.client.LogConsumer;
@@ -8,7 +9,6 @@ import io.tidemark.client.LogRecord;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.RecordBatch;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.protocol.message.LogRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Iterator;
@@ -69,7 +69,8 @@ public final class ReadCommand extends LogCommand {
     if (commit && consumerName == null) {
       throw createUsageError("--commit needs --consumer");
     }
-    ReadOptions options = selectStart().follow(follow).local(local).node(nodeId);
+    ReadOptions options =
+        TextArguments.selectReadStart(fromOffset, fromTime, consumerName).follow(follow).local(local).node(nodeId);
     var printer = new RecordPrinter(getOutput(), base64, valuesOnly);
     if (commit) {
       consumeRecords(client.openConsumer(logName, options), printer);
@@ -79,19 +80,6 @@ public final class ReadCommand extends LogCommand {
         writeBatch(reader.poll(POLL_TIMEOUT), printer);
       }
     }
-  }
-
-  private ReadOptions selectStart() {
-    if (consumerName != null) {
-      return ReadOptions.fromCheckpoint(consumerName);
-    }
-    if (fromTime != null) {
-      return ReadOptions.fromTime(fromTime);
-    }
-    if (fromOffset == null || fromOffset == LogRequest.FROM_FLOOR) {
-      return ReadOptions.fromFloor();
-    }
-    return fromOffset == LogRequest.FROM_END ? ReadOptions.fromEnd() : ReadOptions.fromOffset(fromOffset);
   }
 
   private void consumeRecords(LogConsumer consumer, RecordPrinter printer) {
