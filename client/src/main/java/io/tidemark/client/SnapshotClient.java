@@ -9,6 +9,8 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 
 /**
  * Publishes and fetches snapshots. A snapshot at offset S stands for the records below S, and allows the log to delete
@@ -61,6 +64,14 @@ public final class SnapshotClient {
     } catch (IOException e) {
       throw createFileException("read", file, e);
     }
+  }
+
+  /**
+   * Stores the first {@code sizeBytes} of a stream. A stream cannot be read again, so if the leader changes during the
+   * upload, it fails with the code NOT_LEADER and nothing is published.
+   */
+  public SnapshotInfo publishSnapshot(String logName, long offset, String kind, InputStream content, long sizeBytes) {
+    return upload(logName, offset, kind, sizeBytes, new SnapshotStreams.Source(content, sizeBytes));
   }
 
   /**
@@ -125,6 +136,19 @@ public final class SnapshotClient {
     } catch (IOException e) {
       throw createFileException("write", file, e);
     }
+    return snapshot;
+  }
+
+  /**
+   * Writes a stored snapshot to the stream that {@code openOutput} returns for its manifest. The last chunk is written
+   * only after the SHA-256 check, so a stream that has received all bytes has received the right ones.
+   */
+  public SnapshotInfo fetchSnapshot(String logName, long snapshotId, Function<SnapshotInfo, OutputStream> openOutput) {
+    Response.LogLocation location = client.resolveLog(logName);
+    SnapshotInfo snapshot = findStoredSnapshot(location, snapshotId);
+    SnapshotStreams.Sink sink = new SnapshotStreams.Sink(openOutput.apply(snapshot));
+    download(location, snapshot, sink);
+    sink.writeHeldChunk();
     return snapshot;
   }
 

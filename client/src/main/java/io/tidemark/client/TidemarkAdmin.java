@@ -216,6 +216,24 @@ public final class TidemarkAdmin {
     }
   }
 
+  /** Returns the id of a log's newest decision, or 0. The number of queries is logarithmic in that id. */
+  public long findLastDecisionId(String logName) {
+    Response.LogLocation location = client.resolveLog(logName);
+    long presentId = 0;
+    long absentId = Long.MAX_VALUE;
+    while (presentId + 1 < absentId) {
+      long probedId = presentId + Math.min(presentId + 1, (absentId - presentId) / 2);
+      List<Decision> page = client.queryLog(location, new Query.ListDecisions(probedId), Response.DecisionList.class)
+          .decisions();
+      if (page.isEmpty()) {
+        absentId = probedId;
+      } else {
+        presentId = page.get(page.size() - 1).decisionId();
+      }
+    }
+    return presentId;
+  }
+
   /** Returns the decision that deleted {@code offset}, or none if it has not been deleted. */
   public Optional<Decision> findDecision(String logName, long offset) {
     return client.queryLog(logName, new Query.FindDecision(Arguments.requireOffset(offset)),

@@ -71,6 +71,10 @@ public final class ReplicaManager {
     return getShard(logId + 1 + Math.floorMod(ingestConnectionCount.getAndIncrement(), loopCount)).eventLoop();
   }
 
+  public List<LogReplica> listReplicas() {
+    return List.copyOf(replicas.values());
+  }
+
   public @Nullable LogReplica findReplica(long logId) {
     return replicas.get(logId);
   }

@@ -6,6 +6,7 @@ import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.metrics.Meters;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import java.time.Duration;
@@ -29,6 +30,7 @@ public final class Shard {
   private final AsyncClient client;
   private final PeerMonitor peerMonitor;
   private final ScrubScheduler scrubScheduler;
+  private final Meters meters = new Meters();
   private final Map<Integer, PeerLink> links = new HashMap<>();
   private boolean closed;
 
@@ -68,6 +70,10 @@ public final class Shard {
 
   public ScrubScheduler scrubScheduler() {
     return scrubScheduler;
+  }
+
+  public Meters meters() {
+    return meters;
   }
 
   public NodeDirectory nodeDirectory() {

@@ -1,0 +1,38 @@
+package io.tidemark.server.metrics;
+
+import java.util.Arrays;
+
+/** Counts durations in buckets whose bounds double from 64 µs to 16.8 s. Not thread-safe. */
+public final class LatencyHistogram {
+  /** The last bucket has no upper bound. */
+  public static final int BUCKET_COUNT = 20;
+
+  private static final long FIRST_BOUND_NANOS = 64_000;
+
+  private final long[] counts = new long[BUCKET_COUNT];
+  private long sumNanos;
+
+  /** Returns the longest duration that a bucket counts. */
+  public static double getUpperBoundSeconds(int bucketIndex) {
+    return bucketIndex == BUCKET_COUNT - 1 ? Double.POSITIVE_INFINITY : (FIRST_BOUND_NANOS << bucketIndex) / 1e9;
+  }
+
+  public void addDuration(long nanos) {
+    long multiple = Math.max(0, nanos - 1) / FIRST_BOUND_NANOS;
+    counts[Math.min(BUCKET_COUNT - 1, Long.SIZE - Long.numberOfLeadingZeros(multiple))]++;
+    sumNanos += nanos;
+  }
+
+  public long[] copyCounts() {
+    return counts.clone();
+  }
+
+  public long getSumNanos() {
+    return sumNanos;
+  }
+
+  void addAll(LatencyHistogram other) {
+    Arrays.setAll(counts, index -> counts[index] + other.counts[index]);
+    sumNanos += other.sumNanos;
+  }
+}
