@@ -58,6 +58,7 @@ public final class NodeProcess implements AutoCloseable {
           logId -> MappedWitnessStore.open(getWitnessDirectory(config), config.clusterId(), config.nodeId(), logId),
           createRandom(), onFatalError);
       var process = new NodeProcess(config.nodeId(), Node.start(config, environment), network, pools);
+      pools.startPacedDeletion();
       Runtime.getRuntime().addShutdownHook(process.shutdownHook);
       return process;
     } catch (IOException | RuntimeException e) {

@@ -3,7 +3,10 @@ package io.tidemark.server.process;
 import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.storage.StorageContext;
+import io.tidemark.storage.fs.FreeSpaceMonitor;
+import io.tidemark.storage.fs.PacedDeleter;
 import io.tidemark.storage.fs.RealFileSystem;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadFactory;
@@ -11,6 +14,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The threads on which storage blocks. None is interrupted during a task, since that would close its file. */
 final class StoragePools implements AutoCloseable {
@@ -27,21 +31,35 @@ final class StoragePools implements AutoCloseable {
   private final ExecutorService writePool;
   private final ExecutorService maintenancePool;
   private final ExecutorService readPool;
+  private final String threadNamePrefix;
+  private @Nullable PacedDeleter deleter;
 
   StoragePools(String threadNamePrefix, Consumer<Throwable> onUncaughtException) {
+    this.threadNamePrefix = threadNamePrefix;
     writePool = createPool(threadNamePrefix + "-write-", MAX_WRITE_THREADS, onUncaughtException);
     maintenancePool = createPool(threadNamePrefix + "-maintenance-", MAX_MAINTENANCE_THREADS, onUncaughtException);
     readPool = createPool(threadNamePrefix + "-read-", MAX_READ_THREADS, onUncaughtException);
   }
 
   StorageContext createContext(NodeConfig config, ByteBufAllocator allocator, RandomGenerator random) {
-    return new StorageContext(new RealFileSystem(config.directIo()), writePool, maintenancePool, readPool, allocator,
+    deleter = new PacedDeleter(config.dataDirectory(),
+        new FreeSpaceMonitor(config.dataDirectory(), config.diskCapacityBytes())::isSpaceLow);
+    return new StorageContext(new RealFileSystem(config.directIo(), deleter), writePool, maintenancePool, readPool,
+        allocator,
         random);
+  }
+
+  /** Starts the thread that frees deleted files, once the node has locked the context's data directory. */
+  void startPacedDeletion() {
+    Objects.requireNonNull(deleter).start(threadNamePrefix + "-delete");
   }
 
   /** Lets the queued tasks finish, and drops later ones. */
   @Override
   public void close() {
+    if (deleter != null) {
+      deleter.close();
+    }
     writePool.shutdown();
     maintenancePool.shutdown();
     readPool.shutdown();

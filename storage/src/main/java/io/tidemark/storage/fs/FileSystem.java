@@ -46,7 +46,7 @@ public interface FileSystem {
   /** Atomically moves a file or directory, replacing a file at {@code target}. Open handles stay valid. */
   void rename(Path source, Path target) throws IOException;
 
-  /** Removes a file or an empty directory. Does nothing if it is missing. Open handles stay valid. */
+  /** Removes a file or an empty directory. Does nothing if it is missing. Open handles may see it shrink. */
   void delete(Path path) throws IOException;
 
   /** Makes the creations, renames and deletions of the directory's entries durable. */

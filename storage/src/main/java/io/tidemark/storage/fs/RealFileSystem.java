@@ -7,6 +7,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileStore;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,7 @@ public final class RealFileSystem implements FileSystem {
   private static final int OWNER_ALL_GROUP_READ_SEARCH = 0b111_101_000;
 
   private final AtomicBoolean directIo;
+  private final @Nullable PacedDeleter deleter;
 
   /** Creates a file system that uses O_DIRECT. */
   public RealFileSystem() {
@@ -32,11 +35,17 @@ public final class RealFileSystem implements FileSystem {
 
   /** Creates a file system that uses the page cache for all files unless {@code directIo} is set. */
   public RealFileSystem(boolean directIo) {
+    this(directIo, null);
+  }
+
+  /** Creates a file system that deletes through {@code deleter}, if there is one. */
+  public RealFileSystem(boolean directIo, @Nullable PacedDeleter deleter) {
     String platform = System.getProperty("os.name") + "/" + System.getProperty("os.arch");
     if (!Set.of("Linux/amd64", "Linux/aarch64").contains(platform)) {
       throw new UnsupportedOperationException("a node needs Linux on amd64 or aarch64, but this is " + platform);
     }
     this.directIo = new AtomicBoolean(directIo);
+    this.deleter = deleter;
   }
 
   @Override
@@ -87,7 +96,11 @@ public final class RealFileSystem implements FileSystem {
 
   @Override
   public void delete(Path path) throws IOException {
-    Files.deleteIfExists(path);
+    if (deleter == null) {
+      Files.deleteIfExists(path);
+    } else {
+      deleter.deletePath(path);
+    }
   }
 
   @Override
@@ -113,6 +126,13 @@ public final class RealFileSystem implements FileSystem {
 
   @Override
   public long getCapacityBytes(Path directory) throws IOException {
+    FileStore store = Files.getFileStore(directory);
+    // A sparse or compressed file occupies less than its size.
+    return Math.min(store.getTotalSpace(), store.getUsableSpace() + measureDirectoryBytes(directory));
+  }
+
+  /** Returns the total size of the files under {@code directory}, which may change meanwhile. */
+  static long measureDirectoryBytes(Path directory) throws IOException {
     var sizeCounter = new SimpleFileVisitor<Path>() {
       long totalBytes;
 
@@ -125,13 +145,12 @@ public final class RealFileSystem implements FileSystem {
       // A directory that this user cannot read, such as lost+found, holds no space that the node can reuse.
       @Override
       public FileVisitResult visitFileFailed(Path file, IOException cause) throws IOException {
-        return cause instanceof AccessDeniedException ? FileVisitResult.CONTINUE : super.visitFileFailed(file, cause);
+        return cause instanceof AccessDeniedException || cause instanceof NoSuchFileException ? FileVisitResult.CONTINUE
+            : super.visitFileFailed(file, cause);
       }
     };
     Files.walkFileTree(directory.toRealPath(), sizeCounter);
-    FileStore store = Files.getFileStore(directory);
-    // A sparse or compressed file occupies less than its size.
-    return Math.min(store.getTotalSpace(), store.getUsableSpace() + sizeCounter.totalBytes);
+    return sizeCounter.totalBytes;
   }
 
   private RealFileHandle openHandle(Path path, int flags) throws IOException {
