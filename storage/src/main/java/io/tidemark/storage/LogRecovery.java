@@ -1,15 +1,18 @@
 package io.tidemark.storage;
 
 import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RecoveredLog;
 import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.protocol.model.Membership;
 import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.fs.FileSystem;
 import io.tidemark.storage.fs.FileSystem.OpenOption;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -31,6 +34,7 @@ final class LogRecovery {
   private final List<String> names;
   private final TreeSet<Long> checkpointIndexes;
   private final TreeMap<Long, Long> termStarts = new TreeMap<>();
+  private final List<Membership> memberships = new ArrayList<>();
 
   LogRecovery(StorageContext context, Path replicaPath, long generation) throws IOException {
     this.context = context;
@@ -59,7 +63,7 @@ final class LogRecovery {
     List<LogTail> starts = Stream.concat(
         directory.getSegments(0, checkpointTail.getIndex()).stream().map(Segment::getStart), Stream.of(checkpointTail))
         .toList();
-    return Optional.of(new RecoveredLog(hardState, starts, checkpoint.get(), termStarts, tail));
+    return Optional.of(new RecoveredLog(hardState, starts, checkpoint.get(), termStarts, memberships, tail));
   }
 
   /** Without a marker, the log starts at its lowest file. That is a guess, so only the next deletion writes one. */
@@ -161,6 +165,9 @@ final class LogRecovery {
           Blocks.MAX_TRANSFER_BYTES)) {
         for (Entry entry = scanner.readEntry(); entry != null; entry = scanner.readEntry()) {
           index.addEntry(entry.header());
+          if (entry.header().type() == EntryType.MEMBERSHIP) {
+            memberships.add(Membership.CODEC.decode(entry.slicePayload()));
+          }
           if (termStarts.isEmpty() || entry.header().term() != entry.header().previousTerm()) {
             termStarts.put(entry.getIndex(), entry.header().term());
           }

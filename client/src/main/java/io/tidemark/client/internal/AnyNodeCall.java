@@ -2,8 +2,10 @@ package io.tidemark.client.internal;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
 import java.time.Duration;
 import java.util.List;
@@ -21,8 +23,21 @@ final class AnyNodeCall extends RetryingCall {
 
   AnyNodeCall(ClientContext context, String subject, Supplier<Message> requestFactory, Duration timeout,
       Supplier<List<Address>> ranking) {
+    this(context, subject, requestFactory, timeout, new NodeRotation(ranking, context.random));
+  }
+
+  private AnyNodeCall(ClientContext context, String subject, Supplier<Message> requestFactory, Duration timeout,
+      NodeRotation rotation) {
     super(context, subject, requestFactory, timeout);
-    rotation = new NodeRotation(ranking, context.random);
+    this.rotation = rotation;
+  }
+
+  /** Asks the replicas of a log, and looks for new ones when all of them have failed. */
+  static AnyNodeCall toReplicas(ClientContext context, Response.LogLocation location, LogRequest request,
+      Duration timeout) {
+    return new AnyNodeCall(context, LogRoute.describeLog(location), () -> request, timeout,
+        new NodeRotation(() -> context.getRoute(location).rankReplicas(),
+            () -> context.getRoute(location).refreshLocation(), context.random));
   }
 
   static AnyNodeCall toContacts(ClientContext context, NodeRequest request, Duration timeout) {

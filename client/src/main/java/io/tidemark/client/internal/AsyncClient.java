@@ -101,9 +101,7 @@ public final class AsyncClient implements AutoCloseable {
 
   /** Asks the replicas in turn until one answers the query. */
   public CompletableFuture<Response> queryLog(Response.LogLocation location, Query query, Duration timeout) {
-    return new AnyNodeCall(context, LogRoute.describeLog(location),
-        () -> new LogRequest.Inspect(location.logId(), query), timeout,
-        () -> context.getRoute(location).rankReplicas()).submit();
+    return AnyNodeCall.toReplicas(context, location, new LogRequest.Inspect(location.logId(), query), timeout).submit();
   }
 
   /** Opens an anonymous session if {@code name} is empty, and otherwise fences the name's previous holder. */

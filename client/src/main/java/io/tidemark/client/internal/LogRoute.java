@@ -68,8 +68,11 @@ final class LogRoute {
     return "log " + Names.quote(location.name());
   }
 
+  /** Ignores a location that is older than the known one, such as the one with which a session was opened. */
   void updateLocation(Response.LogLocation newLocation) {
-    location = newLocation;
+    if (newLocation.placementVersion() >= location.placementVersion()) {
+      location = newLocation;
+    }
   }
 
   @Nullable
@@ -82,13 +85,17 @@ final class LogRoute {
     return lastProblem;
   }
 
-  /** Returns the replicas in the order in which to read from them: followers first, and of those the own rack's. */
+  /**
+   * Returns the replicas in the order in which to read from them: the leader last, the own rack first, and within that
+   * read replicas before followers.
+   */
   List<Address> rankReplicas() {
     int leaderId = leader != null ? leader.nodeId() : location.leaderId();
     return context.copyShuffled(location.replicas()).stream()
         .sorted(Comparator.<NodeInfo, Boolean>comparing(node -> context.connections.isSuspected(node.address()))
             .thenComparing(node -> node.nodeId() == leaderId)
-            .thenComparing(node -> !node.rack().equals(context.options.getRack())))
+            .thenComparing(node -> !node.rack().equals(context.options.getRack()))
+            .thenComparing(this::isVoterOrLearner))
         .map(NodeInfo::address).toList();
   }
 
@@ -137,7 +144,7 @@ final class LogRoute {
         .whenComplete((response, unused) -> {
           refreshing = false;
           if (response instanceof Response.LogLocation resolved && resolved.logId() == location.logId()) {
-            location = resolved;
+            updateLocation(resolved);
           }
         });
   }
@@ -149,7 +156,8 @@ final class LogRoute {
     }
     long nowNanos = context.loop.getNanoTime();
     if (leader == null || watchers.stream().anyMatch(watcher -> watcher.getWaitNanos(nowNanos) >= SUSPICION_NANOS)) {
-      location.replicas().stream().filter(node -> !node.equals(leader)).forEach(this::probeReplica);
+      location.replicas().stream().filter(node -> !node.equals(leader) && isVoterOrLearner(node))
+          .forEach(this::probeReplica);
     } else {
       backoff.reset();
       lastRefreshNanos = nowNanos;
@@ -188,7 +196,14 @@ final class LogRoute {
       if (!reported.get().equals(leader)) {
         changeLeader(reported.get());
       }
+    } else if (leader == null && status.leaderId() != status.nodeId()) {
+      // A voter that is becoming a read replica may still lead.
+      reported.filter(node -> !isVoterOrLearner(node)).ifPresent(this::probeReplica);
     }
+  }
+
+  private boolean isVoterOrLearner(NodeInfo node) {
+    return !location.readReplicaIds().contains(node.nodeId());
   }
 
   private void changeLeader(@Nullable NodeInfo newLeader) {

@@ -11,11 +11,18 @@ import org.jspecify.annotations.Nullable;
 /** Tries nodes in the order of a ranking, and backs off only after all of them have failed. */
 final class NodeRotation {
   private final Supplier<List<Address>> ranking;
+  private final Runnable onExhausted;
   private final Backoff backoff;
   private final Deque<Address> untriedNodes = new ArrayDeque<>();
 
   NodeRotation(Supplier<List<Address>> ranking, RandomGenerator random) {
+    this(ranking, () -> {}, random);
+  }
+
+  /** {@code onExhausted} runs whenever all nodes have failed. */
+  NodeRotation(Supplier<List<Address>> ranking, Runnable onExhausted, RandomGenerator random) {
     this.ranking = ranking;
+    this.onExhausted = onExhausted;
     backoff = new Backoff(random);
   }
 
@@ -29,7 +36,11 @@ final class NodeRotation {
   }
 
   long nextDelayNanos() {
-    return untriedNodes.isEmpty() ? backoff.nextDelayNanos() : 0;
+    if (!untriedNodes.isEmpty()) {
+      return 0;
+    }
+    onExhausted.run();
+    return backoff.nextDelayNanos();
   }
 
   void resetBackoff() {

@@ -64,7 +64,8 @@ public final class SnapshotDownload {
     loop = client.getEventLoop();
     timeout = client.getOptions().getRequestTimeout();
     rotation = new NodeRotation(() -> client.getContext().getRoute(location).rankReplicas().stream()
-        .filter(address -> !excludedReplicas.contains(address)).toList(), client.getContext().random);
+        .filter(address -> !excludedReplicas.contains(address)).toList(),
+        () -> client.getContext().getRoute(location).refreshLocation(), client.getContext().random);
   }
 
   /** Starts the download and returns a future that completes once the content is verified. Call it once. */

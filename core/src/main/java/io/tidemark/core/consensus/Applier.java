@@ -109,10 +109,12 @@ final class Applier {
   private void applyEntry(Entry entry) {
     EntryHeader header = entry.header();
     if (header.startsSegment() && header.index() - 1 > log.getSegments().getLastStart().getIndex()) {
-      unsavedCheckpoints.add(new StateCheckpoint(header.getTailBefore(), stateMachine.encodeState()));
+      unsavedCheckpoints.add(new StateCheckpoint(header.getTailBefore(), stateMachine.encodeState(),
+          log.getMemberships().getApplied()));
       log.getSegments().addStart(header.getTailBefore());
     }
     watermarks.advanceVisible(new VisiblePoint(header.getTailAfter()));
+    log.getMemberships().onEntryApplied(entry);
     stateMachine.applyEntry(entry);
     if (stateMachine.getFloor().offset() != watermarks.getFloor().offset()) {
       watermarks.advanceFloor(stateMachine.getFloor());

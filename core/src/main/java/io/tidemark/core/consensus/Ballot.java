@@ -1,18 +1,27 @@
 package io.tidemark.core.consensus;
 
+import io.tidemark.protocol.model.Membership;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The votes of one election or pre-vote round. */
 final class Ballot {
   private record Grant(long nonce, boolean active, boolean lost) {}
 
-  private final ConsensusConfig config;
+  private final Membership membership;
+  private final List<Integer> voters;
   private final Map<Integer, Grant> grants = new TreeMap<>();
 
-  Ballot(ConsensusConfig config) {
-    this.config = config;
+  Ballot(Membership membership) {
+    this.membership = membership;
+    voters = membership.listMembers(Membership.Role.VOTER);
+  }
+
+  /** Returns the nodes whose votes count. */
+  List<Integer> getVoters() {
+    return voters;
   }
 
   void addGrant(int nodeId, long nonce, boolean active, boolean lost) {
@@ -25,17 +34,21 @@ final class Ballot {
 
   /** A recovering voter may have forgotten entries, so its vote counts only if every voter agrees. */
   boolean isWon() {
-    return grants.values().stream().filter(Grant::active).count() >= config.getMajority() || isUnanimous();
+    return membership.isQuorum(voter -> hasGrant(voter, Grant::active)) || isUnanimous();
   }
 
   /** Returns the nonces of all voters if the ballot is unanimous, and otherwise none. */
   List<Long> getUnanimousNonces() {
-    return isUnanimous() ? grants.values().stream().map(Grant::nonce).toList() : List.of();
+    return isUnanimous() ? voters.stream().map(grants::get).map(Grant::nonce).toList() : List.of();
   }
 
-  /** With a majority of lost disks, a committed entry may be on none of the others. */
+  /** With a majority of lost disks in one voter set, a committed entry may be on none of the others. */
   private boolean isUnanimous() {
-    long lostCount = grants.values().stream().filter(Grant::lost).count();
-    return grants.size() == config.voters().size() && lostCount <= config.voters().size() - config.getMajority();
+    return grants.keySet().containsAll(voters) && membership.isQuorum(voter -> hasGrant(voter, grant -> !grant.lost()));
+  }
+
+  private boolean hasGrant(int nodeId, Predicate<Grant> condition) {
+    Grant grant = grants.get(nodeId);
+    return grant != null && condition.test(grant);
   }
 }

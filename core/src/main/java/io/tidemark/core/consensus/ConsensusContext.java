@@ -1,11 +1,22 @@
 package io.tidemark.core.consensus;
 
 import io.tidemark.core.log.Entry;
+import io.tidemark.protocol.model.Membership;
 
 /** The parts of a replica that all of its roles share. */
 record ConsensusContext(ConsensusConfig config, ReplicaHost host, ReplicaLog log, RestartGuard guard, Outbox outbox) {
   long getNanoTime() {
     return host.getNanoTime();
+  }
+
+  /** Returns what this node is in the current membership. */
+  Membership.Role getRole() {
+    return log.getMembership().getRole(config.nodeId());
+  }
+
+  /** Goes by the committed membership, because a read replica has no leader that would truncate a later one. */
+  boolean isReadReplica() {
+    return log.getMemberships().getCommitted().getRole(config.nodeId()) == Membership.Role.READ_REPLICA;
   }
 
   void appendEntry(Entry entry) {

@@ -4,6 +4,7 @@ import io.tidemark.core.log.HardState;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.Membership;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,8 @@ final class Election {
   private final ConsensusConfig config;
   private final ReplicaLog log;
   private final Map<Integer, Long> replyNanosByVoter = new TreeMap<>();
+  private final Map<Integer, Long> voteTokensByVoter = new TreeMap<>();
+  private final VoteHistory history;
 
   private Phase phase = Phase.IDLE;
   private Ballot ballot;
@@ -44,8 +47,10 @@ final class Election {
     this.context = context;
     config = context.config();
     log = context.log();
-    ballot = new Ballot(config);
-    scheduleAfterRank(config.voters().get((int) (config.logId() % config.voters().size())) - 1);
+    history = new VoteHistory(log, config.nonce());
+    ballot = new Ballot(log.getMembership());
+    List<Integer> voters = ballot.getVoters();
+    scheduleAfterRank(voters.get((int) (config.logId() % voters.size())) - 1);
   }
 
   long getDeadlineNanos() {
@@ -55,7 +60,7 @@ final class Election {
   /** Returns the peers that have not answered a pre-vote recently. */
   List<Integer> findSilentPeers() {
     long oldestNanos = context.getNanoTime() - (config.electionTimeoutNanos() << MAX_BACKOFF_SHIFT);
-    return config.getPeers().stream()
+    return listPeers().stream()
         .filter(peer -> replyNanosByVoter.getOrDefault(peer, oldestNanos) - oldestNanos <= 0).toList();
   }
 
@@ -86,7 +91,7 @@ final class Election {
 
   /** Campaigns almost at once. Voters take turns, beginning after {@code nodeId}, so that they rarely split a vote. */
   void scheduleAfterRank(int nodeId) {
-    long rank = config.voters().stream()
+    long rank = listPeers().stream()
         .filter(voter -> Integer.compareUnsigned(voter - nodeId - 1, config.nodeId() - nodeId - 1) < 0).count();
     deadlineNanos = context.getNanoTime() + config.heartbeatNanos() * (1 + 8 * rank) / 25;
   }
@@ -98,13 +103,17 @@ final class Election {
       // A replica that cannot record its own vote, or read what its followers lack, would only disturb the others.
       return;
     }
+    LogPosition last = log.getTail().position();
+    if (!log.getMemberships().isEligible(config.nodeId())
+        || !log.getMemberships().isCoveredBy(last.index(), last.term())) {
+      return;
+    }
     phase = Phase.PRE_VOTE;
     transferring = transfer;
-    ballot = new Ballot(config);
+    ballot = new Ballot(log.getMembership());
     addOwnGrant();
-    LogPosition last = log.getTail().position();
     var request = new ConsensusMessage.PreVoteRequest(++round, last.index(), last.term(), transfer);
-    config.getPeers().forEach(peer -> context.outbox().send(peer, request));
+    listPeers().forEach(peer -> context.outbox().send(peer, request));
     startCampaignIfViable();
   }
 
@@ -117,11 +126,12 @@ final class Election {
           + context.host().nextRandom(config.heartbeatNanos());
     }
     context.outbox().send(senderId, new ConsensusMessage.PreVoteReply(envelope.senderNonce(), request.round(), granted,
-        log.getHardState().lost()));
+        log.getHardState().lost(), history.getToken()));
   }
 
   void onPreVoteReply(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.PreVoteReply reply) {
     replyNanosByVoter.put(senderId, context.getNanoTime());
+    voteTokensByVoter.put(senderId, reply.voteToken());
     if (phase == Phase.PRE_VOTE && reply.candidateNonce() == config.nonce() && reply.round() == round
         && reply.granted()) {
       ballot.addGrant(senderId, envelope.senderNonce(), envelope.senderActive(), reply.lost());
@@ -132,9 +142,10 @@ final class Election {
   /** Handles a request of the current term. */
   void onVoteRequest(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.VoteRequest request) {
     if (request.voterNonce() == config.nonce() && !log.getHardState().voted()
-        && isAtLeastAsCurrent(request.lastIndex(), request.lastTerm())) {
+        && isAtLeastAsCurrent(request.lastIndex(), request.lastTerm())
+        && history.permitsVote(senderId, request.voteToken())) {
       phase = Phase.IDLE;
-      castVote(log.getTerm(), new HeldVote(senderId, envelope.senderNonce()));
+      castVote(log.getTerm(), new HeldVote(senderId, envelope.senderNonce()), request.electorate());
     }
   }
 
@@ -165,17 +176,22 @@ final class Election {
       return;
     }
     phase = Phase.VOTE;
-    ballot = new Ballot(config);
-    castVote(log.getTerm() + 1, new HeldVote(config.nodeId(), config.nonce()));
+    ballot = new Ballot(log.getMembership());
+    castVote(log.getTerm() + 1, new HeldVote(config.nodeId(), config.nonce()), ballot.getVoters());
     context.host().reportEvent(ReplicaEvent.CAMPAIGN_STARTED, "term " + log.getTerm());
     LogPosition last = log.getTail().position();
-    context.outbox().getLastSeenNonces().forEach(
-        (peer, nonce) -> context.outbox().send(peer,
-            new ConsensusMessage.VoteRequest(nonce, last.index(), last.term())));
+    for (int peer : listPeers()) {
+      Long nonce = context.outbox().getLastSeenNonces().get(peer);
+      if (nonce != null) {
+        context.outbox().send(peer, new ConsensusMessage.VoteRequest(nonce, last.index(), last.term(),
+            voteTokensByVoter.getOrDefault(peer, 0L), ballot.getVoters()));
+      }
+    }
   }
 
-  private void castVote(long term, HeldVote vote) {
+  private void castVote(long term, HeldVote vote, List<Integer> electorate) {
     log.saveHardState(new HardState(term, true, log.getHardState().lost()));
+    history.recordVote(electorate);
     heldVote = vote;
     restartTimeout();
     failedCampaignCount++;
@@ -191,8 +207,18 @@ final class Election {
     ballot.addGrant(config.nodeId(), config.nonce(), context.guard().isActive(), log.getHardState().lost());
   }
 
+  private List<Integer> listPeers() {
+    return log.getMembership().listMembers(Membership.Role.VOTER).stream().filter(voter -> voter != config.nodeId())
+        .toList();
+  }
+
+  /**
+   * A node that was removed and added again has forgotten the entry that removed it, through no fault of its disk. What
+   * keeps it from electing a voter of the outdated membership is the committed membership that it was started with.
+   */
   private boolean isAtLeastAsCurrent(long lastIndex, long lastTerm) {
     LogPosition own = log.getTail().position();
-    return lastTerm > own.term() || (lastTerm == own.term() && lastIndex >= own.index());
+    return (lastTerm > own.term() || (lastTerm == own.term() && lastIndex >= own.index()))
+        && log.getMemberships().isCoveredBy(lastIndex, lastTerm);
   }
 }

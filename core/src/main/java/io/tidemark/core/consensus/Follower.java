@@ -7,6 +7,7 @@ import io.tidemark.core.log.StateCheckpoint;
 import io.tidemark.core.watermark.CommitPoint;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.Membership;
 import java.util.List;
 
 /** Copies the log of one term's leader, and reports how much of it is durable here. */
@@ -27,6 +28,8 @@ final class Follower {
   private long unreportedBytes;
   private boolean reportRequired;
   private long readRound;
+  private long reportedMembershipIndex;
+  private long nextChangeReportNanos;
   /** The end of the entry that was last dropped for lack of space, or 0. */
   private long droppedBytePosition;
 
@@ -37,6 +40,7 @@ final class Follower {
     log = context.log();
     term = log.getTerm();
     matched = log.getCommittedPrefix();
+    nextChangeReportNanos = context.getNanoTime();
   }
 
   long getTerm() {
@@ -126,6 +130,7 @@ final class Follower {
 
   /** Sends at most one report for all events since the last call. */
   void sendProgress() {
+    sendChangeProgress();
     LogPosition durable = getReportableDurable();
     boolean active = context.guard().isActive();
     if (reportRequired || durable.index() > reportedDurable.index() || active != reportedActive
@@ -135,6 +140,21 @@ final class Follower {
       reportedActive = active;
       unreportedBytes = 0;
       reportRequired = false;
+    }
+  }
+
+  /** A node that has yet to apply the entry which adds it also reports, so that the leader can show its progress. */
+  private void sendChangeProgress() {
+    if (!log.getMembership().isChanging() && context.getRole() == Membership.Role.VOTER) {
+      return;
+    }
+    long membershipIndex = log.getMemberships().getApplied().map(Membership::index).orElse(0L);
+    boolean isNews = membershipIndex != reportedMembershipIndex && !context.isReadReplica();
+    if (isNews || (reportRequired && context.getNanoTime() - nextChangeReportNanos >= 0)) {
+      reportedMembershipIndex = membershipIndex;
+      nextChangeReportNanos = context.getNanoTime() + context.config().heartbeatNanos() / 2;
+      context.outbox().send(leaderId, new ConsensusMessage.ChangeProgress(membershipIndex,
+          log.getWatermarks().getVisible().tail().bytePosition(), context.host().holdsRequiredSnapshots()));
     }
   }
 

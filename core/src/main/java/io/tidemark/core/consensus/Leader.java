@@ -9,10 +9,9 @@ import io.tidemark.core.watermark.CommitPoint;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.Membership;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -34,6 +33,7 @@ public final class Leader {
   private final Deque<ReadRequest> readRequests = new ArrayDeque<>();
   /** A follower that this leader reaches may be unable to win an election, so repeated transfers change the target. */
   private final Map<Integer, Integer> failedTransferCounts = new TreeMap<>();
+  private final MembershipChange membershipChange;
   private final long termStartIndex;
 
   /** Each heartbeat that requires a reply has a new round, so that a delayed reply confirms no later request. */
@@ -41,6 +41,9 @@ public final class Leader {
   private long confirmedRound;
   private long lastConfirmationNanos;
   private long nextHeartbeatNanos;
+  private long nextAnnouncementNanos;
+  /** Set once a membership in which this node is no voter is committed. */
+  private boolean leaving;
   private int transferTargetId;
   private boolean transferRequested;
   private long transferDeadlineNanos;
@@ -57,9 +60,11 @@ public final class Leader {
     this.ownBarriers = ownBarriers;
     config = context.config();
     log = context.log();
-    config.getPeers().forEach(peer -> replicators.put(peer, new Replicator(context, peer, false)));
+    membershipChange = new MembershipChange(context, this);
+    updateReplicators(false);
     lastConfirmationNanos = context.getNanoTime();
     nextHeartbeatNanos = lastConfirmationNanos;
+    nextAnnouncementNanos = lastConfirmationNanos;
     transferDeadlineNanos = lastConfirmationNanos;
     lastProgressNanos = lastConfirmationNanos;
     termStartIndex = appendNonces(EntryType.TERM_START, unanimousNonces);
@@ -82,6 +87,11 @@ public final class Leader {
     return log.getTail();
   }
 
+  public MembershipChange getMembershipChange() {
+    return membershipChange;
+  }
+
+  /** Returns the other voters and the learners. */
   public List<FollowerStatus> getFollowers() {
     return replicators.values().stream().map(Replicator::getStatus).toList();
   }
@@ -112,11 +122,11 @@ public final class Leader {
    * Stops appending and hands leadership to a follower once that has every entry.
    *
    * @param nodeId the follower, or 0 for the most current of those with the fewest failed transfers
-   * @return false if there is no such follower that is active and responsive
+   * @return false if there is no such voter that is active and responsive
    */
   public boolean startTransfer(int nodeId, String reason) {
-    Optional<FollowerStatus> target = getFollowers().stream()
-        .filter(follower -> follower.active() && follower.responsive() && (nodeId == 0 || follower.nodeId() == nodeId))
+    Optional<FollowerStatus> target = listUsableVoters().stream()
+        .filter(follower -> nodeId == 0 || follower.nodeId() == nodeId)
         .max(Comparator.<FollowerStatus>comparingInt(
             follower -> -failedTransferCounts.getOrDefault(follower.nodeId(), 0))
             .thenComparingLong(follower -> follower.durable().getIndex()));
@@ -130,13 +140,23 @@ public final class Leader {
     return target.isPresent();
   }
 
+  /** Appends an entry without records, and returns its index. */
+  long appendPayload(EntryType type, byte[] payload) {
+    return appendEntry(type, false, 0, allocateFrame(payload.length).writeBytes(payload)).index();
+  }
+
+  Optional<FollowerStatus> findFollower(int nodeId) {
+    return Optional.ofNullable(replicators.get(nodeId)).map(Replicator::getStatus);
+  }
+
   long getDeadlineNanos() {
     return nextHeartbeatNanos;
   }
 
-  /** Returns whether a majority has answered the latest round, and no read, handover or deletion is in progress. */
+  /** Returns whether a majority has answered the latest round, and no read, change or deletion is in progress. */
   boolean isSettled() {
     return confirmedRound == round && readRequests.isEmpty() && transferTargetId == 0
+        && !membershipChange.isInProgress()
         && log.getStorage().getUndeletedBytePosition() >= log.getSegments().getFirstStart().bytePosition();
   }
 
@@ -160,14 +180,37 @@ public final class Leader {
     long newProgress = visibleIndex;
     // A follower that keeps restarting reports the same entries again, which is no progress.
     for (Map.Entry<Integer, Replicator> follower : replicators.entrySet()) {
-      newProgress += highestDurableIndexes.merge(follower.getKey(), follower.getValue().getDurable().getIndex(),
-          Math::max);
+      if (isVoter(follower.getKey())) {
+        newProgress += highestDurableIndexes.merge(follower.getKey(), follower.getValue().getDurable().getIndex(),
+            Math::max);
+      }
     }
     if (newProgress != progress || visibleIndex == log.getTail().getIndex()) {
       progress = newProgress;
       lastProgressNanos = context.getNanoTime();
     }
     return deletionHung || isLongAgo(lastProgressNanos);
+  }
+
+  /** Returns whether this node is no longer a voter, and has told a successor to campaign or found none. */
+  boolean hasHandedOver() {
+    return leaving && (transferRequested || transferTargetId == 0);
+  }
+
+  /** Appends the next entry of a membership change if it is due. A leader that the change has removed hands over. */
+  void continueMembershipChange() {
+    if (leaving) {
+      return;
+    }
+    if (!isVoter(config.nodeId()) && log.getMemberships().isCurrentCommitted()) {
+      leaving = true;
+      if (transferTargetId == 0) {
+        startTransfer(0, "this node is no longer a voter");
+      }
+      context.host().requestDrain();
+    } else if (membershipChange.appendNextEntry()) {
+      updateReplicators(true);
+    }
   }
 
   /** Records that an append was refused because this replica has yet to delete segments. */
@@ -181,7 +224,14 @@ public final class Leader {
   }
 
   void onMessage(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.ToLeader message) {
-    Replicator replicator = Objects.requireNonNull(replicators.get(senderId));
+    Replicator replicator = replicators.get(senderId);
+    if (replicator == null) {
+      if (message instanceof ConsensusMessage.ReadIndexRequest(long requestId)
+          && log.getMembership().getRole(senderId) == Membership.Role.READ_REPLICA) {
+        addReadRequest(senderId, envelope.senderNonce(), requestId);
+      }
+      return;
+    }
     if (replicator.getNonce() != 0 && replicator.getNonce() != envelope.senderNonce()) {
       // Nothing that an earlier run reported says anything about the disk of this one.
       replicator.close();
@@ -192,6 +242,8 @@ public final class Leader {
     switch (message) {
       case ConsensusMessage.Progress progress -> replicator.onProgress(progress);
       case ConsensusMessage.AppendRejected rejection -> replicator.onRejected(rejection);
+      case ConsensusMessage.ChangeProgress progress ->
+          membershipChange.onProgress(senderId, envelope.senderNonce(), progress);
       case ConsensusMessage.ReadIndexRequest request ->
           addReadRequest(senderId, envelope.senderNonce(), request.requestId());
     }
@@ -205,24 +257,21 @@ public final class Leader {
     readRequests.add(new ReadRequest(nodeId, nonce, requestId, round + 1));
   }
 
-  /** Commits what a majority of active replicas has flushed. The leader's own disk is one of them, but not required. */
+  /** Commits what a quorum of active voters has flushed. The leader's own disk can be among them, but need not. */
   void advanceCommit() {
-    List<LogPosition> durablePositions = new ArrayList<>(config.voters().size());
-    if (context.guard().isActive()) {
-      durablePositions.add(log.getWatermarks().getDurable().position());
+    long index = Quorums.findReachedValue(log.getMembership(), voter -> getCountedDurable(voter).index());
+    if (index <= log.getCommittedPrefix().index()) {
+      return;
     }
-    for (Replicator replicator : replicators.values()) {
-      if (replicator.isActive()) {
-        durablePositions.add(replicator.getDurable().position());
+    LogPosition position = getCountedDurable(config.nodeId());
+    for (int nodeId : replicators.keySet()) {
+      if (position.index() != index) {
+        position = getCountedDurable(nodeId);
       }
     }
-    if (durablePositions.size() >= config.getMajority()) {
-      durablePositions.sort(Comparator.comparingLong(LogPosition::index));
-      LogPosition position = durablePositions.get(durablePositions.size() - config.getMajority());
-      // An entry of an earlier term can be overwritten even if a majority holds it (Raft, section 5.4.2).
-      if (position.term() == log.getTerm()) {
-        log.advanceCommit(new CommitPoint(position), position);
-      }
+    // An entry of an earlier term can be overwritten even if a majority holds it (Raft, section 5.4.2).
+    if (position.term() == log.getTerm()) {
+      log.advanceCommit(new CommitPoint(position), position);
     }
   }
 
@@ -240,6 +289,7 @@ public final class Leader {
       replicator.sendEntries();
       replicator.sendHeartbeat(round, startsRound);
     }
+    sendAnnouncements();
     confirmRounds();
     answerReadRequests();
     continueTransfer();
@@ -253,16 +303,60 @@ public final class Leader {
     return context.getNanoTime() - nanoTime > 2 * (config.leaderStallNanos() + config.electionTimeoutNanos());
   }
 
-  private void confirmRounds() {
-    long[] rounds = new long[config.voters().size()];
-    int count = 0;
-    rounds[count++] = context.guard().isActive() ? round : 0;
-    for (Replicator replicator : replicators.values()) {
-      rounds[count++] = replicator.isActive() ? replicator.getReadRound() : 0;
+  private boolean isVoter(int nodeId) {
+    return log.getMembership().getRole(nodeId) == Membership.Role.VOTER;
+  }
+
+  private List<FollowerStatus> listUsableVoters() {
+    return getFollowers().stream()
+        .filter(follower -> follower.active() && follower.responsive() && isVoter(follower.nodeId())).toList();
+  }
+
+  private void updateReplicators(boolean probing) {
+    List<Integer> nodeIds = log.getMembership().listMembers(Membership.Role.VOTER, Membership.Role.LEARNER);
+    for (int nodeId : List.copyOf(replicators.keySet())) {
+      if (!nodeIds.contains(nodeId)) {
+        Objects.requireNonNull(replicators.remove(nodeId)).close();
+      }
     }
-    Arrays.sort(rounds);
-    if (rounds[count - config.getMajority()] > confirmedRound) {
-      confirmedRound = rounds[count - config.getMajority()];
+    nodeIds.stream().filter(nodeId -> nodeId != config.nodeId())
+        .forEach(nodeId -> replicators.computeIfAbsent(nodeId, _ -> new Replicator(context, nodeId, probing)));
+  }
+
+  /** Returns the durable position of a replica if it is active, and otherwise the start of the log. */
+  private LogPosition getCountedDurable(int nodeId) {
+    if (nodeId == config.nodeId()) {
+      return context.guard().isActive() ? log.getWatermarks().getDurable().position() : LogPosition.START;
+    }
+    Replicator replicator = Objects.requireNonNull(replicators.get(nodeId));
+    return replicator.isActive() ? replicator.getDurable().position() : LogPosition.START;
+  }
+
+  private long getCountedRound(int nodeId) {
+    if (nodeId == config.nodeId()) {
+      return context.guard().isActive() ? round : 0;
+    }
+    Replicator replicator = Objects.requireNonNull(replicators.get(nodeId));
+    return replicator.isActive() ? replicator.getReadRound() : 0;
+  }
+
+  /** Tells the read replicas who leads, how far they are behind and which followers can supply them. */
+  private void sendAnnouncements() {
+    Membership committed = log.getMemberships().getCommitted();
+    if (committed.readReplicas().isEmpty() || context.getNanoTime() - nextAnnouncementNanos < 0) {
+      return;
+    }
+    nextAnnouncementNanos = context.getNanoTime() + config.heartbeatNanos() * 3 / 4;
+    var announcement = new ConsensusMessage.Announcement(log.getWatermarks().getCommit().position(), committed,
+        listUsableVoters().stream().map(FollowerStatus::nodeId).toList());
+    committed.listMembers(Membership.Role.READ_REPLICA).stream().filter(nodeId -> nodeId != config.nodeId())
+        .forEach(nodeId -> context.outbox().send(nodeId, announcement));
+  }
+
+  private void confirmRounds() {
+    long reachedRound = Quorums.findReachedValue(log.getMembership(), this::getCountedRound);
+    if (reachedRound > confirmedRound) {
+      confirmedRound = reachedRound;
       lastConfirmationNanos = context.getNanoTime();
     }
   }
@@ -301,6 +395,7 @@ public final class Leader {
             .getIndex()) {
       transferRequested = true;
       context.outbox().send(transferTargetId, new ConsensusMessage.TimeoutNow());
+      context.host().requestDrain();
     }
   }
 
@@ -312,7 +407,6 @@ public final class Leader {
   }
 
   private long appendNonces(EntryType type, List<Long> nonces) {
-    byte[] payload = NonceList.CODEC.encode(new NonceList(nonces));
-    return appendEntry(type, false, 0, allocateFrame(payload.length).writeBytes(payload)).index();
+    return appendPayload(type, NonceList.CODEC.encode(new NonceList(nonces)));
   }
 }

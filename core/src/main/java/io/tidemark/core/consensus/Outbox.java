@@ -3,6 +3,7 @@ package io.tidemark.core.consensus;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.model.Membership;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +26,14 @@ final class Outbox {
   /** Returns the nonces by node id. Any of them may belong to a run that has ended. */
   Map<Integer, Long> getLastSeenNonces() {
     return lastSeenNonces;
+  }
+
+  /** Returns the nonces of the voters and learners. */
+  Map<Integer, Long> copyMemberNonces() {
+    Map<Integer, Long> nonces = new TreeMap<>(lastSeenNonces);
+    Membership membership = log.getMembership();
+    nonces.keySet().removeIf(id -> !membership.voters().contains(id) && !membership.targetVoters().contains(id));
+    return nonces;
   }
 
   void send(int nodeId, ConsensusMessage body) {

@@ -14,6 +14,8 @@ import io.tidemark.core.watermark.Watermarks;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +35,7 @@ public final class RaftReplica {
   private final Applier applier;
   private final Election election;
   private final ReadBarriers barriers;
+  private final Feeds feeds;
 
   private @Nullable Leader leader;
   /** Valid only while its term is the current one. */
@@ -50,6 +53,7 @@ public final class RaftReplica {
     applier = new Applier(context, stateMachine, recovered.checkpoint());
     election = new Election(context);
     barriers = new ReadBarriers(context);
+    feeds = new Feeds(context, applier);
     leaderContactNanos = host.getNanoTime();
     guard.start(founding);
   }
@@ -84,7 +88,21 @@ public final class RaftReplica {
     return log.getCommittedPrefix();
   }
 
+  /** Returns the membership that decides quorums here: the newest that this replica knows, committed or not. */
+  public Membership getMembership() {
+    return log.getMembership();
+  }
+
+  public MembershipStatus getMembershipStatus() {
+    return leader != null
+        ? leader.getMembershipChange().getStatus()
+        : MembershipStatus.of(log.getMemberships().getCommitted());
+  }
+
   public ReplicaStatus.State getState() {
+    if (context.isReadReplica()) {
+      return ReplicaStatus.State.READ_REPLICA;
+    }
     if (guard.isActive()) {
       return ReplicaStatus.State.ACTIVE;
     }
@@ -111,7 +129,8 @@ public final class RaftReplica {
 
   /** After a restart or an install, the applied floor can be below the first stored offset until replay catches up. */
   public boolean canServeReads() {
-    return guard.isActive() && getSegments().getFirstStart().getEndOffset() <= getWatermarks().getFloor().offset();
+    return (guard.isActive() || context.isReadReplica())
+        && getSegments().getFirstStart().getEndOffset() <= getWatermarks().getFloor().offset();
   }
 
   public boolean isWaitingForSnapshots() {
@@ -125,13 +144,14 @@ public final class RaftReplica {
 
   /**
    * Returns whether the replica has a leader and waits for nothing, so that its host may stop its clock. A leader's
-   * followers may still be behind.
+   * followers may still be behind. A log with read replicas is never idle, because their streams depend on timers.
    */
   public boolean isIdle() {
     long lastIndex = log.getTail().getIndex();
     return getWatermarks().getVisible().getIndex() == lastIndex && getWatermarks().getDurable().getIndex() == lastIndex
         && getWatermarks().getCommit().getIndex() == lastIndex && log.getHardState().equals(log.getDurableHardState())
-        && getLeaderId() != 0 && canServeReads() && barriers.isEmpty() && (leader == null || leader.isSettled());
+        && getLeaderId() != 0 && canServeReads() && barriers.isEmpty() && (leader == null || leader.isSettled())
+        && getMembership().readReplicas().isEmpty();
   }
 
   /** Returns when {@link #drain} must run next, even without an event. */
@@ -168,10 +188,13 @@ public final class RaftReplica {
 
   /** Handles a message. {@code entries} is its verified payload. */
   public void onMessage(int senderId, PeerMessage.Consensus envelope, List<Entry> entries) {
-    if (senderId == config.nodeId() || !config.voters().contains(senderId)) {
+    // Any other node may be a member: this replica's membership can be older than the sender's.
+    if (senderId == config.nodeId()) {
       return;
     }
-    context.outbox().getLastSeenNonces().put(senderId, envelope.senderNonce());
+    if (getMembership().getRole(senderId) != Membership.Role.READ_REPLICA) {
+      context.outbox().getLastSeenNonces().put(senderId, envelope.senderNonce());
+    }
     if (envelope.term() > log.getTerm() && !(envelope.body() instanceof ConsensusMessage.PreVoteRequest)) {
       stepDown("node " + senderId + " is in term " + envelope.term());
       election.onTermAdvanced();
@@ -190,7 +213,9 @@ public final class RaftReplica {
       case ConsensusMessage.VoteRequest request when currentTerm -> election.onVoteRequest(senderId, envelope, request);
       case ConsensusMessage.Vote vote when currentTerm -> election.onVote(senderId, envelope, vote);
       case ConsensusMessage.FromLeader message when currentTerm -> followLeader(senderId, message, entries);
-      case ConsensusMessage.Heartbeat _ -> context.outbox().send(senderId, new ConsensusMessage.StaleTerm());
+      case ConsensusMessage.Heartbeat _,ConsensusMessage.Announcement _ ->
+          context.outbox().send(senderId, new ConsensusMessage.StaleTerm());
+      case ConsensusMessage.Feed message -> feeds.onMessage(senderId, message, entries, leader != null);
       case ConsensusMessage.ToLeader message when currentTerm && leader != null ->
           Objects.requireNonNull(leader).onMessage(senderId, envelope, message);
       default -> {
@@ -221,6 +246,9 @@ public final class RaftReplica {
     }
     applier.applyCommittedEntries();
     guard.refresh();
+    if (leader != null) {
+      leader.continueMembershipChange();
+    }
     appendEntries.run();
     log.startFlush(this::onFlushCompleted);
     sendMessages();
@@ -232,6 +260,7 @@ public final class RaftReplica {
   public void close() {
     stepDown("the replica is stopping");
     barriers.failAll();
+    feeds.close();
     log.close();
   }
 
@@ -240,6 +269,8 @@ public final class RaftReplica {
       stepDown("no majority of active replicas answers");
     } else if (leader != null && leader.isBlocked()) {
       stepDown("its appends make no progress; a disk may be hung");
+    } else if (leader != null && leader.hasHandedOver()) {
+      stepDown("this node is no longer a voter");
     }
     if (leader != null) {
       return;
@@ -270,6 +301,7 @@ public final class RaftReplica {
     } else if (follower != null && follower.getTerm() == log.getTerm()) {
       follower.sendProgress();
     }
+    feeds.sendMessages(leader != null);
   }
 
   private void followLeader(int leaderId, ConsensusMessage.FromLeader message, List<Entry> entries) {
@@ -288,6 +320,7 @@ public final class RaftReplica {
       case ConsensusMessage.InstallCheckpoint install ->
           follower.onInstallCheckpoint(StateCheckpoint.CODEC.decode(install.checkpoint()));
       case ConsensusMessage.ReadIndexReply reply -> barriers.onReply(reply);
+      case ConsensusMessage.Announcement announcement -> feeds.onAnnouncement(leaderId, announcement);
       case ConsensusMessage.TimeoutNow _ -> election.startPreVote(true);
     }
   }

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.core.log.Entry;
 import io.tidemark.protocol.message.PeerMessage;
 import java.util.List;
+import java.util.Optional;
 
 /** The clocks and the effects of a replica, other than its disk. No method blocks or calls back into the replica. */
 public interface ReplicaHost {
@@ -25,6 +26,9 @@ public interface ReplicaHost {
 
   /** Returns whether this replica holds every stored snapshot that its applied state retains. */
   boolean holdsRequiredSnapshots();
+
+  /** Returns the rack of a node, if the node is known. */
+  Optional<String> findRack(int nodeId);
 
   /** Reports an entry that has just become visible. */
   void onEntryApplied(Entry entry);

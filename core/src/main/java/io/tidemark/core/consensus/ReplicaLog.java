@@ -14,6 +14,7 @@ import io.tidemark.core.watermark.CommitPoint;
 import io.tidemark.core.watermark.DurablePoint;
 import io.tidemark.core.watermark.Watermarks;
 import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.Membership;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -43,6 +44,7 @@ final class ReplicaLog {
   private final LogStorage storage;
   private final Watermarks watermarks;
   private final SegmentTable segments;
+  private final MembershipLog memberships;
   private final TermIndex terms = new TermIndex();
   private final EntryCache cache = new EntryCache();
   private final Deque<PendingFlush> pendingFlushes = new ArrayDeque<>();
@@ -67,6 +69,7 @@ final class ReplicaLog {
     durableHardState = hardState;
     watermarks = new Watermarks(recovered.checkpoint().tail(), new DurablePoint(tail.position()));
     segments = new SegmentTable(recovered.segmentStarts());
+    memberships = new MembershipLog(config.initialMembership(), recovered);
     terms.resetTo(committedPrefix);
     recovered.termStarts().forEach(terms::addEntry);
     cache.resetTo(tail.getIndex() + 1);
@@ -86,6 +89,15 @@ final class ReplicaLog {
 
   TermIndex getTerms() {
     return terms;
+  }
+
+  MembershipLog getMemberships() {
+    return memberships;
+  }
+
+  /** Returns the membership that decides quorums. */
+  Membership getMembership() {
+    return memberships.getCurrent();
   }
 
   LogStorage getStorage() {
@@ -147,6 +159,7 @@ final class ReplicaLog {
     checkInvariant(entry.header().follows(tail), "%s does not follow %s", entry.header(), tail);
     tail = entry.header().getTailAfter();
     terms.addEntry(entry.getIndex(), entry.header().term());
+    memberships.onEntryAppended(entry);
     cache.addEntry(entry);
     storage.appendEntry(entry);
     unflushedBytes += entry.getSize();
@@ -168,6 +181,7 @@ final class ReplicaLog {
         watermarks.getDurable(), newTail);
     tail = newTail;
     terms.truncateAfter(newTail.getIndex());
+    memberships.truncateAfter(newTail.getIndex());
     cache.truncateAfter(newTail.getIndex());
     storage.truncateAfter(newTail);
     requireFlush();
@@ -178,6 +192,7 @@ final class ReplicaLog {
     terms.resetTo(tail.position());
     cache.resetTo(tail.getIndex() + 1);
     segments.resetTo(tail);
+    memberships.resetTo(checkpoint);
     advanceCommit(new CommitPoint(tail.position()), tail.position());
     storage.installCheckpoint(checkpoint);
     requireFlush();
@@ -212,6 +227,16 @@ final class ReplicaLog {
 
   boolean isCached(long index) {
     return cache.contains(index);
+  }
+
+  /** Returns whether the entry is neither stored nor cached any longer. */
+  boolean isDeleted(long index) {
+    return index <= segments.getFirstStart().getIndex() && !isCached(index);
+  }
+
+  /** Returns false if records above the floor may be missing: the first checkpoint would remove a peer's copies. */
+  boolean canOfferCheckpoint() {
+    return storage.isStartVerified() || segments.getFirstStart().getEndOffset() <= watermarks.getFloor().offset();
   }
 
   Entry getCachedEntry(long index) {

@@ -12,8 +12,6 @@ import io.tidemark.protocol.model.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-
 /**
  * Sends the leader's log to one run of one follower. It probes until the logs match at one entry, and then streams
  * without waiting for replies, within two windows: bytes not yet received, and bytes not yet flushed.
@@ -143,7 +141,7 @@ final class Replicator {
         }
         return;
       }
-      if (nextIndex <= log.getSegments().getFirstStart().getIndex() && !log.isCached(nextIndex)) {
+      if (log.isDeleted(nextIndex)) {
         sendCheckpoint();
       } else {
         readAndSendEntries();
@@ -156,7 +154,7 @@ final class Replicator {
     CommitPoint commit = log.getWatermarks().getCommit();
     if (replyRequired || (commit.getIndex() > sentCommitIndex && getStatus().responsive())) {
       sentCommitIndex = commit.getIndex();
-      Map<Integer, Long> nonces = replyRequired ? new TreeMap<>(context.outbox().getLastSeenNonces()) : Map.of();
+      Map<Integer, Long> nonces = replyRequired ? context.outbox().copyMemberNonces() : Map.of();
       context.outbox().send(nodeId, new ConsensusMessage.Heartbeat(commit.position(), round, replyRequired, nonces));
     }
   }
@@ -202,9 +200,7 @@ final class Replicator {
   }
 
   private void sendCheckpoint() {
-    if (!log.getStorage().isStartVerified()
-        && log.getSegments().getFirstStart().getEndOffset() > log.getWatermarks().getFloor().offset()) {
-      // This replica may have lost records above the floor, and the checkpoint would remove the follower's copies.
+    if (!log.canOfferCheckpoint()) {
       paused = true;
       return;
     }

@@ -1,6 +1,7 @@
 package io.tidemark.core.log;
 
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.model.Membership;
 
 /** What an entry's payload holds. Encoded by ordinal: add new types at the end. */
 public enum EntryType {
@@ -13,5 +14,7 @@ public enum EntryType {
   /** A client's {@link LogRequest.Control}. */
   CLIENT_COMMAND,
   /** A retention command that the leader issued itself. */
-  LEADER_COMMAND
+  LEADER_COMMAND,
+  /** A {@link Membership}, which takes effect when it is appended. */
+  MEMBERSHIP
 }

@@ -1,5 +1,6 @@
 package io.tidemark.core.log;
 
+import io.tidemark.protocol.model.Membership;
 import java.util.List;
 import java.util.NavigableMap;
 
@@ -10,6 +11,7 @@ import java.util.NavigableMap;
  *        {@code checkpoint.tail()}; never empty
  * @param checkpoint the newest intact state checkpoint; every entry after it has been verified
  * @param termStarts the term of the first entry after the checkpoint and of each later entry with a new term, by index
+ * @param memberships the membership entries after the checkpoint, in order
  */
 public record RecoveredLog(HardState hardState, List<LogTail> segmentStarts, StateCheckpoint checkpoint,
-    NavigableMap<Long, Long> termStarts, LogTail tail) {}
+    NavigableMap<Long, Long> termStarts, List<Membership> memberships, LogTail tail) {}

@@ -1,11 +1,22 @@
 package io.tidemark.core.log;
 
 import io.tidemark.protocol.codec.Codec;
+import io.tidemark.protocol.model.Membership;
+import java.util.Optional;
 
-/** The encoded replicated state after the entries up to {@code tail}. The next entry starts a segment. */
-public record StateCheckpoint(LogTail tail, byte[] state) {
+/**
+ * The encoded replicated state after the entries up to {@code tail}. The next entry starts a segment.
+ *
+ * @param membership the last membership entry up to {@code tail}, if there is one
+ */
+public record StateCheckpoint(LogTail tail, byte[] state, Optional<Membership> membership) {
   public static final Codec<StateCheckpoint> CODEC = Codec.of(StateCheckpoint.class);
 
   /** The checkpoint of the empty log; no bytes stand for the initial state. */
   public static final StateCheckpoint INITIAL = new StateCheckpoint(LogTail.START, new byte[0]);
+
+  /** Creates a checkpoint of a log that has had no membership entry. */
+  public StateCheckpoint(LogTail tail, byte[] state) {
+    this(tail, state, Optional.empty());
+  }
 }

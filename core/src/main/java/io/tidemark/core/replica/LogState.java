@@ -71,7 +71,7 @@ final class LogState implements StateMachine {
       }
       case CLIENT_COMMAND -> applyClientCommand(entry.header(), CONTROL_CODEC.decode(entry.slicePayload()));
       case LEADER_COMMAND -> retention.applyLeaderCommand(entry.header(), entry.slicePayload());
-      case TERM_START, REJOIN -> Response.DONE;
+      case TERM_START, REJOIN, MEMBERSHIP -> Response.DONE;
     };
     onApplied.accept(entry.header(), response);
   }

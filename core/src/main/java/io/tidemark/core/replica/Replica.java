@@ -14,11 +14,13 @@ import io.tidemark.core.retention.RetentionState;
 import io.tidemark.core.watermark.Watermarks;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.protocol.model.MembershipStatus;
+import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,12 @@ public final class Replica {
     }
   }
 
+  /** Passes the request to the leader role, or refuses it if this replica does not lead. */
+  public Response changeMembership(LogRequest.ChangeMembership request) {
+    Leader leader = raft.getLeader();
+    return leader == null ? createNotLeaderFailure() : leader.getMembershipChange().handleRequest(request);
+  }
+
   /** Does the work that events and time have made due. */
   public void drain() {
     raft.drain(() -> {
@@ -103,7 +111,7 @@ public final class Replica {
         watermarks.getDurable().position().endOffset(), watermarks.getCommit().position().endOffset(),
         watermarks.getVisible().getOffset(), watermarks.getFloor().offset(), first.getEndOffset(),
         raft.getTail().bytePosition() - first.bytePosition(), describeWait(),
-        MembershipStatus.of(descriptor.membership()));
+        raft.getMembershipStatus());
   }
 
   /** Releases all buffers and fails all open requests. */
@@ -113,11 +121,20 @@ public final class Replica {
   }
 
   private String describeWait() {
-    boolean active = raft.getState() == ReplicaStatus.State.ACTIVE;
+    boolean active = raft.getState() == ReplicaStatus.State.ACTIVE
+        || raft.getState() == ReplicaStatus.State.READ_REPLICA;
+    Membership membership = raft.getMembership();
+    Membership.Role role = membership.getRole(config.nodeId());
+    if (raft.getLeaderId() == 0 && role != Membership.Role.VOTER) {
+      return "waiting for a leader among the voters " + membership.voters()
+          + (role == Membership.Role.NONE ? "; this node is not a member yet, or no longer" : "");
+    }
     if (raft.getLeaderId() == 0) {
       List<Integer> silentPeers = raft.findSilentPeers();
-      String wait = "waiting for a leader, which needs " + config.getMajority() + " active voters or all of "
-          + config.voters() + (silentPeers.isEmpty() ? "" : "; nodes " + silentPeers + " do not answer");
+      String wait = "waiting for a leader, which needs " + membership.getVoterSets().stream()
+          .map(voters -> (voters.size() / 2 + 1) + " active voters or all of " + voters)
+          .collect(Collectors.joining(", and "))
+          + (silentPeers.isEmpty() ? "" : "; nodes " + silentPeers + " do not answer");
       return active
           ? wait
           : wait + ". If the missing nodes cannot return and no disk present was restored from an old copy, run:"

@@ -2,6 +2,8 @@ package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.Membership;
+import java.util.List;
 import java.util.Map;
 
 /** The body of a {@link PeerMessage.Consensus}. Messages may be lost, repeated and reordered. */
@@ -12,6 +14,9 @@ public sealed interface ConsensusMessage {
   /** Addressed to the leader of the envelope's term. */
   sealed interface ToLeader extends ConsensusMessage {}
 
+  /** Between a read replica and the voter that supplies it. Committed entries are valid in any term. */
+  sealed interface Feed extends ConsensusMessage {}
+
   /**
    * Asks whether the receiver would vote in the sender's next term. Changes no state.
    *
@@ -20,12 +25,22 @@ public sealed interface ConsensusMessage {
   @WireTag(1)
   record PreVoteRequest(long round, long lastIndex, long lastTerm, boolean transfer) implements ConsensusMessage {}
 
+  /** {@code voteToken} changes whenever the sender votes. */
   @WireTag(2)
-  record PreVoteReply(long candidateNonce, long round, boolean granted, boolean lost) implements ConsensusMessage {}
+  record PreVoteReply(long candidateNonce, long round, boolean granted, boolean lost, long voteToken)
+      implements
+        ConsensusMessage {}
 
-  /** Only the replica with {@code voterNonce} may answer. */
+  /**
+   * Only the replica with {@code voterNonce} may answer.
+   *
+   * @param voteToken from the receiver's latest {@link PreVoteReply}, or 0
+   * @param electorate the voters of the candidate's membership
+   */
   @WireTag(3)
-  record VoteRequest(long voterNonce, long lastIndex, long lastTerm) implements ConsensusMessage {}
+  record VoteRequest(long voterNonce, long lastIndex, long lastTerm, long voteToken, List<Integer> electorate)
+      implements
+        ConsensusMessage {}
 
   /** A granted vote, valid only for the replica with {@code candidateNonce}. */
   @WireTag(4)
@@ -76,4 +91,35 @@ public sealed interface ConsensusMessage {
   /** Tells a sender with an older term about the envelope's term. */
   @WireTag(13)
   record StaleTerm() implements ConsensusMessage {}
+
+  /**
+   * Sent while the membership changes.
+   *
+   * @param membershipIndex the last membership entry that the follower has applied, or 0
+   * @param bytePosition the size of the entries that it has applied
+   * @param holdsSnapshots whether it holds every stored snapshot that those entries retain
+   */
+  @WireTag(70)
+  record ChangeProgress(long membershipIndex, long bytePosition, boolean holdsSnapshots) implements ToLeader {}
+
+  /**
+   * The leader's heartbeat to a read replica. It is not answered.
+   *
+   * @param membership a committed membership
+   * @param followerIds the voters that answer the leader
+   */
+  @WireTag(71)
+  record Announcement(LogPosition commit, Membership membership, List<Integer> followerIds) implements FromLeader {}
+
+  /** Starts a stream after {@code receivedIndex} if {@code streamId} is new, and otherwise confirms its entries. */
+  @WireTag(72)
+  record FeedRequest(long streamId, long receivedIndex, boolean paused) implements Feed {}
+
+  /** The payload holds the committed entries that follow {@code previousIndex}; it may be empty. */
+  @WireTag(73)
+  record FeedEntries(long streamId, long previousIndex) implements Feed {}
+
+  /** An encoded state checkpoint, in place of entries that the sender has deleted. */
+  @WireTag(74)
+  record FeedCheckpoint(byte[] checkpoint) implements Feed {}
 }

@@ -40,12 +40,14 @@ final class GapService implements ReplicaService {
   @Override
   public void onTick() {
     long nowNanos = context.eventLoop().getNanoTime();
-    if (raft.getState() != ReplicaStatus.State.ACTIVE || raft.canServeReads() || nowNanos - nextQueryNanos < 0) {
+    boolean isServing = raft.getState() == ReplicaStatus.State.ACTIVE
+        || raft.getState() == ReplicaStatus.State.READ_REPLICA;
+    if (!isServing || raft.canServeReads() || nowNanos - nextQueryNanos < 0) {
       return;
     }
     nextQueryNanos = nowNanos + QUERY_INTERVAL.toNanos();
     long storedOffset = raft.getSegments().getFirstStart().getEndOffset();
-    context.client().queryLog(context.location(), new Query.GetOffsets(), QUERY_INTERVAL).thenAcceptAsync(response -> {
+    context.client().queryLog(context.locateLog(), new Query.GetOffsets(), QUERY_INTERVAL).thenAcceptAsync(response -> {
       if (response instanceof Response.Offsets offsets && offsets.floorOffset() < storedOffset) {
         discardReplica.accept("the files for offsets [" + offsets.floorOffset() + ", " + storedOffset
             + ") are missing; copying the log from its peers");

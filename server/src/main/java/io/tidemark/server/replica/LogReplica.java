@@ -49,7 +49,6 @@ public final class LogReplica {
   private final Shard shard;
   private final EventLoop eventLoop;
   private final LogDescriptor descriptor;
-  private final Response.LogLocation location;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
   private @Nullable ReplicaRun run;
@@ -61,13 +60,12 @@ public final class LogReplica {
   private volatile int leaderId;
 
   LogReplica(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory, Shard shard,
-      LogDescriptor descriptor, Response.LogLocation location) {
+      LogDescriptor descriptor) {
     this.config = config;
     this.environment = environment;
     this.dataDirectory = dataDirectory;
     this.shard = shard;
     this.descriptor = descriptor;
-    this.location = location;
     eventLoop = shard.eventLoop();
   }
 
@@ -211,9 +209,10 @@ public final class LogReplica {
       eventLoop.schedule(REMOVAL_CHECK_DELAY_NANOS, () -> checkRemoval(removal, isRemoved));
       return;
     }
-    Membership known = getStatus().membership().membership();
-    isRemoved.complete(!known.isNewerThan(removal) || known.getRole(config.nodeId()) == Membership.Role.NONE
-        && !descriptor.membership().isNewerThan(removal));
+    Membership known = run == null ? descriptor.membership() : run.getReplica().getRaft().getMembership();
+    boolean isAddedAgain = descriptor.membership().isNewerThan(removal)
+        || (known.isNewerThan(removal) && known.getRole(config.nodeId()) != Membership.Role.NONE);
+    isRemoved.complete(!isAddedAgain);
   }
 
   private boolean writeTombstone(Membership removal) {
@@ -262,7 +261,7 @@ public final class LogReplica {
       return;
     }
     failureReason = "";
-    run = new ReplicaRun(this, new ReplicaRun.Setup(config, environment, shard, descriptor, location, store),
+    run = new ReplicaRun(this, new ReplicaRun.Setup(config, environment, shard, descriptor, store),
         witnessStore, founding);
     events.setRepairService(run.getRepairService());
     run.start();

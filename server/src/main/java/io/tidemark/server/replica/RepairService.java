@@ -30,7 +30,6 @@ final class RepairService implements ReplicaService {
   private final ReplicaContext context;
   private final RaftReplica raft;
   private final Consumer<String> restartReplica;
-  private final List<NodeInfo> peers;
   private final Set<LogRequest> pendingFetches = new LinkedHashSet<>();
 
   private boolean closed;
@@ -46,7 +45,7 @@ final class RepairService implements ReplicaService {
     this.context = context;
     this.restartReplica = restartReplica;
     raft = context.replica().getRaft();
-    peers = context.location().replicas().stream().filter(node -> node.nodeId() != context.config().nodeId()).toList();
+
     nextScrubNanos = context.eventLoop().getNanoTime();
   }
 
@@ -121,7 +120,8 @@ final class RepairService implements ReplicaService {
 
   private void startRepair() {
     pendingFetches.removeIf(this::isObsolete);
-    if (repairing || pendingFetches.isEmpty() || peers.isEmpty()) {
+    List<NodeInfo> peers = repairing || pendingFetches.isEmpty() ? List.of() : context.listPeers();
+    if (peers.isEmpty()) {
       return;
     }
     repairing = true;
@@ -139,7 +139,7 @@ final class RepairService implements ReplicaService {
         LOGGER.warn("log {}: node {} sent a damaged repair: {}", context.descriptor().name(), peer.nodeId(),
             e.toString());
       }
-      onFetchFailed(fetch);
+      onFetchFailed(fetch, peers.size());
     });
   }
 
@@ -171,9 +171,9 @@ final class RepairService implements ReplicaService {
     return true;
   }
 
-  private void onFetchFailed(LogRequest fetch) {
+  private void onFetchFailed(LogRequest fetch, int peerCount) {
     repairing = false;
-    if (++failedFetchCount % peers.size() != 0 || !pendingFetches.remove(fetch)) {
+    if (++failedFetchCount % peerCount != 0 || !pendingFetches.remove(fetch)) {
       return;
     }
     pendingFetches.add(fetch);

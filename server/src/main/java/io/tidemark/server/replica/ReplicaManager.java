@@ -92,8 +92,7 @@ public final class ReplicaManager {
    */
   public synchronized void startReplica(LogDescriptor descriptor, boolean founding) {
     if (!stopped && !replicas.containsKey(descriptor.logId())) {
-      LogReplica replica = new LogReplica(config, environment, dataDirectory, getShard(descriptor.logId()), descriptor,
-          locateForNode(descriptor));
+      LogReplica replica = new LogReplica(config, environment, dataDirectory, getShard(descriptor.logId()), descriptor);
       replicas.put(descriptor.logId(), replica);
       replica.start(founding);
     }

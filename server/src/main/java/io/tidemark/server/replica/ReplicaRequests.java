@@ -74,6 +74,7 @@ final class ReplicaRequests {
       case LogRequest.DescribeReplica _ -> responder.respond(new Response.ReplicaReport(replica.getStatus()));
       case LogRequest.Control control -> handleControl(control, responder);
       case LogRequest.TransferLeadership transfer -> responder.respond(transferLeadership(transfer.nodeId()));
+      case LogRequest.ChangeMembership change -> responder.respond(replica.changeMembership(change));
       case LogRequest.Inspect inspect -> raft.addReadBarrier(passed -> {
         if (passed) {
           answerQuery(inspect, responder);
@@ -126,7 +127,7 @@ final class ReplicaRequests {
       return Response.DONE;
     }
     return Failure.of(ErrorCode.INVALID_ARGUMENT, (nodeId == 0 ? "no node is" : "node " + nodeId + " is not")
-        + " an active, reachable follower of log " + context.descriptor().name() + "; see 'log status'");
+        + " an active, reachable voter of log " + context.descriptor().name() + "; see 'log status'");
   }
 
   private void answerQuery(LogRequest.Inspect inspect, Responder responder) {

@@ -11,7 +11,7 @@ import io.tidemark.core.log.WitnessStore;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PeerMessage;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.read.FanOut;
@@ -23,6 +23,7 @@ import io.tidemark.storage.ReplicaStore;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +38,7 @@ final class ReplicaRun implements ReplicaHost {
   private static final long TICK_LINGER_NANOS = Duration.ofMillis(2500).toNanos();
 
   record Setup(NodeConfig config, NodeEnvironment environment, Shard shard, LogDescriptor descriptor,
-      Response.LogLocation location, ReplicaStore store) {}
+      ReplicaStore store) {}
 
   private final LogReplica owner;
   private final Setup setup;
@@ -65,14 +66,15 @@ final class ReplicaRun implements ReplicaHost {
     eventLoop = setup.shard().eventLoop();
     NodeConfig config = setup.config();
     LogDescriptor descriptor = setup.descriptor();
-    ConsensusConfig consensusConfig = new ConsensusConfig(descriptor.logId(), config.nodeId(), descriptor.voters(),
+    ConsensusConfig consensusConfig = new ConsensusConfig(descriptor.logId(), config.nodeId(), descriptor.membership(),
         setup.shard().random().nextLong() | 1, config.heartbeatInterval().toNanos(), config.electionTimeout().toNanos(),
         config.leaderStallTimeout().toNanos(), config.tailCacheBytes(), config.maxUnflushedBytes());
     sleep = new SleepController(consensusConfig, setup.shard().peerMonitor(), eventLoop, this::requestDrain);
     replica = new Replica(consensusConfig, descriptor, this, setup.store(), setup.store().getRecoveredLog(),
         witnessStore, founding);
-    ReplicaContext context = new ReplicaContext(config, descriptor, setup.location(), replica, setup.store(), eventLoop,
-        task -> eventLoop.execute(() -> runGuarded(task)), getAllocator(), setup.shard().client());
+    ReplicaContext context =
+        new ReplicaContext(config, descriptor, setup.shard().nodeDirectory(), replica, setup.store(), eventLoop,
+            task -> eventLoop.execute(() -> runGuarded(task)), getAllocator(), setup.shard().client());
     repairService = new RepairService(context, owner::restart);
     services = List.of(new RetentionService(context), repairService, new GapService(context, owner::discardFiles),
         new TrustService(context));
@@ -184,6 +186,11 @@ final class ReplicaRun implements ReplicaHost {
   @Override
   public boolean holdsRequiredSnapshots() {
     return services.stream().allMatch(ReplicaService::isComplete);
+  }
+
+  @Override
+  public Optional<String> findRack(int nodeId) {
+    return setup.shard().nodeDirectory().findNode(nodeId).map(NodeInfo::rack);
   }
 
   @Override

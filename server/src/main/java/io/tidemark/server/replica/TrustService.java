@@ -9,6 +9,7 @@ import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.shard.Shard;
 import java.time.Duration;
@@ -57,7 +58,7 @@ final class TrustService implements ReplicaService {
     }
     if (unrecordedDecision != null && !recording) {
       recording = true;
-      context.client().callLeader(context.location(), unrecordedDecision, RECORD_TIMEOUT).whenComplete((_, error) -> {
+      context.client().callLeader(context.locateLog(), unrecordedDecision, RECORD_TIMEOUT).whenComplete((_, error) -> {
         recording = false;
         if (error == null) {
           unrecordedDecision = null;
@@ -80,7 +81,9 @@ final class TrustService implements ReplicaService {
   private void trustDisk(String actor, String reason) {
     // A replica that follows a leader is about to get its proof, and trusting a rolled-back disk can lose records.
     boolean isRejoining = raft.getLeaderId() != 0 && !raft.isWaitingForSnapshots();
-    if (raft.getState() == ReplicaStatus.State.ACTIVE || isRejoining) {
+    Membership.Role role = raft.getMembership().getRole(context.config().nodeId());
+    boolean mayVote = role == Membership.Role.VOTER || role == Membership.Role.LEARNER;
+    if (raft.getState() == ReplicaStatus.State.ACTIVE || isRejoining || !mayVote) {
       return;
     }
     LOGGER.warn("log {}: {} trusts this disk without proof: {}", context.descriptor().name(), actor, reason);

@@ -66,7 +66,7 @@ record ReplicaAccess(ReplicaContext context) {
   }
 
   List<NodeInfo> listPeers() {
-    return context.location().replicas().stream().filter(node -> node.nodeId() != getNodeId()).toList();
+    return context.listPeers();
   }
 
   boolean isBlobObsolete(String name) {

@@ -54,7 +54,7 @@ final class UploadCoordinator {
     if (leader == null || replica.getState().isDeleted()) {
       return;
     }
-    replications.values().forEach(UploadReplication::dropSlowReplicas);
+    replications.values().forEach(UploadReplication::checkReplicas);
     for (SnapshotCatalog.Upload upload : replica.getState().getSnapshots().listUploads()) {
       long snapshotId = upload.snapshotId();
       UploadReplication replication = replications.get(snapshotId);

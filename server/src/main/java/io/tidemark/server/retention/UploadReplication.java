@@ -11,6 +11,7 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.replica.Responder;
 import java.time.Duration;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One upload on the leader. Each chunk is copied to the replicas as it arrives, so that finishing takes one flush
  * whatever the size. A replica that fails or falls behind is dropped, and repairs its copy later. The manifest is
- * proposed once a majority has flushed in the runs that the leader currently knows.
+ * proposed once a majority of each voter set has flushed in the runs that the leader currently knows.
  */
 final class UploadReplication {
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(20);
@@ -64,7 +65,7 @@ final class UploadReplication {
     this.pacer = pacer;
     this.leader = leader;
     this.upload = upload;
-    targetNodeIds.addAll(replica.context().descriptor().voters());
+    targetNodeIds.addAll(getMembership().listMembers(Membership.Role.VOTER, Membership.Role.LEARNER));
     activityNanos = replica.getNanoTime();
   }
 
@@ -126,13 +127,19 @@ final class UploadReplication {
     }
   }
 
-  /** Stops waiting for replicas that delay the oldest chunk, as long as a majority remains. */
-  void dropSlowReplicas() {
+  /**
+   * Follows a change of the voters. Stops waiting for replicas that delay the oldest chunk, as long as a quorum remains.
+   */
+  void checkReplicas() {
+    targetNodeIds.retainAll(getMembership().listMembers(Membership.Role.VOTER, Membership.Role.LEARNER));
+    checkQuorum(Failure.of(ErrorCode.UNKNOWN_SNAPSHOT, "the voters have changed"));
+    acknowledgeChunks();
+    proposeManifestIfStored();
     PendingChunk oldest = pendingChunks.peekFirst();
     if (oldest != null && replica.getNanoTime() - oldest.sentNanos() > SLOW_REPLICA_NANOS) {
       Set<Integer> remaining = new TreeSet<>(targetNodeIds);
       remaining.removeAll(oldest.awaitedNodeIds());
-      if (remaining.size() >= getMajority()) {
+      if (getMembership().isQuorum(remaining::contains)) {
         targetNodeIds.retainAll(remaining);
         acknowledgeChunks();
       }
@@ -168,6 +175,10 @@ final class UploadReplication {
     } else if (response instanceof Failure failure) {
       dropTarget(nodeId, failure);
     }
+    proposeManifestIfStored();
+  }
+
+  private void proposeManifestIfStored() {
     for (FollowerStatus follower : leader.getFollowers()) {
       Long nonce = flushedNoncesByNodeId.get(follower.nodeId());
       // A follower that has restarted since its report may have come back with another disk.
@@ -176,10 +187,14 @@ final class UploadReplication {
       }
     }
     flushedNoncesByNodeId.keySet().retainAll(targetNodeIds);
-    if (outcome == null && !manifestProposed && flushedNoncesByNodeId.size() >= getMajority()) {
+    if (outcome == null && !manifestProposed && getMembership().isQuorum(flushedNoncesByNodeId::containsKey)) {
       if (replica.getRaft().getLeader() == leader) {
         manifestProposed = true;
-        replica.proposeCommand(new LeaderCommand.CommitSnapshot(upload.snapshotId(), sha256), this::endUpload);
+        leader.getMembershipChange().onManifestProposed();
+        replica.proposeCommand(new LeaderCommand.CommitSnapshot(upload.snapshotId(), sha256), result -> {
+          leader.getMembershipChange().onManifestSettled();
+          endUpload(result);
+        });
       } else {
         endUpload(replica.context().replica().createNotLeaderFailure());
       }
@@ -187,11 +202,17 @@ final class UploadReplication {
   }
 
   private void dropTarget(int nodeId, Failure cause) {
-    if (targetNodeIds.remove(nodeId) && targetNodeIds.size() < getMajority()) {
+    if (targetNodeIds.remove(nodeId)) {
+      checkQuorum(Failure.of(cause.code(), "node " + nodeId + " failed: " + cause.message()));
+    }
+  }
+
+  private void checkQuorum(Failure cause) {
+    if (!getMembership().isQuorum(targetNodeIds::contains)) {
       boolean isPermanent = cause.code() == ErrorCode.CORRUPT_DATA || cause.code() == ErrorCode.DISK_FULL;
       // For the client, an unknown snapshot means that it uploads again under a new id.
-      cancelUpload(Failure.of(isPermanent ? cause.code() : ErrorCode.UNKNOWN_SNAPSHOT, "fewer than " + getMajority()
-          + " replicas stored snapshot " + upload.snapshotId() + "; node " + nodeId + " failed: " + cause.message()));
+      cancelUpload(Failure.of(isPermanent ? cause.code() : ErrorCode.UNKNOWN_SNAPSHOT,
+          "no majority of the voters stored snapshot " + upload.snapshotId() + "; " + cause.message()));
     }
   }
 
@@ -209,7 +230,7 @@ final class UploadReplication {
     return replica.listPeers().stream().filter(peer -> targetNodeIds.contains(peer.nodeId())).toList();
   }
 
-  private int getMajority() {
-    return replica.context().descriptor().voters().size() / 2 + 1;
+  private Membership getMembership() {
+    return replica.getRaft().getMembership();
   }
 }
