@@ -24,10 +24,16 @@ final class BlobScrubber {
   }
 
   /** Reads at most one step. It waits until the replica serves reads, so that it does not slow down recovery. */
-  void continueScrub() {
+  void continueScrub(Runnable requestNextTurn) {
     long bytesPerSecond = replica.context().config().scrubBytesPerSecond();
-    if (reading || bytesPerSecond == 0 || replica.getNanoTime() - nextStepNanos < 0
-        || !replica.getRaft().canServeReads()) {
+    if (reading || bytesPerSecond == 0) {
+      return;
+    }
+    boolean isDue = replica.getNanoTime() - nextStepNanos >= 0;
+    if (!isDue || !replica.getRaft().canServeReads()) {
+      if (isDue || !remainingNames.isEmpty()) {
+        requestNextTurn.run();
+      }
       return;
     }
     if (remainingNames.isEmpty()) {
@@ -48,6 +54,9 @@ final class BlobScrubber {
       }
       nextStepNanos = replica.getNanoTime()
           + (remainingNames.isEmpty() ? PASS_INTERVAL_NANOS : TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond);
+      if (!remainingNames.isEmpty()) {
+        requestNextTurn.run();
+      }
     });
   }
 }

@@ -70,6 +70,11 @@ final class PlannerDriver {
     }
   }
 
+  /** Returns whether the planner waits for a larger budget, which it does only for a limited time. */
+  boolean hasPendingWork() {
+    return pressure != null && replica.getNanoTime() - pressure.startNanos() < 2 * BUDGET_TIMEOUT_NANOS;
+  }
+
   /** Refuses a command that the budget has no room for, and adds the leader's facts to a trim. */
   boolean interceptCommand(LogRequest.Control request, Responder responder) {
     Leader leader = replica.findReadyLeader();

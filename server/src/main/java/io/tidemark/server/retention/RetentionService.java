@@ -77,11 +77,19 @@ public final class RetentionService implements ReplicaService {
     receiver.removeAbandonedCopies();
     keeper.writeDueArchive();
     keeper.maintainBlobs();
-    scrubber.continueScrub();
-    if (replica.getNanoTime() - spareCheckNanos >= SPARE_CHECK_INTERVAL_NANOS) {
-      spareCheckNanos = replica.getNanoTime();
-      replica.context().store().deleteUnusedSpares();
-    }
+    checkSpares();
+  }
+
+  @Override
+  public boolean hasPendingWork() {
+    return planner.hasPendingWork() || uploads.hasPendingWork() || receiver.hasPendingWork() || keeper.hasPendingWork();
+  }
+
+  @Override
+  public void onScrubTurn(Runnable requestNextTurn) {
+    scrubber.continueScrub(requestNextTurn);
+    // An idle log has no ticks.
+    checkSpares();
   }
 
   /** Plans at every segment start and command, because a small log can pass all its thresholds between two ticks. */
@@ -101,6 +109,13 @@ public final class RetentionService implements ReplicaService {
   @Override
   public void close() {
     uploads.cancelUploads();
+  }
+
+  private void checkSpares() {
+    if (replica.getNanoTime() - spareCheckNanos >= SPARE_CHECK_INTERVAL_NANOS) {
+      spareCheckNanos = replica.getNanoTime();
+      replica.context().store().deleteUnusedSpares();
+    }
   }
 
   private void answerQuery(Query.RetentionQuery query, Responder responder) {

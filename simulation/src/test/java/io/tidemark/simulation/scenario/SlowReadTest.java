@@ -3,15 +3,6 @@ package io.tidemark.simulation.scenario;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.tidemark.client.ClientOptions;
-import io.tidemark.client.TidemarkException;
-import io.tidemark.client.internal.AsyncSubscription;
-import io.tidemark.client.internal.SubscriptionListener;
-import io.tidemark.client.internal.SubscriptionSpec;
-import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.message.Response;
-import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import java.util.List;
@@ -27,11 +18,11 @@ class SlowReadTest extends Scenario {
   void servesAppendsAndTailReadersWhileCatchUpReadsAreBlocked() {
     nodeE.kill();
     writeRecordsToDiskOnly();
-    Reader tailReader = new Reader(getCommittedLog().getCommitOffset());
+    TailReader tailReader = new TailReader(this, getCommittedLog().getCommitOffset());
     tailReader.awaitServingNode();
     cluster.getNodes().forEach(SimulatedNode::stallReads);
     startNode(nodeE);
-    Reader catchUpReader = new Reader(0);
+    TailReader catchUpReader = new TailReader(this, 0);
     cluster.runFor(ofMillis(100));
 
     for (int count = 0; count < 100; count++) {
@@ -52,7 +43,7 @@ class SlowReadTest extends Scenario {
     writeRecordsToDiskOnly();
     cluster.getNodes().forEach(SimulatedNode::stallReads);
     filter.removePartition();
-    List<Reader> readers = Stream.generate(() -> new Reader(0)).limit(20).toList();
+    List<TailReader> readers = Stream.generate(() -> new TailReader(this, 0)).limit(20).toList();
     cluster.runFor(ofMillis(200));
 
     readers.subList(0, 10).forEach(reader -> reader.subscription.close());
@@ -60,13 +51,13 @@ class SlowReadTest extends Scenario {
     producer.appendRecord();
     removeFaults();
 
-    readers.subList(10, 20).forEach(Reader::awaitEndOfLog);
+    readers.subList(10, 20).forEach(TailReader::awaitEndOfLog);
     assertThat(readers.subList(0, 10)).allMatch(reader -> reader.nextOffset == 0);
   }
 
   @Test
   void movesTailReaderAwayFromFollowerWhoseDiskHangs() {
-    Reader reader = new Reader(0);
+    TailReader reader = new TailReader(this, 0);
     SimulatedNode follower = reader.awaitServingNode();
     assertThat(follower).isNotSameAs(nodeA);
     follower.stallDisk();
@@ -83,7 +74,7 @@ class SlowReadTest extends Scenario {
   @Test
   void movesCatchUpReaderAwayFromReplicaWhoseReadsHang() {
     writeRecordsToDiskOnly();
-    Reader reader = new Reader(0);
+    TailReader reader = new TailReader(this, 0);
 
     reader.awaitServingNode().stallReads();
 
@@ -97,44 +88,4 @@ class SlowReadTest extends Scenario {
     cluster.runFor(OBSERVATION_TIME);
   }
 
-  /** Follows the log on a client of its own, which chooses the replica. */
-  private final class Reader implements SubscriptionListener {
-    private final AsyncSubscription subscription;
-    private long nextOffset;
-    private int servingNodeId;
-    private int subscribeCount;
-
-    Reader(long fromOffset) {
-      nextOffset = fromOffset;
-      SimulatedClient host = cluster.createClient(ClientOptions.builder());
-      cluster.getNetwork().addObserver(frame -> {
-        if (frame.receiverId() == host.getHostId() && frame.message() instanceof Response.Subscribed) {
-          servingNodeId = frame.senderId();
-          subscribeCount++;
-        }
-      });
-      subscription = host.getAsyncClient().subscribe(log, SubscriptionSpec.followFrom(fromOffset), this);
-    }
-
-    @Override
-    public void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset) {
-      assertThat(fromOffset).isEqualTo(nextOffset);
-      nextOffset = toOffset;
-      subscription.returnCredit(batches.readableBytes());
-    }
-
-    @Override
-    public void onFailure(TidemarkException exception) {
-      assertThat(exception.getCode()).isEqualTo(ErrorCode.CLOSED);
-    }
-
-    SimulatedNode awaitServingNode() {
-      runUntil("the start of the subscription", () -> servingNodeId != 0);
-      return cluster.getNode(servingNodeId);
-    }
-
-    void awaitEndOfLog() {
-      runUntil("the delivery of all records", () -> nextOffset == getCommittedLog().getCommitOffset());
-    }
-  }
 }

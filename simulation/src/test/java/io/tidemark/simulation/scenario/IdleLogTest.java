@@ -1,0 +1,155 @@
+package io.tidemark.simulation.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A log without appends sends no heartbeats of its own, and still replaces its leader and serves its readers. */
+class IdleLogTest extends Scenario {
+  private static final Duration FAILOVER_LIMIT = ofSeconds(2);
+
+  private long consensusMessageCount;
+
+  @BeforeEach
+  void appendAndFallAsleep() {
+    cluster.getNetwork().addObserver(frame -> {
+      // Queries, such as the controller's, need a round of heartbeats. The tests show that no timer starts one.
+      if (frame.findConsensusBody(logId, ConsensusMessage.class).isPresent()) {
+        consensusMessageCount++;
+      } else if (frame.message() instanceof LogRequest.Inspect inspect && inspect.logId() == logId) {
+        consensusMessageCount -= 10;
+      }
+    });
+    producer.appendRecord();
+    assertFallsAsleep();
+  }
+
+  @Test
+  void appendsWithoutDelayAndSleepsAgain() {
+    producer.awaitAcknowledgements();
+
+    producer.appendRecord();
+
+    assertThat(producer.awaitAcknowledgements()).isLessThan(NORMAL_LATENCY);
+    assertFallsAsleep();
+  }
+
+  @Test
+  void replacesKilledLeaderWithoutWaitingForTimeout() {
+    nodeA.kill();
+
+    awaitOtherLeader(ofMillis(200));
+    assertFallsAsleep();
+  }
+
+  @Test
+  void replacesPausedLeader() {
+    nodeA.pause();
+
+    awaitOtherLeader(FAILOVER_LIMIT);
+    nodeA.resume();
+    runUntil("the end of the old leadership", () -> !isLeader(nodeA));
+  }
+
+  @Test
+  void replacesLeaderOfRackThatLosesPower() {
+    nodeA.losePower();
+    nodeB.losePower();
+
+    awaitOtherLeader(FAILOVER_LIMIT);
+    assertFallsAsleep();
+  }
+
+  @Test
+  void replacesLeaderThatHearsNobody() {
+    List.of(nodeB, nodeC, nodeD, nodeE)
+        .forEach(node -> cluster.getNetwork().cutLink(node.getNodeId(), nodeA.getNodeId()));
+
+    awaitOtherLeader(FAILOVER_LIMIT);
+  }
+
+  @Test
+  void electsLeaderWhenLeaderRestartsWithinTimeout() {
+    long term = getStatus(nodeA).term();
+    filter.allowCampaignsOnlyBy(nodeB);
+
+    nodeA.losePower();
+    nodeA.start();
+
+    cluster.runUntil("an election", () -> getStatus(nodeB).term() > term, FAILOVER_LIMIT);
+  }
+
+  @Test
+  void replacesLeaderThatStepsDownWhileItsNodeStaysUp() {
+    filter.isolateNodes(nodeA);
+
+    sendRequest(nodeA, new LogRequest.Inspect(logId, new Query.GetOffsets()));
+
+    awaitOtherLeader(FAILOVER_LIMIT);
+  }
+
+  @Test
+  void isolatedLeaderStepsDown() {
+    cluster.isolateNodes(List.of(nodeA));
+
+    cluster.runUntil("the end of the old leadership", () -> !isLeader(nodeA), FAILOVER_LIMIT.plusSeconds(1));
+  }
+
+  @Test
+  void updatesFollowerThatReturnsWithEmptyDisk() {
+    nodeE.kill();
+    nodeE.eraseDisk();
+    producer.appendRecord();
+    assertFallsAsleep();
+
+    nodeE.start();
+
+    runUntil("the rejoin", () -> nodeE.isActive(logId));
+    assertFallsAsleep();
+  }
+
+  @Test
+  void keepsIdleSubscriptionOnItsReplica() {
+    TailReader reader = new TailReader(this, 0);
+    reader.awaitEndOfLog();
+    cluster.runFor(ofSeconds(10));
+
+    long offset = producer.appendRecord();
+
+    cluster.runUntil("the delivery", () -> reader.nextOffset > offset, NORMAL_LATENCY);
+    assertThat(reader.subscribeCount).isOne();
+  }
+
+  @Test
+  void movesIdleSubscriptionAwayFromIsolatedReplica() {
+    TailReader reader = new TailReader(this, 0);
+    SimulatedNode replica = reader.awaitServingNode();
+    assertFallsAsleep();
+
+    cluster.getNodes().forEach(node -> cluster.getNetwork().cutLink(node.getNodeId(), replica.getNodeId()));
+    long offset = producer.appendRecord();
+
+    cluster.runUntil("the delivery", () -> reader.nextOffset > offset, FAILOVER_LIMIT.plusSeconds(1));
+  }
+
+  private void awaitOtherLeader(Duration limit) {
+    cluster.runUntil("another leader", () -> Stream.of(nodeB, nodeC, nodeD, nodeE).anyMatch(this::isLeader), limit);
+  }
+
+  private void assertFallsAsleep() {
+    cluster.runFor(ofSeconds(2));
+    consensusMessageCount = 0;
+    cluster.runFor(ofSeconds(2));
+    assertThat(consensusMessageCount).as("messages of the idle log").isLessThanOrEqualTo(10);
+  }
+}

@@ -1,0 +1,57 @@
+package io.tidemark.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.client.internal.AsyncSubscription;
+import io.tidemark.client.internal.SubscriptionListener;
+import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.simulation.cluster.SimulatedClient;
+import io.tidemark.simulation.cluster.SimulatedNode;
+
+/** Follows the log on a client of its own, which chooses the replica. */
+final class TailReader implements SubscriptionListener {
+  private final Scenario scenario;
+  final AsyncSubscription subscription;
+  long nextOffset;
+  int servingNodeId;
+  int subscribeCount;
+
+  TailReader(Scenario scenario, long fromOffset) {
+    this.scenario = scenario;
+    nextOffset = fromOffset;
+    SimulatedClient host = scenario.cluster.createClient(ClientOptions.builder());
+    scenario.cluster.getNetwork().addObserver(frame -> {
+      if (frame.receiverId() == host.getHostId() && frame.message() instanceof Response.Subscribed) {
+        servingNodeId = frame.senderId();
+        subscribeCount++;
+      }
+    });
+    subscription = host.getAsyncClient().subscribe(scenario.log, SubscriptionSpec.followFrom(fromOffset), this);
+  }
+
+  @Override
+  public void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset) {
+    assertThat(fromOffset).isEqualTo(nextOffset);
+    nextOffset = toOffset;
+    subscription.returnCredit(batches.readableBytes());
+  }
+
+  @Override
+  public void onFailure(TidemarkException exception) {
+    assertThat(exception.getCode()).isEqualTo(ErrorCode.CLOSED);
+  }
+
+  SimulatedNode awaitServingNode() {
+    scenario.runUntil("the start of the subscription", () -> servingNodeId != 0);
+    return scenario.cluster.getNode(servingNodeId);
+  }
+
+  void awaitEndOfLog() {
+    scenario.runUntil("the delivery of all records", () -> nextOffset == scenario.getCommittedLog().getCommitOffset());
+  }
+}
