@@ -105,6 +105,6 @@ public final class Node {
 
   private static DataDirectory openDataDirectory(NodeConfig config, StorageContext storage) throws IOException {
     return DataDirectory.open(storage, config.dataDirectory(), config.clusterId(), config.nodeId(),
-        config.reuseSegments());
+        config.reuseSegments(), config.getWalOptions());
   }
 }

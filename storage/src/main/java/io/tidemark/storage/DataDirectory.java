@@ -43,10 +43,11 @@ public final class DataDirectory implements Closeable {
   private final long capacityBytes;
   private final ReplicaHistory history;
   private final Tombstones tombstones;
+  private final WriteAheadLog wal;
   private final IndexCache indexCache = new IndexCache();
 
-  private DataDirectory(StorageContext context, Path root, Identity identity, Closeable lock, boolean reuseSegments)
-      throws IOException {
+  private DataDirectory(StorageContext context, Path root, Identity identity, Closeable lock, boolean reuseSegments,
+      WalOptions walOptions) throws IOException {
     FileSystem fileSystem = context.fileSystem();
     this.context = context;
     this.logsPath = root.resolve("logs");
@@ -67,6 +68,9 @@ public final class DataDirectory implements Closeable {
     this.tombstones = new Tombstones(fileSystem, logsPath, FileOperations.recoverDirectory(fileSystem, logsPath));
     this.history = new ReplicaHistory(fileSystem, root.resolve("highest-log-id"));
     this.capacityBytes = fileSystem.getCapacityBytes(root);
+    Set<String> replicaNames = Set.copyOf(fileSystem.listDirectory(logsPath));
+    this.wal = new WriteAheadLog(context, root.resolve("wal"), walOptions.limitToDisk(capacityBytes),
+        logId -> replicaNames.contains(Long.toString(logId)));
   }
 
   /**
@@ -75,12 +79,12 @@ public final class DataDirectory implements Closeable {
    * @throws IOException if another process uses it, or it belongs to another cluster, node, release or program
    */
   public static DataDirectory open(StorageContext context, Path root, String clusterId, int nodeId) throws IOException {
-    return open(context, root, clusterId, nodeId, true);
+    return open(context, root, clusterId, nodeId, true, WalOptions.DISABLED);
   }
 
   /** Like the other {@code open}; without {@code reuseSegments}, every segment gets a newly allocated file. */
   public static DataDirectory open(StorageContext context, Path root, String clusterId, int nodeId,
-      boolean reuseSegments) throws IOException {
+      boolean reuseSegments, WalOptions walOptions) throws IOException {
     FileSystem fileSystem = context.fileSystem();
     Path absoluteRoot = root.toAbsolutePath();
     FileOperations.createDirectories(fileSystem, absoluteRoot);
@@ -93,7 +97,7 @@ public final class DataDirectory implements Closeable {
     Closeable lock = fileSystem.tryLock(absoluteRoot.resolve(LOCK_NAME)).orElseThrow(() -> new IOException(
         "data directory " + absoluteRoot + " is in use by another process; stop it or use another directory"));
     try {
-      return new DataDirectory(context, absoluteRoot, new Identity(clusterId, nodeId), lock, reuseSegments);
+      return new DataDirectory(context, absoluteRoot, new Identity(clusterId, nodeId), lock, reuseSegments, walOptions);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -151,21 +155,24 @@ public final class DataDirectory implements Closeable {
       replica.createFiles(descriptor, isFounder ? HardState.FOUNDING : HardState.LOST);
     }
     history.recordOpening(descriptor.logId());
-    RecoveredReplica recovered = replica.recoverFiles(descriptor);
+    RecoveredReplica recovered = WalReplay.recoverReplica(replica, descriptor, wal);
     // The context's random generator need not be thread-safe.
     synchronized (this) {
-      return new ReplicaStore(replica, recovered, indexCache, reuseSegments, eventLoop, listener);
+      return new ReplicaStore(replica, recovered, indexCache, reuseSegments, descriptor.logId(), wal, eventLoop,
+          listener);
     }
   }
 
   /** Atomically and durably removes a replica. Does nothing if it is missing. */
   public void deleteReplica(long logId) throws IOException {
     getReplicaDirectory(logId).deleteFiles();
+    wal.releaseEntries(logId, Integer.MAX_VALUE);
   }
 
   /** Atomically and durably replaces a replica, which may be missing, by a tombstone. */
   public void retireReplica(long logId, Membership removal) throws IOException {
     tombstones.replaceReplica(getReplicaDirectory(logId).path(), logId, removal.index());
+    wal.releaseEntries(logId, Integer.MAX_VALUE);
   }
 
   /** Returns whether {@code descriptor} is older than the removal of this node's replica. Does not block. */
@@ -181,7 +188,9 @@ public final class DataDirectory implements Closeable {
   /** Releases the lock. The caller closes the replicas first. */
   @Override
   public void close() throws IOException {
-    lock.close();
+    try (lock) {
+      wal.close();
+    }
   }
 
   private ReplicaDirectory getReplicaDirectory(long logId) {

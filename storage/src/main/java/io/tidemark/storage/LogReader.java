@@ -36,6 +36,7 @@ final class LogReader {
   private final StorageListener listener;
   private final IndexCache indexCache;
   private final LogMaintenance maintenance;
+  private final FlushRouter flushRouter;
   private final Set<PendingRead> pendingReads = new LinkedHashSet<>();
   private final Map<Long, StateCheckpoint> unwrittenCheckpoints = new HashMap<>();
   private LogDirectory directory;
@@ -44,7 +45,8 @@ final class LogReader {
   private long lastCheckpointIndex;
 
   LogReader(StorageContext context, TaskScope scope, StorageListener listener, IndexCache indexCache,
-      LogMaintenance maintenance, RecoveredReplica replica) {
+      LogMaintenance maintenance, FlushRouter flushRouter, RecoveredReplica replica) {
+    this.flushRouter = flushRouter;
     this.context = context;
     this.scope = scope;
     this.listener = listener;
@@ -135,6 +137,10 @@ final class LogReader {
     PendingRead read = new PendingRead(request.maxIndex());
     pendingReads.add(read);
     EntryScan scan = new EntryScan(context, indexCache, maintenance, directory, request);
+    flushRouter.runWhenWritten(request.maxIndex(), () -> startScan(scan, read, onRead));
+  }
+
+  private void startScan(EntryScan scan, PendingRead read, Consumer<List<Entry>> onRead) {
     scope.submitTask(context.readExecutor(), scan::execute, () -> scope.postCallback(() -> {
       pendingReads.remove(read);
       if (scan.getDamagedIndex() <= read.maxIndex && scan.getDamagedIndex() > startIndex) {

@@ -59,6 +59,10 @@ final class LogWriter implements Closeable {
           flushGroup();
           hardStateFile.writeValue(hardState);
         }
+        case WriteOperation.SaveWalEpoch(ReplicaDirectory replicaDirectory, WalEpoch epoch) -> {
+          flushGroup();
+          epoch.writeFile(replicaDirectory);
+        }
         case WriteOperation.Truncate(LogTail newTail) -> {
           finishSegment();
           directory.cutAfter(newTail);

@@ -23,7 +23,7 @@ public final class ReplicaStore implements LogStorage {
   private final TaskScope scope;
   private final SparePool spares;
   private final LogMaintenance maintenance;
-  private final WriteQueue writeQueue;
+  private final FlushRouter flushRouter;
   private final LogReader reader;
   private final FileBlobStore blobStore;
   /** The end of the log once all queued operations are done. */
@@ -32,7 +32,7 @@ public final class ReplicaStore implements LogStorage {
   private boolean startVerified;
 
   ReplicaStore(ReplicaDirectory directory, RecoveredReplica replica, IndexCache indexCache, boolean reuseSegments,
-      Executor eventLoop, StorageListener listener) throws IOException {
+      long logId, WriteAheadLog wal, Executor eventLoop, StorageListener listener) throws IOException {
     context = directory.context();
     recoveredLog = replica.log();
     queuedTail = recoveredLog.tail();
@@ -44,9 +44,9 @@ public final class ReplicaStore implements LogStorage {
     Executor maintenanceQueue = new SerialExecutor(context.maintenanceExecutor());
     spares = new SparePool(context.fileSystem(), reuseSegments);
     maintenance = new LogMaintenance(context.fileSystem(), scope, maintenanceQueue, spares);
-    writeQueue = new WriteQueue(scope, context.writeExecutor(),
-        new LogWriter(context, scope, maintenance, spares, replica));
-    reader = new LogReader(context, scope, listener, indexCache, maintenance, replica);
+    flushRouter = new FlushRouter(logId, directory, scope, new WriteQueue(scope, context.writeExecutor(),
+        new LogWriter(context, scope, maintenance, spares, replica), wal), wal);
+    reader = new LogReader(context, scope, listener, indexCache, maintenance, flushRouter, replica);
     blobStore = new FileBlobStore(context, scope, maintenance::executeInOrder, directory.getBlobPath());
   }
 
@@ -63,7 +63,7 @@ public final class ReplicaStore implements LogStorage {
   public void appendEntry(Entry entry) {
     checkInvariant(entry.header().follows(queuedTail), "%s does not follow %s", entry.header(), queuedTail);
     queuedTail = entry.header().getTailAfter();
-    writeQueue.addOperation(new WriteOperation.Append(entry.retain()));
+    flushRouter.addOperation(new WriteOperation.Append(entry.retain()));
   }
 
   @Override
@@ -73,12 +73,12 @@ public final class ReplicaStore implements LogStorage {
     checkInvariant(tail.getIndex() <= queuedTail.getIndex(), "truncation to %s is beyond %s", tail, queuedTail);
     queuedTail = tail;
     reader.handleTruncation(tail.getIndex());
-    writeQueue.addOperation(new WriteOperation.Truncate(tail));
+    flushRouter.addOperation(new WriteOperation.Truncate(tail));
   }
 
   @Override
   public void saveHardState(HardState hardState) {
-    writeQueue.addOperation(new WriteOperation.SaveHardState(hardState));
+    flushRouter.addOperation(new WriteOperation.SaveHardState(hardState));
   }
 
   @Override
@@ -90,13 +90,18 @@ public final class ReplicaStore implements LogStorage {
     undeletedBytePosition = queuedTail.bytePosition();
     startVerified = true;
     reader.handleInstallation(successor);
-    writeQueue.addOperation(new WriteOperation.Install(successor, checkpoint));
-    writeQueue.addOperation(new WriteOperation.Flush(reader.registerUnwrittenCheckpoint(checkpoint)));
+    flushRouter.addOperation(new WriteOperation.Install(successor, checkpoint));
+    flushRouter.addOperation(new WriteOperation.Flush(reader.registerUnwrittenCheckpoint(checkpoint)));
   }
 
   @Override
   public void flush(Runnable onDurable) {
-    writeQueue.flush(onDurable);
+    flushRouter.flush(onDurable);
+  }
+
+  /** Moves the entries that only the write-ahead log holds to their segment, which frees their memory. */
+  public void startWriteBack() {
+    flushRouter.startWriteBack();
   }
 
   @Override
@@ -158,8 +163,8 @@ public final class ReplicaStore implements LogStorage {
     }
     entries.forEach(Entry::retain);
     // A queued truncation must come first: until then the file may hold other entries at these indexes.
-    writeQueue.addOperation(new WriteOperation.Repair(List.copyOf(entries)));
-    writeQueue.flush(onDone);
+    flushRouter.addOperation(new WriteOperation.Repair(List.copyOf(entries)));
+    flushRouter.flush(onDone);
   }
 
   /** Durably rewrites a checkpoint that was saved or installed earlier. Any other checkpoint is ignored. */
@@ -188,6 +193,6 @@ public final class ReplicaStore implements LogStorage {
    * no task uses the files and every descriptor and buffer is released.
    */
   public void close(Runnable onClosed) {
-    scope.close(context.maintenanceExecutor(), List.of(writeQueue, blobStore), onClosed);
+    scope.close(context.maintenanceExecutor(), List.of(flushRouter, blobStore), onClosed);
   }
 }

@@ -50,7 +50,7 @@ final class TaskScope {
       cleanup.run();
       return;
     }
-    referenceCount.incrementAndGet();
+    acquireReference();
     executor.execute(() -> {
       try {
         if (!isStopped()) {
@@ -107,13 +107,18 @@ final class TaskScope {
     }
   }
 
-  private void releaseReference() {
+  /** Keeps the scope from closing its resources until {@link #releaseReference}, as an unfinished task does. */
+  void acquireReference() {
+    referenceCount.incrementAndGet();
+  }
+
+  void releaseReference() {
     if (referenceCount.decrementAndGet() == 0) {
       drained.complete(true);
     }
   }
 
-  private void reportFailure(IOException cause) {
+  void reportFailure(IOException cause) {
     if (!stopped.getAndSet(true)) {
       eventLoop.execute(() -> {
         if (!closed) {

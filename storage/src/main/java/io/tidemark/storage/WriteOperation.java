@@ -14,6 +14,8 @@ sealed interface WriteOperation {
 
   record SaveHardState(HardState hardState) implements WriteOperation {}
 
+  record SaveWalEpoch(ReplicaDirectory directory, WalEpoch epoch) implements WriteOperation {}
+
   record Install(LogDirectory successor, StateCheckpoint checkpoint) implements WriteOperation {}
 
   record Repair(List<Entry> entries) implements WriteOperation {}

@@ -11,11 +11,13 @@ final class WriteQueue implements Closeable {
   private final TaskScope scope;
   private final Executor executor;
   private final LogWriter writer;
+  private final WriteAheadLog wal;
   /** Operations that no flush has started yet; used only on the event loop. */
   private final List<WriteOperation> unstarted = new ArrayList<>();
   private List<WriteOperation> started = new ArrayList<>();
 
-  WriteQueue(TaskScope scope, Executor writeExecutor, LogWriter writer) {
+  WriteQueue(TaskScope scope, Executor writeExecutor, LogWriter writer, WriteAheadLog wal) {
+    this.wal = wal;
     this.scope = scope;
     this.executor = new SerialExecutor(writeExecutor);
     this.writer = writer;
@@ -53,7 +55,7 @@ final class WriteQueue implements Closeable {
   private void writeBatch() throws IOException {
     List<WriteOperation> batch = takeStarted();
     try {
-      writer.writeBatch(batch);
+      wal.runSegmentFlush(() -> writer.writeBatch(batch));
     } finally {
       batch.forEach(WriteOperation::releaseEntries);
     }

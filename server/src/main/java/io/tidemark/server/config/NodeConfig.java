@@ -2,6 +2,7 @@ package io.tidemark.server.config;
 
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.storage.WalOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +30,10 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     Map<Integer, Address> peerAddresses, Path dataDirectory, Optional<Path> witnessDirectory, long diskCapacityBytes,
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
     long tailCacheBytes, long maxUnflushedBytes, long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
+    WalOptions.Mode sharedFlush,
     Optional<Duration> trustDisksAfter, boolean insecure, SecurityConfig security) {
+  private static final long MAX_WAL_BYTES = 256 << 20;
+
   /**
    * Parses settings. Letter case of keys and surrounding spaces do not matter, and relative paths resolve against the
    * working directory.
@@ -81,5 +85,13 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
   /** Returns the address at which this node reaches {@code peer}. */
   public Address getDialAddress(NodeInfo peer) {
     return peerAddresses.getOrDefault(peer.nodeId(), peer.address());
+  }
+
+  /**
+   * Returns the options of the write-ahead log, whose entries stay in memory about as long as those of a tail cache.
+   */
+  public WalOptions getWalOptions() {
+    WalOptions options = new WalOptions(sharedFlush, Math.min(2 * tailCacheBytes, MAX_WAL_BYTES));
+    return diskCapacityBytes > 0 ? options.limitToDisk(diskCapacityBytes) : options;
   }
 }

@@ -4,11 +4,13 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.storage.WalOptions;
 import io.tidemark.transport.tls.TlsFiles;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -67,6 +69,7 @@ final class NodeConfigParser {
         parseValue(NodeSetting.SCRUB_BYTES_PER_SECOND, Units::parseSize),
         parseValue(NodeSetting.DIRECT_IO, NodeConfigParser::parseBoolean),
         parseValue(NodeSetting.REUSE_SEGMENTS, NodeConfigParser::parseBoolean),
+        parseValue(NodeSetting.SHARED_FLUSH, NodeConfigParser::parseSharedFlush),
         parseValue(NodeSetting.TRUST_DISKS_AFTER,
             text -> text.equalsIgnoreCase("off") ? Optional.<Duration>empty() : Optional.of(parseDuration(text))),
         parseValue(NodeSetting.INSECURE, NodeConfigParser::parseBoolean), buildSecurityConfig());
@@ -224,6 +227,11 @@ final class NodeConfigParser {
       throw new IllegalArgumentException("expected a duration from 1ms to " + MAX_DURATION.toDays() + "d");
     }
     return duration;
+  }
+
+  private static WalOptions.Mode parseSharedFlush(String text) {
+    return Arrays.stream(WalOptions.Mode.values()).filter(mode -> mode.name().equalsIgnoreCase(text)).findAny()
+        .orElseThrow(() -> new IllegalArgumentException(Names.quote(text) + " is not auto, always or off"));
   }
 
   private static boolean parseBoolean(String text) {

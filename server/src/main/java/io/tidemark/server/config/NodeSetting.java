@@ -32,6 +32,7 @@ public enum NodeSetting {
   SCRUB_BYTES_PER_SECOND("8MiB"),
   DIRECT_IO("true"),
   REUSE_SEGMENTS("true"),
+  SHARED_FLUSH("auto"),
 
   /**
    * Lets a log resume without an operator when three hosts reboot together while another stays away. It is off because

@@ -69,6 +69,7 @@ public final class SimulationRun {
         .nodeSetting("tail-cache-bytes", random.drawElement(List.of("64KiB", "128MiB")))
         .nodeSetting("max-unflushed-bytes", random.drawElement(List.of("64KiB", "128MiB")))
         .nodeSetting("reuse-segments", Boolean.toString(random.drawChance(0.8)))
+        .nodeSetting("shared-flush", random.drawChance(0.4) ? "always" : "auto")
         .nodeSetting("disk-capacity", random.drawElement(List.of("8MiB", "1GiB")))
         .nodeSetting("trust-disks-after", faults.damagesDisks() || random.drawChance(0.8) ? "off" : "400ms")
         .networkConditions(

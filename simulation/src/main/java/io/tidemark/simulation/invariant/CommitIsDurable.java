@@ -1,5 +1,8 @@
 package io.tidemark.simulation.invariant;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.retention.BlobNames;
 import io.tidemark.protocol.model.Decision;
@@ -17,6 +20,8 @@ final class CommitIsDurable extends Invariant {
   private static final int SEGMENT_HEADER_BYTES = 128;
   /** A segment stores the first checksum of a frame salted. */
   private static final int SALTED_BYTES = Integer.BYTES;
+  /** A log id, an epoch and a checksum precede each frame in the write-ahead log. */
+  private static final int WAL_PREFIX_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
   private final List<? extends NodeDisk> disks;
 
@@ -34,7 +39,18 @@ final class CommitIsDurable extends Invariant {
         - log.getSegmentStart(entry.getIndex()).bytePosition();
     ByteBuffer content = entry.frame().nioBuffer(SALTED_BYTES, entry.getSize() - SALTED_BYTES);
     requireMajority(log, entry.header(), disk -> disk.getLastDamageNanos() >= log.getAppendNanos(entry) || disk
-        .getFileSystem().containsDurably(disk.getReplicaPath(log.getLogId()), filePosition + SALTED_BYTES, content));
+        .getFileSystem().containsDurably(disk.getReplicaPath(log.getLogId()), filePosition + SALTED_BYTES, content)
+        || isInWriteAheadLog(disk, log.getLogId(), entry));
+  }
+
+  private static boolean isInWriteAheadLog(NodeDisk disk, long logId, Entry entry) {
+    ByteBuf frame = entry.frame().slice(0, entry.getSize());
+    return disk.getFileSystem().listFiles().stream().filter(file -> file.toString().endsWith(".wal"))
+        .flatMap(file -> disk.getFileSystem().readDurable(file).stream()).map(Unpooled::wrappedBuffer)
+        .anyMatch(bytes -> {
+          int position = ByteBufUtil.indexOf(frame, bytes);
+          return position >= WAL_PREFIX_BYTES && bytes.getLong(position - WAL_PREFIX_BYTES) == logId;
+        });
   }
 
   @Override

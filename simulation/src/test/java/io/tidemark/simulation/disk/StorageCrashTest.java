@@ -25,11 +25,11 @@ class StorageCrashTest {
   private static final int ROUND_COUNT = 4;
   private static final int STEP_COUNT = 120;
 
-  @Property(tries = 10, shrinking = ShrinkingMode.OFF, seed = "1")
-  void survivesPowerLossAfterEveryFileOperation(@ForAll long seed) throws IOException {
+  @Property(tries = 16, shrinking = ShrinkingMode.OFF, seed = "1")
+  void survivesPowerLossAfterEveryFileOperation(@ForAll long seed, @ForAll boolean sharesFlushes) throws IOException {
     boolean crashed = true;
     for (int operationCount = 0; crashed; operationCount++) {
-      StorageFixture fixture = new StorageFixture(seed);
+      StorageFixture fixture = createFixture(seed, sharesFlushes);
       StorageWorkload workload = new StorageWorkload(fixture, seed);
       fixture.disk.crashAfterOperations(operationCount);
       workload.runSteps(STEP_COUNT);
@@ -38,10 +38,11 @@ class StorageCrashTest {
     }
   }
 
-  @Property(tries = 150, shrinking = ShrinkingMode.OFF, seed = "1")
-  void survivesRepeatedCrashesIncludingDuringRecovery(@ForAll long seed) throws IOException {
+  @Property(tries = 300, shrinking = ShrinkingMode.OFF, seed = "1")
+  void survivesRepeatedCrashesIncludingDuringRecovery(@ForAll long seed, @ForAll boolean sharesFlushes)
+      throws IOException {
     RandomGenerator random = new SplittableRandom(seed);
-    StorageFixture fixture = new StorageFixture(seed);
+    StorageFixture fixture = createFixture(seed, sharesFlushes);
     StorageWorkload workload = new StorageWorkload(fixture, seed);
     for (int round = 0; round < ROUND_COUNT; round++) {
       fixture.disk.crashAfterOperations(random.nextInt(150));
@@ -61,12 +62,12 @@ class StorageCrashTest {
   /** With this seed a power loss interrupts a truncation, and one of the entries that it removes survives. */
   @Example
   void survivesTornTruncation() throws IOException {
-    survivesRepeatedCrashesIncludingDuringRecovery(832_297);
+    survivesRepeatedCrashesIncludingDuringRecovery(832_297, false);
   }
 
   @Property(tries = 150, shrinking = ShrinkingMode.OFF, seed = "1")
-  void recoversOnlyDurableDataAfterFailedFlush(@ForAll long seed) throws IOException {
-    StorageFixture fixture = new StorageFixture(seed);
+  void recoversOnlyDurableDataAfterFailedFlush(@ForAll long seed, @ForAll boolean sharesFlushes) throws IOException {
+    StorageFixture fixture = createFixture(seed, sharesFlushes);
     StorageWorkload workload = new StorageWorkload(fixture, seed);
     for (int round = 0; round < ROUND_COUNT; round++) {
       workload.runSteps(STEP_COUNT / 2);
@@ -96,8 +97,9 @@ class StorageCrashTest {
   }
 
   @Property(tries = 100, shrinking = ShrinkingMode.OFF, seed = "1")
-  void releasesEverythingWhenClosedWithOperationsInProgress(@ForAll long seed) throws IOException {
-    StorageFixture fixture = new StorageFixture(seed);
+  void releasesEverythingWhenClosedWithOperationsInProgress(@ForAll long seed, @ForAll boolean sharesFlushes)
+      throws IOException {
+    StorageFixture fixture = createFixture(seed, sharesFlushes);
     StorageWorkload workload = new StorageWorkload(fixture, seed);
     workload.runSteps(STEP_COUNT);
     Entry entry = StorageFixture.createEntry(LogTail.START, 1, true, 10);
@@ -138,6 +140,10 @@ class StorageCrashTest {
       assertThat(older.tail().getIndex()).isEqualTo(kept ? entries.size() : 0);
       assertThat(older.hardState().lost()).isEqualTo(!kept);
     }
+  }
+
+  private static StorageFixture createFixture(long seed, boolean sharesFlushes) throws IOException {
+    return sharesFlushes ? StorageFixture.createWithSharedFlush(seed) : new StorageFixture(seed);
   }
 
   private static void crashRandomly(StorageFixture fixture, RandomGenerator random) {

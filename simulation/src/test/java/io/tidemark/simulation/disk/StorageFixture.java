@@ -1,6 +1,7 @@
 package io.tidemark.simulation.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -19,6 +20,7 @@ import io.tidemark.storage.DataDirectory;
 import io.tidemark.storage.ReplicaStore;
 import io.tidemark.storage.StorageContext;
 import io.tidemark.storage.StorageListener;
+import io.tidemark.storage.WalOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -44,6 +46,7 @@ final class StorageFixture implements StorageListener {
   ReplicaStore store;
   boolean maintenancePaused;
 
+  private final WalOptions walOptions;
   private final RandomGenerator random;
   private final Deque<Runnable> loopTasks = new ArrayDeque<>();
   private final List<Runnable> poolTasks = new ArrayList<>();
@@ -52,10 +55,20 @@ final class StorageFixture implements StorageListener {
   private DataDirectory directory;
 
   StorageFixture(long seed) throws IOException {
+    this(seed, WalOptions.DISABLED);
+  }
+
+  StorageFixture(long seed, WalOptions walOptions) throws IOException {
+    this.walOptions = walOptions;
     disk = new SimulatedFileSystem(seed);
     random = new SplittableRandom(seed + 1);
     openDirectory().createReplica(DESCRIPTOR, HardState.FOUNDING);
     restartProcess();
+  }
+
+  /** Sends every flush that permits it through a write-ahead log, whose ring is small for half of the seeds. */
+  static StorageFixture createWithSharedFlush(long seed) throws IOException {
+    return new StorageFixture(seed, new WalOptions(WalOptions.Mode.ALWAYS, seed % 2 == 0 ? 64 << 10 : 4 << 20));
   }
 
   /** Returns the entry after {@code tail}. It has two records, and its content depends on its index and term. */
@@ -98,7 +111,7 @@ final class StorageFixture implements StorageListener {
     allocator = new UnpooledByteBufAllocator(false);
     directory = DataDirectory.open(
         new StorageContext(disk, poolTasks::add, maintenanceTasks::add, poolTasks::add, allocator, random),
-        Path.of("/data"), "cluster", 1);
+        Path.of("/data"), "cluster", 1, true, walOptions);
     return directory;
   }
 
@@ -202,6 +215,9 @@ final class StorageFixture implements StorageListener {
   void closeReplica() {
     failures.clear();
     awaitCompletion(store::close);
+    if (walOptions.mode() != WalOptions.Mode.OFF) {
+      assertThatNoException().isThrownBy(directory::close);
+    }
     assertThat(disk.getOpenHandleCount()).as("open handles").isZero();
     assertThat(allocator.metric().usedHeapMemory()).as("allocated bytes").isZero();
   }

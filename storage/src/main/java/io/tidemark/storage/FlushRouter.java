@@ -1,0 +1,177 @@
+package io.tidemark.storage;
+
+import io.tidemark.core.log.Entry;
+import io.tidemark.storage.fs.DiskFullException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a replica's operations durable by one of two paths: its own {@link WriteQueue}, or the node's
+ * {@link WriteAheadLog}. Flushes are reported in order, whichever path finishes first. Used on the event loop.
+ */
+final class FlushRouter implements Closeable {
+  private static final class PendingFlush {
+    private final Runnable onDurable;
+    private boolean durable;
+
+    PendingFlush(Runnable onDurable) {
+      this.onDurable = onDurable;
+    }
+  }
+
+  private final long logId;
+  private final ReplicaDirectory directory;
+  private final TaskScope scope;
+  private final WriteQueue writeQueue;
+  private final WriteAheadLog wal;
+  private final SharedFlushPolicy policy;
+  private final List<WriteOperation> unflushed = new ArrayList<>();
+  /** Appends that went to the write-ahead log and have not been passed to the write queue. */
+  private final List<WriteOperation.Append> deferred = new ArrayList<>();
+  /** The first index of each unfinished write-back, oldest first. */
+  private final Deque<Long> writeBackIndexes = new ArrayDeque<>();
+  private final Deque<PendingFlush> pendingFlushes = new ArrayDeque<>();
+  private WalEpoch epoch;
+  /** Whether the queued operations end in a segment that recovery can continue from the write-ahead log. */
+  private boolean segmentOpen;
+  /** Unfinished flushes that do more than extend that segment. No later entry may be durable before them. */
+  private int barrierCount;
+
+  FlushRouter(long logId, ReplicaDirectory directory, TaskScope scope, WriteQueue writeQueue, WriteAheadLog wal)
+      throws IOException {
+    this.directory = directory;
+    epoch = WalEpoch.readFile(directory);
+    this.logId = logId;
+    this.scope = scope;
+    this.writeQueue = writeQueue;
+    this.wal = wal;
+    policy = new SharedFlushPolicy(wal, logId);
+    wal.setWriteBackRequester(logId, () -> scope.postCallback(this::startWriteBack));
+  }
+
+  void addOperation(WriteOperation operation) {
+    if (scope.isStopped()) {
+      operation.releaseEntries();
+      return;
+    }
+    if (operation instanceof WriteOperation.Truncate && wal.hasLogged(logId)) {
+      epoch = epoch.createSuccessor();
+      unflushed.add(new WriteOperation.SaveWalEpoch(directory, epoch));
+    }
+    unflushed.add(operation);
+  }
+
+  /** Starts the added operations, followed by a flush. */
+  void flush(Runnable onDurable) {
+    if (scope.isStopped()) {
+      return;
+    }
+    PendingFlush flush = new PendingFlush(onDurable);
+    pendingFlushes.add(flush);
+    boolean isBarrier = !segmentOpen;
+    long sizeBytes = 0;
+    for (WriteOperation operation : unflushed) {
+      if (operation instanceof WriteOperation.Append(Entry entry)) {
+        sizeBytes += entry.getSize();
+        isBarrier |= entry.header().startsSegment();
+        segmentOpen = true;
+      } else {
+        isBarrier = true;
+        segmentOpen = false;
+      }
+    }
+    boolean mayShare = policy.recordFlush(sizeBytes) && sizeBytes > 0 && !isBarrier && barrierCount == 0;
+    if (!mayShare || !tryShareFlush(flush, sizeBytes)) {
+      flushSegment(flush, isBarrier);
+    }
+    unflushed.clear();
+  }
+
+  /** Runs {@code task} once the segment files hold the durable entries up to {@code index}; at once if they do. */
+  void runWhenWritten(long index, Runnable task) {
+    boolean isDeferred = !deferred.isEmpty() && deferred.getFirst().entry().getIndex() <= index;
+    if (isDeferred || writeBackIndexes.stream().anyMatch(firstIndex -> firstIndex <= index)) {
+      startSegmentWrite(List.of(), task);
+    } else {
+      task.run();
+    }
+  }
+
+  /** Writes the entries that only the write-ahead log holds to the segment, which frees their memory. */
+  void startWriteBack() {
+    if (!deferred.isEmpty()) {
+      startSegmentWrite(List.of(), () -> {});
+    }
+  }
+
+  /** Runs after the scope has stopped and its tasks have ended. The write-ahead log keeps its entries for recovery. */
+  @Override
+  public void close() throws IOException {
+    wal.setWriteBackRequester(logId, null);
+    unflushed.forEach(WriteOperation::releaseEntries);
+    deferred.forEach(WriteOperation::releaseEntries);
+    writeQueue.close();
+  }
+
+  private boolean tryShareFlush(PendingFlush flush, long sizeBytes) {
+    List<Entry> entries = new ArrayList<>(unflushed.size());
+    unflushed.forEach(operation -> entries.add(((WriteOperation.Append) operation).entry()));
+    scope.acquireReference();
+    if (!wal.tryAppend(logId, epoch, entries, failure -> handleSharedFlush(flush, failure))) {
+      scope.releaseReference();
+      return false;
+    }
+    unflushed.forEach(operation -> deferred.add((WriteOperation.Append) operation));
+    if (policy.recordSharedFlush(sizeBytes)) {
+      startWriteBack();
+    }
+    return true;
+  }
+
+  /** Runs on the thread of the write-ahead log. */
+  private void handleSharedFlush(PendingFlush flush, @Nullable IOException failure) {
+    switch (failure) {
+      case null -> scope.postCallback(() -> completeFlush(flush));
+      case DiskFullException _ -> scope.postCallback(() -> startSegmentWrite(List.of(), () -> completeFlush(flush)));
+      default -> scope.reportFailure(failure);
+    }
+    scope.releaseReference();
+  }
+
+  private void flushSegment(PendingFlush flush, boolean isBarrier) {
+    barrierCount += isBarrier ? 1 : 0;
+    startSegmentWrite(unflushed, () -> {
+      barrierCount -= isBarrier ? 1 : 0;
+      completeFlush(flush);
+    });
+  }
+
+  /** Passes the deferred appends and then {@code operations} to the write queue. */
+  private void startSegmentWrite(List<WriteOperation> operations, Runnable onDurable) {
+    int deferredCount = deferred.size();
+    if (deferredCount > 0) {
+      writeBackIndexes.add(deferred.getFirst().entry().getIndex());
+      deferred.forEach(writeQueue::addOperation);
+      deferred.clear();
+      policy.recordWriteBack();
+    }
+    operations.forEach(writeQueue::addOperation);
+    writeQueue.flush(deferredCount == 0 ? onDurable : () -> {
+      writeBackIndexes.removeFirst();
+      wal.releaseEntries(logId, deferredCount);
+      onDurable.run();
+    });
+  }
+
+  private void completeFlush(PendingFlush flush) {
+    flush.durable = true;
+    while (!pendingFlushes.isEmpty() && pendingFlushes.getFirst().durable && !scope.isStopped()) {
+      pendingFlushes.removeFirst().onDurable.run();
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package io.tidemark.storage;
+
+import java.io.IOException;
+
+/**
+ * Tells which of a replica's entries in the write-ahead log are still part of its log: those with the current number.
+ * The number changes durably before entries are truncated, so that recovery cannot bring them back.
+ */
+record WalEpoch(int number) {
+  private static final FileFormat<WalEpoch> FORMAT = new FileFormat<>("TMWE", WalEpoch.class);
+  private static final String FILE_NAME = "wal-epoch";
+
+  static WalEpoch readFile(ReplicaDirectory directory) throws IOException {
+    return FORMAT.readFile(directory.context().fileSystem(), directory.path().resolve(FILE_NAME))
+        .orElse(new WalEpoch(0));
+  }
+
+  WalEpoch createSuccessor() {
+    return new WalEpoch(number + 1);
+  }
+
+  void writeFile(ReplicaDirectory directory) throws IOException {
+    FORMAT.writeFile(directory.context().fileSystem(), directory.path().resolve(FILE_NAME), this);
+  }
+}

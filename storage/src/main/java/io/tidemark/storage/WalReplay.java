@@ -1,0 +1,56 @@
+package io.tidemark.storage;
+
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.LogTail;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Restores the entries that a replica had reported as durable but had not written back to its segment. */
+final class WalReplay {
+  private WalReplay() {}
+
+  /** Recovers the replica's files, durably appends the logged entries that continue them, and releases all of those. */
+  static RecoveredReplica recoverReplica(ReplicaDirectory directory, LogDescriptor descriptor, WriteAheadLog wal)
+      throws IOException {
+    RecoveredReplica replica = directory.recoverFiles(descriptor);
+    WalEpoch epoch = WalEpoch.readFile(directory);
+    LogTail tail = replica.log().tail();
+    List<Entry> later = wal.listEntries(descriptor.logId(), epoch).stream()
+        .filter(entry -> entry.getIndex() > tail.getIndex()).toList();
+    Segment last = replica.directory().findSegment(tail.getIndex() + 1);
+    int count = 0;
+    // No logged entry starts a segment, so only damage leaves one without an unsealed segment.
+    if (last != null && last.getUnsealedIndex() != null) {
+      count = countContinuation(tail, later);
+      if (count > 0) {
+        appendEntries(directory.context(), replica.directory().getPath(last), last, later.subList(0, count));
+        replica = directory.recoverFiles(descriptor);
+      }
+    }
+    if (count < later.size()) {
+      // The rest follows a write that did not finish, and must not continue whatever the log gets in its place.
+      epoch.createSuccessor().writeFile(directory);
+    }
+    wal.releaseEntries(descriptor.logId(), Integer.MAX_VALUE);
+    return replica;
+  }
+
+  private static int countContinuation(LogTail tail, List<Entry> entries) {
+    int count = 0;
+    for (LogTail end = tail; count < entries.size() && entries.get(count).header().follows(end); count++) {
+      end = entries.get(count).header().getTailAfter();
+    }
+    return count;
+  }
+
+  private static void appendEntries(StorageContext context, Path path, Segment segment, List<Entry> entries)
+      throws IOException {
+    long position = segment.getFilePosition(entries.getFirst().header().getTailBefore());
+    try (SegmentAppender appender = new SegmentAppender(context, path, segment, position)) {
+      entries.forEach(appender::addEntry);
+      appender.flush();
+    }
+  }
+}

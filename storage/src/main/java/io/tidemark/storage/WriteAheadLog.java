@@ -1,0 +1,214 @@
+package io.tidemark.storage;
+
+import io.tidemark.core.log.Entry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the appends of many replicas durable with one write and one flush. Each replica later <em>writes back</em> its
+ * entries to its own segment in one large write; until then they stay in memory and keep their file from being reused.
+ * The files form a ring. While the next one is still needed, appends are refused, and replicas flush their own
+ * segments. Thread-safe.
+ */
+final class WriteAheadLog implements Closeable {
+  private static final int FILE_COUNT = 8;
+  /** Entries this many files behind the newest are written back even if their log has become idle. */
+  private static final int MAX_FILE_AGE = 6;
+  /** The number of segment flushes in progress from which further ones are worth sharing. */
+  private static final int MIN_CONCURRENT_FLUSHES = 4;
+
+  /** An entry that may be durable only here. It holds one reference. */
+  private record UnwrittenEntry(Entry entry, WalEpoch epoch, long sequence) {}
+
+  private final WalOptions.Mode mode;
+  private final long fileBytes;
+  private final WalWriter writer;
+  private final Map<Long, Deque<UnwrittenEntry>> unwrittenByLogId = new TreeMap<>();
+  private final Map<Long, Runnable> writeBackRequesters = new HashMap<>();
+  private final Set<Long> loggedLogIds = new HashSet<>();
+  private final int[] unwrittenCountByFile = new int[FILE_COUNT];
+  private final AtomicInteger segmentFlushCount = new AtomicInteger();
+  private final AtomicLong nodeBytes = new AtomicLong();
+  private long sequence = -1;
+  private long remainingFileBytes;
+  private volatile long loggedBytes;
+  private long retryAtNodeBytes;
+
+  /** Reads the files in {@code directory}, and keeps the entries of the logs that {@code isStored} accepts. */
+  WriteAheadLog(StorageContext context, Path directory, WalOptions options, Predicate<Long> isStored)
+      throws IOException {
+    mode = options.mode();
+    fileBytes = options.maxBytes() / FILE_COUNT;
+    writer = new WalWriter(context, fileSequence -> getFilePath(directory, fileSequence));
+    FileOperations.createDirectories(context.fileSystem(), directory);
+    // A killed process may have left a file whose name is visible but not durable.
+    context.fileSystem().flushDirectory(directory);
+    List<WalFile.Content> contents = new ArrayList<>();
+    for (int slot = 0; slot < FILE_COUNT; slot++) {
+      if (context.fileSystem().exists(getFilePath(directory, slot))) {
+        WalFile.readContent(context.fileSystem(), getFilePath(directory, slot)).ifPresent(contents::add);
+      }
+    }
+    contents.sort(Comparator.comparingLong(WalFile.Content::sequence));
+    for (WalFile.Content content : contents) {
+      sequence = content.sequence();
+      content.entries().stream().filter(logged -> isStored.test(logged.logId()))
+          .forEach(logged -> addUnwritten(logged.logId(), logged.epoch(), logged.entry()));
+    }
+  }
+
+  WalOptions.Mode getMode() {
+    return mode;
+  }
+
+  long getCapacityBytes() {
+    return fileBytes * FILE_COUNT;
+  }
+
+  /** Returns how many bytes this process has appended here. */
+  long getLoggedBytes() {
+    return loggedBytes;
+  }
+
+  /** Counts bytes that a replica appends by either path, and returns the total of all replicas. */
+  long addNodeBytes(long sizeBytes) {
+    return nodeBytes.addAndGet(sizeBytes);
+  }
+
+  /** Counts a replica's own write and flush while {@code task} runs. */
+  void runSegmentFlush(TaskScope.IoTask task) throws IOException {
+    segmentFlushCount.incrementAndGet();
+    try {
+      task.run();
+    } finally {
+      segmentFlushCount.decrementAndGet();
+    }
+  }
+
+  /** Returns whether a further flush would compete with others. */
+  boolean isDiskBusy() {
+    return writer.isWriting() || segmentFlushCount.get() >= MIN_CONCURRENT_FLUSHES;
+  }
+
+  /** Sets what asks the log's open replica to write back, on any thread; null when the replica closes. */
+  synchronized void setWriteBackRequester(long logId, @Nullable Runnable requester) {
+    writeBackRequesters.compute(logId, (_, _) -> requester);
+  }
+
+  /**
+   * Starts to make the entries durable, unless there is no room. They must be released by {@link #releaseEntries}.
+   *
+   * @param onDone called on any thread with null once they are durable, or else with the failure
+   */
+  synchronized boolean tryAppend(long logId, WalEpoch epoch, List<Entry> entries,
+      Consumer<@Nullable IOException> onDone) {
+    long sizeBytes = 0;
+    for (Entry entry : entries) {
+      sizeBytes += WalFile.RECORD_PREFIX_BYTES + entry.getSize();
+    }
+    if (sizeBytes > remainingFileBytes && !startNextFile(sizeBytes)) {
+      return false;
+    }
+    remainingFileBytes -= sizeBytes;
+    loggedBytes = loggedBytes + sizeBytes;
+    entries.forEach(entry -> addUnwritten(logId, epoch, entry.retain().retain()));
+    long fileSequence = sequence;
+    writer.addRequest(new WalWriter.Request(fileSequence, logId, epoch, entries, failure -> {
+      if (failure != null) {
+        abandonFile(fileSequence);
+      }
+      onDone.accept(failure);
+    }));
+    return true;
+  }
+
+  /** Returns whether the files may hold an entry of the log. */
+  synchronized boolean hasLogged(long logId) {
+    return loggedLogIds.contains(logId);
+  }
+
+  /**
+   * Returns the log's entries of {@code epoch} that were not released, oldest first. They stay valid until they are.
+   */
+  synchronized List<Entry> listEntries(long logId, WalEpoch epoch) {
+    Deque<UnwrittenEntry> unwritten = unwrittenByLogId.get(logId);
+    return unwritten == null ? List.of()
+        : unwritten.stream().filter(logged -> logged.epoch().equals(epoch)).map(UnwrittenEntry::entry).toList();
+  }
+
+  /** Forgets up to {@code count} of the log's oldest entries, which are durable in a segment or no longer needed. */
+  synchronized void releaseEntries(long logId, int count) {
+    Deque<UnwrittenEntry> unwritten = unwrittenByLogId.get(logId);
+    if (unwritten == null) {
+      return;
+    }
+    for (int index = 0; index < count && !unwritten.isEmpty(); index++) {
+      UnwrittenEntry oldest = unwritten.removeFirst();
+      unwrittenCountByFile[getSlot(oldest.sequence())]--;
+      oldest.entry().release();
+    }
+    if (unwritten.isEmpty()) {
+      unwrittenByLogId.remove(logId);
+    }
+  }
+
+  /** The caller closes the replicas first. Entries that were not written back are recovered at the next start. */
+  @Override
+  public synchronized void close() throws IOException {
+    List.copyOf(unwrittenByLogId.keySet()).forEach(logId -> releaseEntries(logId, Integer.MAX_VALUE));
+    writer.closeFile();
+  }
+
+  private boolean startNextFile(long sizeBytes) {
+    if (sizeBytes > fileBytes - WalFile.HEADER_BYTES || unwrittenCountByFile[getSlot(sequence + 1)] > 0
+        || nodeBytes.get() < retryAtNodeBytes) {
+      return false;
+    }
+    sequence++;
+    remainingFileBytes = fileBytes - WalFile.HEADER_BYTES;
+    unwrittenByLogId.forEach((logId, unwritten) -> {
+      if (sequence - unwritten.getFirst().sequence() >= MAX_FILE_AGE) {
+        writeBackRequesters.getOrDefault(logId, () -> {}).run();
+      }
+    });
+    return true;
+  }
+
+  /** After a full disk, the replicas use their segments for a while. */
+  private synchronized void abandonFile(long fileSequence) {
+    if (fileSequence == sequence) {
+      remainingFileBytes = 0;
+      retryAtNodeBytes = nodeBytes.get() + fileBytes;
+    }
+  }
+
+  private void addUnwritten(long logId, WalEpoch epoch, Entry entry) {
+    loggedLogIds.add(logId);
+    unwrittenByLogId.computeIfAbsent(logId, _ -> new ArrayDeque<>()).add(new UnwrittenEntry(entry, epoch, sequence));
+    unwrittenCountByFile[getSlot(sequence)]++;
+  }
+
+  private static int getSlot(long fileSequence) {
+    return (int) (fileSequence % FILE_COUNT);
+  }
+
+  private static Path getFilePath(Path directory, long fileSequence) {
+    return directory.resolve(getSlot(fileSequence) + ".wal");
+  }
+}
