@@ -33,6 +33,9 @@ public interface ReplicaHost {
   /** Reports an entry that has just become visible. */
   void onEntryApplied(Entry entry);
 
+  /** Reports how long a flush took from its request to its completion. */
+  default void recordFlush(long elapsedNanos) {}
+
   /** Reports a rare event for the operator's log. */
   void reportEvent(ReplicaEvent event, String details);
 }

@@ -218,6 +218,7 @@ final class ReplicaLog {
     bytesSinceFlushStart = 0;
     storage.flush(() -> {
       PendingFlush flush = pendingFlushes.removeFirst();
+      host.recordFlush(host.getNanoTime() - flush.startNanos);
       unflushedBytes -= flush.sizeBytes;
       durableHardState = flush.hardState;
       watermarks.advanceDurable(new DurablePoint(flush.position));

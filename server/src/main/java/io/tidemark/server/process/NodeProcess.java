@@ -73,6 +73,10 @@ public final class NodeProcess implements AutoCloseable {
     MappedWitnessStore.deleteCluster(getWitnessDirectory(config), config.clusterId());
   }
 
+  public Node getNode() {
+    return node;
+  }
+
   /** Blocks until the node has stopped. */
   public void awaitTermination() throws InterruptedException {
     terminated.await();

@@ -17,6 +17,7 @@ import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.metrics.ReplicaSample;
 import io.tidemark.server.read.Subscription;
 import io.tidemark.server.shard.Shard;
 import io.tidemark.storage.DataDirectory;
@@ -90,10 +91,25 @@ public final class LogReplica {
         MembershipStatus.of(descriptor.membership()));
   }
 
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  /** Only for use on the replica's event loop. */
+  public ReplicaSample takeSample() {
+    return new ReplicaSample(descriptor.name(), getStatus(),
+        Optional.ofNullable(run).flatMap(current -> current.getSampler().takeSample()));
+  }
+
   public void submitBatch(Proposal.Batch batch) {
-    submit(current -> current.getReplica().propose(batch), () -> {
+    long arrivalNanos = eventLoop.getNanoTime();
+    var timedBatch = new Proposal.Batch(batch.append(), batch.bytes(), batch.largestRecordBytes(), response -> {
+      shard.meters().countAppend(response, eventLoop.getNanoTime() - arrivalNanos);
+      batch.onResponse().accept(response);
+    });
+    submit(current -> current.getReplica().propose(timedBatch), () -> {
       batch.bytes().release();
-      batch.onResponse().accept(createUnavailableFailure());
+      timedBatch.onResponse().accept(createUnavailableFailure());
     });
   }
 

@@ -46,6 +46,7 @@ final class ReplicaRun implements ReplicaHost {
   private final Replica replica;
   private final RepairService repairService;
   private final List<ReplicaService> services;
+  private final LeaderSampler sampler;
   private final FanOut fanOut;
   private final ReplicaRequests requests;
 
@@ -76,7 +77,9 @@ final class ReplicaRun implements ReplicaHost {
         new ReplicaContext(config, descriptor, setup.shard().nodeDirectory(), replica, setup.store(), eventLoop,
             task -> eventLoop.execute(() -> runGuarded(task)), getAllocator(), setup.shard().client());
     repairService = new RepairService(context, owner::restart);
-    services = List.of(new RetentionService(context), repairService, new GapService(context, owner::discardFiles),
+    RetentionService retention = new RetentionService(context);
+    sampler = new LeaderSampler(descriptor.logId(), replica.getRaft(), retention, setup.shard().peerMonitor());
+    services = List.of(retention, repairService, new GapService(context, owner::discardFiles),
         new TrustService(context));
     fanOut = new FanOut(context);
     requests = new ReplicaRequests(context, services);
@@ -91,6 +94,10 @@ final class ReplicaRun implements ReplicaHost {
 
   RepairService getRepairService() {
     return repairService;
+  }
+
+  LeaderSampler getSampler() {
+    return sampler;
   }
 
   boolean isClosed() {
@@ -202,8 +209,14 @@ final class ReplicaRun implements ReplicaHost {
   }
 
   @Override
+  public void recordFlush(long elapsedNanos) {
+    setup.shard().meters().getFlushLatency().addDuration(elapsedNanos);
+  }
+
+  @Override
   public void reportEvent(ReplicaEvent event, String details) {
     LOGGER.info("log {}: {}: {}", setup.descriptor().name(), event, details);
+    setup.shard().meters().countEvent(event);
     setup.environment().onReplicaEvent().accept(event);
   }
 

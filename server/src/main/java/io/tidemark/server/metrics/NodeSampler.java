@@ -1,0 +1,60 @@
+package io.tidemark.server.metrics;
+
+import io.tidemark.protocol.model.ReplicaStatus;
+import io.tidemark.server.replica.LogReplica;
+import io.tidemark.server.replica.ReplicaManager;
+import io.tidemark.server.shard.Shard;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/**
+ * Reads a node's replicas and meters on the event loops that own them. It sends no message and wakes no idle log. Its
+ * methods block, so never call them on an event loop.
+ */
+public final class NodeSampler {
+  /** So many samples delay the appends on one loop by a fraction of a millisecond. */
+  private static final int SAMPLES_PER_ROUND = 16;
+  private static final long TIMEOUT_SECONDS = 5;
+
+  private final ReplicaManager replicas;
+  private final List<Shard> shards;
+
+  public NodeSampler(ReplicaManager replicas, List<Shard> shards) {
+    this.replicas = replicas;
+    this.shards = shards;
+  }
+
+  public Meters sumMeters() {
+    Meters total = new Meters();
+    for (Shard shard : shards) {
+      awaitResult(CompletableFuture.runAsync(() -> total.addAll(shard.meters()), shard.eventLoop()));
+    }
+    return total;
+  }
+
+  public List<ReplicaStatus> listStatuses() {
+    return queryReplicas(LogReplica::getStatus);
+  }
+
+  public List<ReplicaSample> sampleReplicas() {
+    return queryReplicas(LogReplica::takeSample);
+  }
+
+  private <T> List<T> queryReplicas(Function<LogReplica, T> query) {
+    List<T> results = new ArrayList<>();
+    replicas.listReplicas().stream().collect(Collectors.groupingBy(LogReplica::getEventLoop))
+        .forEach((eventLoop, members) -> members.stream().gather(Gatherers.windowFixed(SAMPLES_PER_ROUND))
+            .forEach(round -> results.addAll(
+                awaitResult(CompletableFuture.supplyAsync(() -> round.stream().map(query).toList(), eventLoop)))));
+    return results;
+  }
+
+  private static <T> T awaitResult(CompletableFuture<T> result) {
+    return result.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+  }
+}

@@ -1,0 +1,40 @@
+package io.tidemark.server.replica;
+
+import io.netty.buffer.Unpooled;
+import io.tidemark.core.consensus.Leader;
+import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ReplicaStatus;
+import io.tidemark.server.metrics.ReplicaSample;
+import io.tidemark.server.shard.PeerMonitor;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Describes a log from its leader's own state, without a barrier, a message or a timer. */
+record LeaderSampler(long logId, RaftReplica raft, ReplicaService retention, PeerMonitor peers) {
+  Optional<ReplicaSample.LeaderView> takeSample() {
+    Leader leader = raft.getLeader();
+    if (leader == null || !leader.isReady()) {
+      return Optional.empty();
+    }
+    List<Integer> voters = raft.getMembership().voters();
+    // The clock of an idle log stands still, so its followers stay responsive until their nodes are found down.
+    long followerCount = leader.getFollowers().stream().filter(follower -> voters.contains(follower.nodeId())
+        && follower.active() && follower.responsive() && peers.isUp(follower.nodeId())).count();
+    boolean isHealthyVoter = raft.getState() == ReplicaStatus.State.ACTIVE && voters.contains(raft.getLeaderId());
+    return Optional.of(new ReplicaSample.LeaderView(voters.size(), (int) followerCount + (isHealthyVoter ? 1 : 0),
+        ((Response.Explanation) runQuery(new Query.ExplainRetention())).explanation(),
+        ((Response.ConsumerList) runQuery(new Query.ListConsumers())).consumers()));
+  }
+
+  /** Only for queries that are answered from memory. */
+  private Response runQuery(Query query) {
+    CompletableFuture<Response> answer = new CompletableFuture<>();
+    retention.handleRequest(new LogRequest.Inspect(logId, query), Unpooled.EMPTY_BUFFER,
+        (response, _) -> answer.complete(response));
+    return answer.resultNow();
+  }
+}
