@@ -31,7 +31,7 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
     long tailCacheBytes, long maxUnflushedBytes, long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
     WalOptions.Mode sharedFlush,
-    Optional<Duration> trustDisksAfter, boolean insecure, SecurityConfig security) {
+    ControllerConfig controller, Optional<Duration> trustDisksAfter, boolean insecure, SecurityConfig security) {
   private static final long MAX_WAL_BYTES = 256 << 20;
 
   /**

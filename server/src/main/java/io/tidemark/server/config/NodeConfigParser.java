@@ -28,6 +28,7 @@ final class NodeConfigParser {
   private static final long MIN_BUFFER_BYTES = 64 << 10;
   private static final long MIN_DISK_CAPACITY_BYTES = 1 << 20;
   private static final int MAX_EVENT_LOOPS = 256;
+  private static final int MAX_MOVE_COUNT = 10_000;
   private static final Duration MAX_DURATION = Duration.ofDays(365);
 
   private final Map<String, String> settings;
@@ -70,8 +71,8 @@ final class NodeConfigParser {
         parseValue(NodeSetting.DIRECT_IO, NodeConfigParser::parseBoolean),
         parseValue(NodeSetting.REUSE_SEGMENTS, NodeConfigParser::parseBoolean),
         parseValue(NodeSetting.SHARED_FLUSH, NodeConfigParser::parseSharedFlush),
-        parseValue(NodeSetting.TRUST_DISKS_AFTER,
-            text -> text.equalsIgnoreCase("off") ? Optional.<Duration>empty() : Optional.of(parseDuration(text))),
+        buildControllerConfig(),
+        parseValue(NodeSetting.TRUST_DISKS_AFTER, NodeConfigParser::parseOptionalDuration),
         parseValue(NodeSetting.INSECURE, NodeConfigParser::parseBoolean), buildSecurityConfig());
   }
 
@@ -108,6 +109,19 @@ final class NodeConfigParser {
     return new NodeInfo(nodeId, node.rack(), node.address(),
         parseValue(NodeSetting.KAFKA_ADDRESS, NodeConfigParser::parseOptionalAddress),
         parseValue(NodeSetting.HTTP_ADDRESS, NodeConfigParser::parseOptionalAddress));
+  }
+
+  private ControllerConfig buildControllerConfig() {
+    return new ControllerConfig(parseValue(NodeSetting.REPAIR_DELAY, NodeConfigParser::parseDuration),
+        parseValue(NodeSetting.RACK_REPAIR_DELAY, NodeConfigParser::parseDuration),
+        parseValue(NodeSetting.MAX_MOVES, text -> parseInteger(text, MAX_MOVE_COUNT)),
+        parseValue(NodeSetting.MAX_MOVES_PER_NODE, text -> parseInteger(text, MAX_MOVE_COUNT)),
+        parseValue(NodeSetting.REBALANCE_DELAY, NodeConfigParser::parseOptionalDuration),
+        parseValue(NodeSetting.LEADER_BALANCE_INTERVAL, NodeConfigParser::parseOptionalDuration));
+  }
+
+  private static Optional<Duration> parseOptionalDuration(String text) {
+    return text.equalsIgnoreCase("off") ? Optional.empty() : Optional.of(parseDuration(text));
   }
 
   private static Optional<Address> parseOptionalAddress(String text) {

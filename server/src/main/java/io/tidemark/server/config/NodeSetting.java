@@ -32,6 +32,12 @@ public enum NodeSetting {
   SCRUB_BYTES_PER_SECOND("8MiB"),
   DIRECT_IO("true"),
   REUSE_SEGMENTS("true"),
+  REPAIR_DELAY("10m"),
+  RACK_REPAIR_DELAY("2h"),
+  MAX_MOVES("64"),
+  MAX_MOVES_PER_NODE("2"),
+  REBALANCE_DELAY("30s"),
+  LEADER_BALANCE_INTERVAL("30s"),
   SHARED_FLUSH("auto"),
 
   /**
