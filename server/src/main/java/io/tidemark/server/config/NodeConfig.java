@@ -23,6 +23,7 @@ import java.util.Optional;
  * @param tailCacheBytes memory for recent entries, which tail readers and followers share
  * @param maxUnflushedBytes memory for entries that wait for the disk
  * @param trustDisksAfter how long a log without a quorum waits before it trusts unproven disks; if absent, forever
+ * @param httpListenAddress present if the node serves HTTP
  * @param insecure whether the node may listen on a non-loopback address without TLS
  */
 public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<NodeInfo> nodes, List<Address> seeds,
@@ -31,7 +32,8 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
     long tailCacheBytes, long maxUnflushedBytes, long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
     WalOptions.Mode sharedFlush,
-    ControllerConfig controller, Optional<Duration> trustDisksAfter, boolean insecure, SecurityConfig security) {
+    ControllerConfig controller, Optional<Duration> trustDisksAfter, Optional<Address> httpListenAddress,
+    boolean insecure, SecurityConfig security) {
   private static final long MAX_WAL_BYTES = 256 << 20;
 
   /**

@@ -73,6 +73,8 @@ final class NodeConfigParser {
         parseValue(NodeSetting.SHARED_FLUSH, NodeConfigParser::parseSharedFlush),
         buildControllerConfig(),
         parseValue(NodeSetting.TRUST_DISKS_AFTER, NodeConfigParser::parseOptionalDuration),
+        parseValue(NodeSetting.HTTP_LISTEN_ADDRESS,
+            text -> parseBindAddress(text, ownNode.httpAddress(), NodeSetting.HTTP_ADDRESS)),
         parseValue(NodeSetting.INSECURE, NodeConfigParser::parseBoolean), buildSecurityConfig());
   }
 
@@ -125,10 +127,22 @@ final class NodeConfigParser {
   }
 
   private static Optional<Address> parseOptionalAddress(String text) {
-    return text.isEmpty() ? Optional.empty() : Optional.of(Address.parse(text));
+    return text.isEmpty() || text.equalsIgnoreCase("off") ? Optional.empty() : Optional.of(Address.parse(text));
+  }
+
+  /** A listener binds the address that it advertises, unless {@code text} gives another. */
+  private static Optional<Address> parseBindAddress(String text, Optional<Address> advertised, NodeSetting setting) {
+    if (text.isEmpty()) {
+      return advertised;
+    }
+    if (advertised.isEmpty()) {
+      throw new IllegalArgumentException("also set " + setting.getKey() + ", at which clients reach the listener");
+    }
+    return Optional.of(Address.parse(text));
   }
 
   private static void checkConsistency(NodeConfig config) {
+    config.httpListenAddress().ifPresent(config::checkListenAddress);
     Optional<Path> witnessDirectory = config.witnessDirectory();
     if (witnessDirectory.isPresent() && witnessDirectory.get().startsWith(config.dataDirectory())) {
       throw new IllegalArgumentException("witness-directory=" + witnessDirectory.get() + " is under data-directory="

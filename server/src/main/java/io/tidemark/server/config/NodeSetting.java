@@ -20,6 +20,7 @@ public enum NodeSetting {
   HTTP_ADDRESS(""),
   LISTEN_ADDRESS(""),
   PEER_ADDRESSES(""),
+  HTTP_LISTEN_ADDRESS(""),
   DATA_DIRECTORY(null),
   WITNESS_DIRECTORY(""),
   DISK_CAPACITY("0"),
