@@ -12,6 +12,7 @@ public final class AppendStatistics {
   private final Timeline timeline;
   private final Histogram latencies = Latencies.createSharedHistogram(3);
   private final Histogram sendDelays = Latencies.createSharedHistogram(3);
+  private final LatenciesByLog latenciesByLog;
   private final LongAdder scheduledCount = new LongAdder();
   private final LongAdder measuredScheduledCount = new LongAdder();
   private final LongAdder acknowledgedCount = new LongAdder();
@@ -24,6 +25,7 @@ public final class AppendStatistics {
   AppendStatistics(Workload workload, Timeline timeline) {
     this.workload = workload;
     this.timeline = timeline;
+    latenciesByLog = new LatenciesByLog(workload.logs().count());
   }
 
   public long getAcknowledgedCount() {
@@ -43,6 +45,11 @@ public final class AppendStatistics {
   /** Returns the latest intended send time of any acknowledged record. No record is sent before that time. */
   public long getNewestAcknowledgedSendNanos() {
     return newestAcknowledgedSendNanos.get();
+  }
+
+  /** Returns the latencies of the measured interval, in microseconds. */
+  public Histogram copyLatencies() {
+    return latencies.copy();
   }
 
   long getUnacknowledgedCount() {
@@ -65,10 +72,11 @@ public final class AppendStatistics {
     failedCount.increment();
   }
 
-  void recordAcknowledgement(long intendedNanos, long nowNanos) {
+  void recordAcknowledgement(int logIndex, long intendedNanos, long nowNanos) {
     timeline.recordAcknowledgement(intendedNanos, nowNanos - intendedNanos);
     if (workload.isMeasured(intendedNanos)) {
       Latencies.record(latencies, nowNanos - intendedNanos);
+      latenciesByLog.recordLatency(logIndex, nowNanos - intendedNanos);
     }
     if (workload.isMeasured(nowNanos)) {
       measuredAcknowledgedCount.increment();
@@ -91,6 +99,7 @@ public final class AppendStatistics {
     result.put("offered_rate", Math.round(measuredScheduledCount.sum() / workload.getMeasuredSeconds()));
     result.put("achieved_rate", Math.round(measuredAcknowledgedCount.sum() / workload.getMeasuredSeconds()));
     result.set("ack_ms", Latencies.summarize(latencies));
+    latenciesByLog.addToResult(result);
     result.put("longest_ack_gap_ms", Latencies.round(longestGapNanos.get() / 1e6));
     result.set("send_delay_ms", Latencies.summarize(sendDelays));
   }

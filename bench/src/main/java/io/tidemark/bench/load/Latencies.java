@@ -25,14 +25,14 @@ public final class Latencies {
     histogram.recordValue(Math.clamp(latencyNanos / 1000, 0, MAX_MICROS));
   }
 
-  static Histogram merge(Stream<? extends Histogram> histograms) {
+  public static Histogram merge(Stream<? extends Histogram> histograms) {
     Histogram total = createHistogram();
     histograms.forEach(total::add);
     return total;
   }
 
   /** Returns the percentiles in milliseconds, or a JSON null if the histogram is empty. */
-  static JsonNode summarize(Histogram histogram) {
+  public static JsonNode summarize(Histogram histogram) {
     if (histogram.getTotalCount() == 0) {
       return JsonNodeFactory.instance.nullNode();
     }

@@ -88,6 +88,7 @@ public final class LoadRun implements AutoCloseable {
     context.catchUps.addToResult(result);
     result.put("checkpoints", readers.stream().mapToLong(reader -> reader.checkpointCount.sum()).sum());
     result.put("snapshots", retention.getSnapshotCount());
+    result.put("create_logs_s", Latencies.round(logs.getCreationTime().toMillis() / 1e3));
     logs.verifyLogs(result);
     finalCheck.run();
     addVerdict(result);

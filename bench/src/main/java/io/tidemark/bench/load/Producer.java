@@ -51,7 +51,7 @@ final class Producer {
         if (error == null) {
           long nowNanos = context.clock.getNanos();
           history.checkAcknowledgement(offset, recordId);
-          context.appends.recordAcknowledgement(intendedNanos, nowNanos);
+          context.appends.recordAcknowledgement(logIndex, intendedNanos, nowNanos);
         } else {
           handleFailure(logIndex, session, error);
         }

@@ -10,17 +10,25 @@ import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.LogSettings;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
+import java.time.Duration;
 import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Creates, finally verifies and deletes the logs of a run. */
 final class RunLogs {
+  private static final int MAX_CONCURRENT_REQUESTS = 16;
+
   private final RunContext context;
   private final TidemarkClient client;
   private final TidemarkAdmin admin;
-  private final Deque<String> createdNames = new ArrayDeque<>();
+  private final Deque<String> createdNames = new ConcurrentLinkedDeque<>();
+  /** Creations share it, so that a concurrent deletion sees every log that exists. */
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+  private Duration creationTime = Duration.ZERO;
   private long initialTermSum;
   private boolean deleted;
 
@@ -30,17 +38,23 @@ final class RunLogs {
     admin = client.getAdmin();
   }
 
-  void createLogs() {
+  void createLogs() throws IOException, InterruptedException {
     LogSettings settings = LogSettings.DEFAULTS.withChanges(context.options.logSettings());
     RandomGenerator random = new SecureRandom();
     for (int index = 0; index < context.workload.logs().count(); index++) {
       String name = context.options.logPrefix() + "-" + index;
-      createLog(name);
       LogVerifier history = new LogVerifier(name, random.nextInt(), context.violations);
       context.logs.add(new BenchLog(name, history,
           new RetentionVerifier(history, settings.snapshotPolicy() == LogSettings.SnapshotPolicy.REQUIRED)));
     }
+    long startNanos = System.nanoTime();
+    TaskGroup.runForEach(context.logs, MAX_CONCURRENT_REQUESTS, log -> () -> createLog(log.name()));
+    creationTime = Duration.ofNanos(System.nanoTime() - startNanos);
     initialTermSum = sumTerms();
+  }
+
+  Duration getCreationTime() {
+    return creationTime;
   }
 
   /** Reads each log again, and adds what the cluster reports about the logs to {@code result}. */
@@ -61,7 +75,8 @@ final class RunLogs {
     }
   }
 
-  synchronized void deleteLogs() {
+  void deleteLogs() {
+    lock.writeLock().lock();
     deleted = true;
     try {
       for (; !createdNames.isEmpty(); createdNames.removeFirst()) {
@@ -73,16 +88,22 @@ final class RunLogs {
       context.options.notices().accept("warning: " + createdNames.size() + " logs named " + context.options.logPrefix()
           + "-N remain; unregister their consumers and run 'tidemark log delete'. Cause: " + e.getMessage());
       createdNames.clear();
+    } finally {
+      lock.writeLock().unlock();
     }
   }
 
-  /** The lock lets a concurrent deletion see every log that exists. */
-  private synchronized void createLog(String name) {
-    if (deleted) {
-      throw TidemarkException.of(ErrorCode.CLOSED, "the run was cancelled");
+  private void createLog(String name) {
+    lock.readLock().lock();
+    try {
+      if (deleted) {
+        throw TidemarkException.of(ErrorCode.CLOSED, "the run was cancelled");
+      }
+      admin.createLog(name, context.options.logSettings());
+      createdNames.add(name);
+    } finally {
+      lock.readLock().unlock();
     }
-    admin.createLog(name, context.options.logSettings());
-    createdNames.add(name);
   }
 
   private long sumTerms() {

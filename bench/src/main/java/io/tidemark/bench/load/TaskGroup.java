@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -56,6 +57,20 @@ public final class TaskGroup {
         }
       }
     }
+  }
+
+  /** Like the other {@code runForEach}, with at most {@code maxConcurrency} actions in progress. */
+  public static <T> void runForEach(Collection<T> items, int maxConcurrency, Function<T, Task> action)
+      throws IOException, InterruptedException {
+    Semaphore permits = new Semaphore(maxConcurrency);
+    runForEach(items, item -> () -> {
+      permits.acquire();
+      try {
+        action.apply(item).run();
+      } finally {
+        permits.release();
+      }
+    });
   }
 
   public synchronized void start(Task task) {
