@@ -52,7 +52,7 @@ public final class LocalNode {
     NodeConfig config = loadConfig();
     OptionalLong pid = findProcess().stream().mapToLong(ProcessHandle::pid).findAny();
     return new NodeStatus(nodeId, config.getOwnNode().rack(), pid, config.dataDirectory(),
-        config.getOwnNode().address(), getLogFile());
+        config.getOwnNode().address(), config.getOwnNode().kafkaAddress(), getLogFile());
   }
 
   /** Sets variables that later starts through this object add to the inherited environment. */

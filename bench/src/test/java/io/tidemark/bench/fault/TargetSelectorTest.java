@@ -7,6 +7,7 @@ import io.tidemark.bench.workload.Fault;
 import io.tidemark.protocol.model.Address;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class TargetSelectorTest {
   private static final List<NodeStatus> NODES = IntStream.rangeClosed(1, 5)
       .mapToObj(nodeId -> new NodeStatus(nodeId, "rack-" + nodeId % 3, OptionalLong.empty(), Path.of("data"),
-          new Address("127.0.0.1", nodeId), Path.of("node.log")))
+          new Address("127.0.0.1", nodeId), Optional.empty(), Path.of("node.log")))
       .toList();
 
   private final TargetSelector selector = new TargetSelector(NODES, () -> 2);

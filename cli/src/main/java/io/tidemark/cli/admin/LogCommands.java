@@ -28,7 +28,8 @@ import picocli.CommandLine.Option;
         LogCommands.TransferLeadership.class, LogCommands.TrustDisks.class})
 public final class LogCommands {
   private static final String SET_DESCRIPTION = "A log setting: max-bytes, retain-bytes, segment-bytes, "
-      + "max-record-bytes, snapshot-policy (required or position), snapshot-kinds or snapshots-per-kind. Repeatable.";
+      + "max-record-bytes, snapshot-policy (required or position), snapshot-kinds, snapshots-per-kind or "
+      + "allow-non-idempotent. Repeatable.";
 
   private LogCommands() {}
 

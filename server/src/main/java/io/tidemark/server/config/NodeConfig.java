@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param ownNode what this node advertises to the cluster
  * @param nodes the members that founded the cluster; empty on a node that joins through {@code seeds}
  * @param seeds the addresses of members through which a new node joins
+ * @param kafkaListenAddress present if the node serves the Kafka protocol
  * @param peerAddresses by node id, the addresses that this node dials instead of the advertised ones
  * @param witnessDirectory where the witness files are; if absent, in the host's default directory
  * @param diskCapacityBytes the space that the node's logs may use, or 0 to take it from the file system
@@ -27,7 +28,7 @@ import java.util.Optional;
  * @param insecure whether the node may listen on a non-loopback address without TLS
  */
 public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<NodeInfo> nodes, List<Address> seeds,
-    Address listenAddress,
+    Address listenAddress, Optional<Address> kafkaListenAddress,
     Map<Integer, Address> peerAddresses, Path dataDirectory, Optional<Path> witnessDirectory, long diskCapacityBytes,
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
     long tailCacheBytes, long maxUnflushedBytes, long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,

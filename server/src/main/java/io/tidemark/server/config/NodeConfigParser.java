@@ -55,6 +55,8 @@ final class NodeConfigParser {
     Address ownAddress = ownNode.address();
     return new NodeConfig(clusterId, nodeId, ownNode, nodes, seeds,
         parseValue(NodeSetting.LISTEN_ADDRESS, text -> text.isEmpty() ? ownAddress : Address.parse(text)),
+        parseValue(NodeSetting.KAFKA_LISTEN_ADDRESS,
+            text -> parseBindAddress(text, ownNode.kafkaAddress(), NodeSetting.KAFKA_ADDRESS)),
         parseValue(NodeSetting.PEER_ADDRESSES, NodeConfigParser::parsePeerAddresses),
         parseValue(NodeSetting.DATA_DIRECTORY, this::parsePath),
         parseValue(NodeSetting.WITNESS_DIRECTORY,
@@ -154,6 +156,7 @@ final class NodeConfigParser {
           + "ms must be at least twice heartbeat-interval=" + config.heartbeatInterval().toMillis() + "ms");
     }
     config.checkListenAddress(config.listenAddress());
+    config.kafkaListenAddress().ifPresent(config::checkListenAddress);
   }
 
   private <T> T parseValue(NodeSetting setting, Function<String, T> parser) {

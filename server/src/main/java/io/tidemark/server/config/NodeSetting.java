@@ -17,6 +17,7 @@ public enum NodeSetting {
   RACK(""),
   ADDRESS(""),
   KAFKA_ADDRESS(""),
+  KAFKA_LISTEN_ADDRESS(""),
   HTTP_ADDRESS(""),
   LISTEN_ADDRESS(""),
   PEER_ADDRESSES(""),
