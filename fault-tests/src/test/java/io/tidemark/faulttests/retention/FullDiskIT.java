@@ -12,15 +12,12 @@ import io.tidemark.client.ReadOptions;
 import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.RandomAccessFile;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,39 +33,34 @@ class FullDiskIT {
   private static final int MIB = 1 << 20;
   private static final long DISK_BYTES = 256 * MIB;
 
-  private final List<Path> mountPoints = new ArrayList<>();
+  private LoopMountedCluster mounted;
   private RetentionCluster cluster;
   private TidemarkAdmin admin;
 
   @BeforeEach
   void startClusterOnSmallDisks(@TempDir Path directory) throws Exception {
-    // 0 is the node's own default. A local cluster would set a share of the file system under the mount points.
-    cluster = new RetentionCluster(directory.resolve("cluster"), Map.of("disk-capacity", "0"));
+    mounted = new LoopMountedCluster(directory);
+    cluster = mounted.cluster;
     admin = cluster.admin;
-    for (LocalNode node : cluster.getNodes()) {
-      Path dataDirectory = node.getStatus().dataDirectory();
-      Path formatted = Files.move(dataDirectory, directory.resolve("formatted-" + node.getNodeId()));
-      Path image = directory.resolve("disk-" + node.getNodeId());
-      try (RandomAccessFile file = new RandomAccessFile(image.toFile(), "rw")) {
-        file.setLength(DISK_BYTES);
-      }
-      runCommand("mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-d", formatted.toString(), image.toString());
-      runCommand("mount", "-o", "loop", image.toString(), Files.createDirectory(dataDirectory).toString());
-      mountPoints.add(dataDirectory);
-    }
-    cluster.startNodes();
+    mounted.startNodes(DISK_BYTES);
   }
 
   @AfterEach
   void removeCluster() throws Exception {
-    for (LocalNode node : cluster.getNodes()) {
-      node.kill();
+    mounted.removeCluster();
+  }
+
+  @Test
+  void logWithDefaultSettingsTakesThreeTimesTheDiskWithoutRefusal() {
+    admin.createLog("orders");
+    long endOffset = 0;
+    for (int round = 0; round < 12; round++) {
+      endOffset = cluster.appendBytes("orders", DISK_BYTES / 4);
+      cluster.client.getSnapshots().publishSnapshot("orders", endOffset, "default", generateBytes(MIB));
     }
-    for (Path mountPoint : mountPoints) {
-      // The threads of a killed process may still be closing its files.
-      runCommand("umount", "--lazy", mountPoint.toString());
-    }
-    cluster.close();
+    assertThat(admin.listDecisions("orders")).extracting(Decision::type).containsOnly(Decision.Type.FLOOR_ADVANCE);
+    admin.registerConsumer("orders", ConsumerRegistration.fromFloor("replay"));
+    assertThat(cluster.verifyRecords("orders", ReadOptions.fromCheckpoint("replay"))).isEqualTo(endOffset);
   }
 
   @Test
@@ -80,7 +72,7 @@ class FullDiskIT {
         .isEqualTo(ErrorCode.DISK_FULL);
     long endOffset = admin.getOffsets("orders").endOffset();
     assertThat(endOffset * RetentionCluster.RECORD_BYTES)
-        .isGreaterThan(Files.getFileStore(mountPoints.getFirst()).getTotalSpace() * 85 / 100);
+        .isGreaterThan(mounted.getFileStore().getTotalSpace() * 85 / 100);
 
     cluster.findLeader("orders").kill();
     admin.checkpointConsumer("orders", "balances", endOffset);
@@ -129,11 +121,5 @@ class FullDiskIT {
         output.write(new byte[4096]);
       }
     }
-  }
-
-  private static void runCommand(String... command) throws IOException, InterruptedException {
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertThat(process.waitFor()).as("%s: %s", String.join(" ", command), output).isZero();
   }
 }

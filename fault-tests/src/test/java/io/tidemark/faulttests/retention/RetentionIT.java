@@ -12,6 +12,8 @@ import io.tidemark.client.AppendSession;
 import io.tidemark.client.BelowFloorException;
 import io.tidemark.client.ConsumerEvictedException;
 import io.tidemark.client.ConsumerRegistration;
+import io.tidemark.client.LogConsumer;
+import io.tidemark.client.LogRecord;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.SnapshotClient;
 import io.tidemark.client.TidemarkAdmin;
@@ -34,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -119,6 +122,32 @@ class RetentionIT {
         Decision.Type.REFUSAL_START, Decision.Type.EVICTION, Decision.Type.FLOOR_ADVANCE, Decision.Type.REFUSAL_END);
     admin.registerConsumer("payments", ConsumerRegistration.fromFloor("audit"));
     assertThat(cluster.verifyRecords("payments", ReadOptions.fromCheckpoint("audit"))).isEqualTo(endOffset);
+  }
+
+  @Test
+  void rewindAndReopeningFenceTheRunningInstanceAcrossLeaderChange() throws Exception {
+    admin.createLog("audit", SMALL_LOG);
+    long endOffset = cluster.appendBytes("audit", MIB);
+    admin.registerConsumer("audit", ConsumerRegistration.fromOffset("reader", 0));
+    try (LogConsumer first = cluster.client.openConsumer("audit", "reader")) {
+      checkpointAtEnd(first, endOffset);
+      admin.rewindConsumer("audit", "reader", 500);
+      cluster.findLeader("audit").kill();
+      assertFails(ErrorCode.CONSUMER_FENCED, () -> first.checkpoint(endOffset));
+    }
+    assertThat(admin.trimLog("audit").floorOffset()).isEqualTo(500);
+    assertFails(ErrorCode.BELOW_FLOOR, () -> admin.rewindConsumer("audit", "reader", 499));
+    assertFails(ErrorCode.INVALID_ARGUMENT, () -> admin.rewindConsumer("audit", "reader", 501));
+
+    try (LogConsumer second = cluster.client.openConsumer("audit", "reader")) {
+      assertThat(second.poll(TIMEOUT).iterator().next().offset()).isEqualTo(500);
+      try (LogConsumer third = cluster.client.openConsumer("audit", "reader")) {
+        assertFails(ErrorCode.CONSUMER_FENCED, () -> second.checkpoint(501));
+        assertThat(admin.listConsumers("audit").getFirst().checkpointOffset()).isEqualTo(500);
+        checkpointAtEnd(third, endOffset);
+      }
+    }
+    assertThat(admin.trimLog("audit").floorOffset()).isEqualTo(endOffset);
   }
 
   @Test
@@ -259,5 +288,18 @@ class RetentionIT {
     for (LocalNode node : cluster.getNodes()) {
       assertThat(DirectoryTrees.measureBytes(node.getStatus().dataDirectory())).isLessThan(DISK_BYTES);
     }
+  }
+
+  private static void checkpointAtEnd(LogConsumer consumer, long endOffset) {
+    for (long nextOffset = 0; nextOffset < endOffset;) {
+      for (LogRecord record : consumer.poll(TIMEOUT)) {
+        nextOffset = record.offset() + 1;
+      }
+    }
+    consumer.checkpoint(endOffset);
+  }
+
+  private static void assertFails(ErrorCode expectedCode, ThrowingCallable call) {
+    assertThat(catchThrowableOfType(TidemarkException.class, call).getCode()).isEqualTo(expectedCode);
   }
 }
