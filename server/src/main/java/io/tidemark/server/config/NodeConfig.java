@@ -31,7 +31,8 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     Address listenAddress, Optional<Address> kafkaListenAddress,
     Map<Integer, Address> peerAddresses, Path dataDirectory, Optional<Path> witnessDirectory, long diskCapacityBytes,
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
-    long tailCacheBytes, long maxUnflushedBytes, long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
+    long tailCacheBytes, long maxUnflushedBytes, long catchUpBytesPerSecond,
+    long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
     WalOptions.Mode sharedFlush,
     ControllerConfig controller, Optional<Duration> trustDisksAfter, Optional<Address> httpListenAddress,
     boolean insecure, SecurityConfig security) {

@@ -81,7 +81,7 @@ final class ReplicaRun implements ReplicaHost {
     sampler = new LeaderSampler(descriptor.logId(), replica.getRaft(), retention, setup.shard().peerMonitor());
     services = List.of(retention, repairService, new GapService(context, owner::discardFiles),
         new TrustService(context));
-    fanOut = new FanOut(context);
+    fanOut = new FanOut(context, setup.shard().catchUpBudget());
     requests = new ReplicaRequests(context, services);
     nextTickNanos = eventLoop.getNanoTime();
     lingerEndNanos = nextTickNanos;
@@ -188,6 +188,12 @@ final class ReplicaRun implements ReplicaHost {
       drainQueued = true;
       eventLoop.execute(() -> runOrFail(this::drain));
     }
+  }
+
+  @Override
+  public void paceCatchUp(long readBytes, Runnable onResume) {
+    eventLoop.schedule(setup.shard().catchUpBudget().chargeRead(readBytes, eventLoop.getNanoTime()),
+        () -> runGuarded(onResume));
   }
 
   @Override
