@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import io.tidemark.bench.cluster.LocalCluster;
 import io.tidemark.protocol.Names;
+import io.tidemark.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -58,6 +59,14 @@ public abstract class BaseCommand implements Callable<Integer> {
     return directory.isPresent() ? Optional.of(LocalCluster.open(directory.get()).getBootstrap()) : bootstrap;
   }
 
+  /** Returns the credentials for the cluster that {@link #findBootstrap} selects. */
+  protected final Credentials loadCredentials() throws IOException {
+    Optional<Path> directory = getRoot().bootstrap == null ? findClusterDirectory() : Optional.empty();
+    return getRoot().credentials
+        .loadCredentials(
+            directory.isPresent() ? LocalCluster.open(directory.get()).findAdminFiles() : Optional.empty());
+  }
+
   /** Returns an exception that ends the command with exit status 2. */
   protected final ParameterException createUsageError(String message) {
     return new ParameterException(spec.commandLine(), message);
@@ -82,7 +91,7 @@ public abstract class BaseCommand implements Callable<Integer> {
     return (RootCommand) spec.root().userObject();
   }
 
-  private static Optional<String> readVariable(String name) {
+  static Optional<String> readVariable(String name) {
     return Optional.ofNullable(System.getenv(name)).filter(value -> !value.isBlank());
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.transport.Credentials;
 import java.io.IOException;
 import java.time.Duration;
 
@@ -14,7 +15,13 @@ public abstract class ClientCommand extends BaseCommand {
     String bootstrap = findBootstrap().orElseThrow(() -> createUsageError("no cluster is selected; pass --cluster "
         + "DIRECTORY or --bootstrap HOST:PORT, or set TIDEMARK_CLUSTER or TIDEMARK_BOOTSTRAP"));
     Duration timeout = getTimeout(DEFAULT_TIMEOUT);
-    ClientOptions options = ClientOptions.builder().requestTimeout(timeout).appendTimeout(timeout).build();
+    ClientOptions.Builder builder = ClientOptions.builder().requestTimeout(timeout).appendTimeout(timeout);
+    Credentials credentials = loadCredentials();
+    credentials.tls().ifPresent(builder::tls);
+    if (!credentials.token().isEmpty()) {
+      builder.token(credentials.token());
+    }
+    ClientOptions options = builder.build();
     try (TidemarkClient client = TidemarkClient.connect(bootstrap, options)) {
       run(client);
     }

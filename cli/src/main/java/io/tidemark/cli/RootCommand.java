@@ -10,6 +10,7 @@ import io.tidemark.cli.bench.RetentionDayCommand;
 import io.tidemark.cli.cluster.ClusterCommands;
 import io.tidemark.cli.cluster.FormatCommand;
 import io.tidemark.cli.cluster.ServerCommand;
+import io.tidemark.cli.security.CertificateCommands;
 import io.tidemark.cli.stream.AppendCommand;
 import io.tidemark.cli.stream.ReadCommand;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
@@ -38,6 +40,7 @@ final class RootCommand {
       ConsumerCommands.class,
       SnapshotCommands.class,
       RetentionCommands.class,
+      CertificateCommands.class,
       BenchCommand.class,
       RetentionDayCommand.class,
       DemoCommand.class);
@@ -62,6 +65,9 @@ final class RootCommand {
       description = "Use the cluster of these nodes. Default: $TIDEMARK_BOOTSTRAP.")
   @Nullable
   String bootstrap;
+
+  @Mixin
+  final CredentialOptions credentials = new CredentialOptions();
 
   @Option(names = {"-h", "--help"}, scope = ScopeType.INHERIT, usageHelp = true, description = "Print this help.")
   boolean helpRequested;

@@ -2,8 +2,11 @@ package io.tidemark.client;
 
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.record.Compression;
+import io.tidemark.transport.Credentials;
 import io.tidemark.transport.Network;
+import io.tidemark.transport.tls.TlsContext;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,7 @@ public final class ClientOptions {
   private final Compression compression;
   private final int readWindowBytes;
   private final @Nullable Network network;
+  private final Credentials credentials;
 
   private ClientOptions(Builder builder) {
     rack = builder.rack;
@@ -39,6 +43,7 @@ public final class ClientOptions {
     compression = builder.compression;
     readWindowBytes = builder.readWindowBytes;
     network = builder.network;
+    credentials = new Credentials(Optional.ofNullable(builder.tls), builder.token, Optional.empty());
   }
 
   /** Returns a builder that holds the defaults. */
@@ -96,6 +101,11 @@ public final class ClientOptions {
     return Optional.ofNullable(network);
   }
 
+  /** See {@link Builder#tls} and {@link Builder#token}. */
+  public Credentials getCredentials() {
+    return credentials;
+  }
+
   /** Collects settings. Each method throws {@link IllegalArgumentException} for a value outside its range. */
   public static final class Builder {
     private String rack = "";
@@ -108,6 +118,8 @@ public final class ClientOptions {
     private Compression compression = Compression.NONE;
     private int readWindowBytes = 8 << 20;
     private @Nullable Network network;
+    private @Nullable TlsContext tls;
+    private String token = "";
 
     private Builder() {}
 
@@ -117,7 +129,7 @@ public final class ClientOptions {
       return this;
     }
 
-    /** Sets who is named in the decision records of this client's commands. Default: the user name. */
+    /** Sets who is named in the decision records of the commands, without TLS. Default: the user name. */
     public Builder actor(String value) {
       actor = Names.requireValidText("actor", value);
       return this;
@@ -175,6 +187,19 @@ public final class ClientOptions {
      */
     public Builder network(Network value) {
       network = value;
+      return this;
+    }
+
+    /** Connects with TLS, and presents the context's certificate if it has one. Default: plaintext. */
+    public Builder tls(TlsContext value) {
+      tls = value;
+      return this;
+    }
+
+    /** Sets the token that identifies the client instead of a certificate. It needs {@link #tls}. Default: none. */
+    public Builder token(String value) {
+      token = value.strip();
+      checkRange("the token's length", token.length(), 1, Tokens.MAX_LENGTH);
       return this;
     }
 

@@ -52,7 +52,8 @@ public final class TidemarkClient implements AutoCloseable {
     EventLoop loop = loops.get(Math.floorMod(CLIENT_COUNT.getAndIncrement(), loops.size()));
     // Tokens must differ between processes, even those that start at the same instant.
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-    client = new BlockingClient(new AsyncClient(network, loop, bootstrap, options, random));
+    client = new BlockingClient(
+        new AsyncClient(network.withCredentials(options.getCredentials()), loop, bootstrap, options, random));
   }
 
   /** Creates a client with the default options; see {@link #connect(String, ClientOptions)}. */

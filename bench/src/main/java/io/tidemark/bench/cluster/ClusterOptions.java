@@ -14,8 +14,9 @@ import java.util.stream.IntStream;
  *
  * @param basePort the first port; each node takes {@link #PORTS_PER_NODE} consecutive ports
  * @param settings node settings that apply to every node
+ * @param tls whether the cluster gets a certificate authority, and requires TLS and authentication
  */
-public record ClusterOptions(int nodeCount, int rackCount, int basePort, Map<String, String> settings) {
+public record ClusterOptions(int nodeCount, int rackCount, int basePort, Map<String, String> settings, boolean tls) {
   /** The first port of a node is its address; the others are reserved for its Kafka and HTTP listeners. */
   public static final int PORTS_PER_NODE = 3;
 
@@ -48,14 +49,19 @@ public record ClusterOptions(int nodeCount, int rackCount, int basePort, Map<Str
     }
   }
 
+  /** Creates the options of a cluster without TLS. */
+  public ClusterOptions(int nodeCount, int rackCount, int basePort, Map<String, String> settings) {
+    this(nodeCount, rackCount, basePort, settings, false);
+  }
+
   /** Returns these options with another base port. */
   public ClusterOptions withBasePort(int newBasePort) {
-    return new ClusterOptions(nodeCount, rackCount, newBasePort, settings);
+    return new ClusterOptions(nodeCount, rackCount, newBasePort, settings, tls);
   }
 
   /** Returns these options with other node settings. */
   public ClusterOptions withSettings(Map<String, String> newSettings) {
-    return new ClusterOptions(nodeCount, rackCount, basePort, newSettings);
+    return new ClusterOptions(nodeCount, rackCount, basePort, newSettings, tls);
   }
 
   /** Returns the nodes, assigned to the racks in turn. */

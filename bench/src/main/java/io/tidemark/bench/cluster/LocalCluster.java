@@ -6,6 +6,9 @@ import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSetting;
 import io.tidemark.server.process.NodeProcess;
+import io.tidemark.transport.Credentials;
+import io.tidemark.transport.tls.TlsContext;
+import io.tidemark.transport.tls.TlsFiles;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.FileStore;
@@ -21,6 +24,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -66,6 +70,9 @@ public final class LocalCluster {
     }
     var cluster = new LocalCluster(Files.createDirectories(directory), options.nodeCount());
     cluster.divideFreeSpace(settingsByNode);
+    if (options.tls()) {
+      LocalCertificates.createCertificates(directory, settingsByNode);
+    }
     List<LaunchedCommand> formatCommands = new ArrayList<>();
     for (LocalNode node : cluster.nodes) {
       formatCommands.add(node.launchFormat(settingsByNode.get(node.getNodeId() - 1)));
@@ -117,6 +124,21 @@ public final class LocalCluster {
         .collect(Collectors.joining(","));
   }
 
+  /** Returns the TLS files of the user who has every right; empty unless the cluster was created with TLS. */
+  public Optional<TlsFiles> findAdminFiles() throws IOException {
+    TlsFiles files = LocalCertificates.getAdminFiles(directory);
+    return getNode(1).loadConfig().security().tlsFiles().filter(own -> own.caFile().equals(files.caFile()))
+        .map(_ -> files);
+  }
+
+  /** Returns the credentials with which a client has every right. */
+  public Credentials loadAdminCredentials() throws IOException {
+    Optional<TlsFiles> files = findAdminFiles();
+    return files.isEmpty()
+        ? Credentials.NONE
+        : new Credentials(Optional.of(TlsContext.loadForClient(files.get())), "", Optional.empty());
+  }
+
   /** Returns the status of each node. */
   public List<NodeStatus> getStatus() throws IOException {
     List<NodeStatus> statuses = new ArrayList<>();
@@ -141,12 +163,16 @@ public final class LocalCluster {
 
   /** Kills all nodes and deletes their files, witnesses included. Other files in the directory remain. */
   public void destroy() throws IOException {
+    boolean hasCertificates = findAdminFiles().isPresent();
     for (LocalNode node : nodes) {
       node.kill();
     }
     for (LocalNode node : nodes) {
       NodeProcess.deleteWitnesses(node.loadConfig());
       deleteRecursively(getNodeDirectory(directory, node.getNodeId()));
+    }
+    if (hasCertificates) {
+      deleteRecursively(directory.resolve(LocalCertificates.DIRECTORY_NAME));
     }
     Files.delete(directory.resolve(CLUSTER_FILE));
     try (Stream<Path> remainingFiles = Files.list(directory)) {

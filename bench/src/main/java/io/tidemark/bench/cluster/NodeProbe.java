@@ -7,6 +7,8 @@ import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
+import io.tidemark.transport.Credentials;
+import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import io.tidemark.transport.netty.NettyNetwork;
 import java.io.IOException;
@@ -47,9 +49,10 @@ final class NodeProbe implements AutoCloseable {
   }
 
   /** Returns why the request failed, or nothing if it succeeded. */
-  Optional<String> sendRequest(Address address, NodeRequest request) {
+  Optional<String> sendRequest(Address address, Credentials credentials, NodeRequest request) {
     var problem = new CompletableFuture<Optional<String>>();
-    Connection connection = network.connect(address, network.getEventLoops().getFirst(), new ConnectionListener() {
+    EventLoop loop = network.getEventLoops().getFirst();
+    Connection connection = network.withCredentials(credentials).connect(address, loop, new ConnectionListener() {
       @Override
       public void onMessage(Connection source, long requestId, Message message, ByteBuf payload) {
         problem.complete(message instanceof Failure failure ? Optional.of(failure.message()) : Optional.empty());

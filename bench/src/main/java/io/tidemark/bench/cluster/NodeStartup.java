@@ -3,6 +3,9 @@ package io.tidemark.bench.cluster;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.model.Address;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.security.NodeTls;
+import io.tidemark.transport.Credentials;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -38,8 +41,10 @@ final class NodeStartup {
     ensureProcessesRun();
     try (var probe = new NodeProbe()) {
       for (LocalNode node : nodes) {
-        Address address = node.loadConfig().listenAddress();
-        Optional<String> problem = probe.sendRequest(address, request);
+        NodeConfig config = node.loadConfig();
+        Address address = config.listenAddress();
+        Credentials credentials = NodeTls.loadCredentials(config);
+        Optional<String> problem = probe.sendRequest(address, credentials, request);
         while (problem.isPresent()) {
           ensureProcessesRun();
           if (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) > 0) {
@@ -47,7 +52,7 @@ final class NodeStartup {
                 + Units.formatDuration(timeout) + ": " + problem.get() + "; see " + node.getLogFile());
           }
           LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-          problem = probe.sendRequest(address, request);
+          problem = probe.sendRequest(address, credentials, request);
         }
       }
     }

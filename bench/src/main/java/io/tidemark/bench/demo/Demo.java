@@ -12,6 +12,7 @@ import io.tidemark.bench.workload.WorkloadParser;
 import io.tidemark.client.LogStatus;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.server.config.NodeSetting;
+import io.tidemark.transport.Credentials;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -60,7 +61,7 @@ public final class Demo {
     narrator.addNote("The nodes are in " + cluster.getCluster().getDirectory() + ", from port " + basePort + ".");
     Workload workload = WorkloadParser.parse(WORKLOAD.getBytes(StandardCharsets.UTF_8), narrator::addNote);
     try (LoadRun run = new LoadRun(workload,
-        new LoadOptions(bootstrap, "payments", LOG_SETTINGS, timeout, true, narrator::addNote))) {
+        new LoadOptions(bootstrap, Credentials.NONE, "payments", LOG_SETTINGS, timeout, true, narrator::addNote))) {
       run.prepare();
       run.start();
       TaskGroup statusTask = TaskGroup.ofPlatformThreads("status", run::recordFailure);

@@ -1,5 +1,6 @@
 package io.tidemark.bench.load;
 
+import io.tidemark.transport.Credentials;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -12,5 +13,5 @@ import java.util.function.Consumer;
  * @param readEveryReplica whether the final read covers each replica, which must then all be running, or any one
  * @param notices receives warnings and the first violations of each kind, from any thread
  */
-public record LoadOptions(String bootstrap, String logPrefix, Map<String, String> logSettings, Duration timeout,
-    boolean readEveryReplica, Consumer<String> notices) {}
+public record LoadOptions(String bootstrap, Credentials credentials, String logPrefix, Map<String, String> logSettings,
+    Duration timeout, boolean readEveryReplica, Consumer<String> notices) {}

@@ -66,7 +66,8 @@ final class RunContext {
 
   private TidemarkClient createClient(Network clientNetwork, String rack) {
     TidemarkClient client = TidemarkClient.connect(options.bootstrap(),
-        ClientOptions.builder().network(clientNetwork).rack(rack).actor("bench").compression(workload.compression())
+        ClientOptions.builder().network(clientNetwork.withCredentials(options.credentials()))
+            .rack(rack).actor("bench").compression(workload.compression())
             .requestTimeout(options.timeout())
             .appendTimeout(options.timeout().plusNanos(workload.durationNanos())).build());
     clients.add(client);

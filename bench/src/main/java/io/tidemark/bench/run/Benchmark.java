@@ -14,6 +14,8 @@ import io.tidemark.bench.workload.Fault;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.server.config.NodeSetting;
+import io.tidemark.transport.Credentials;
+import io.tidemark.transport.tls.TlsContext;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -55,7 +57,7 @@ public record Benchmark(Workload workload, Map<String, String> logSettings, Dura
    *
    * @param localNodes the cluster's nodes if they are on this machine, for their resource use
    */
-  public ObjectNode runOnExistingCluster(String bootstrap, List<LocalNode> localNodes)
+  public ObjectNode runOnExistingCluster(String bootstrap, Credentials credentials, List<LocalNode> localNodes)
       throws IOException, InterruptedException {
     if (workload.diskCapacityBytes().isPresent()) {
       notices.accept("warning: the workload field 'disk' is ignored on an existing cluster");
@@ -63,7 +65,7 @@ public record Benchmark(Workload workload, Map<String, String> logSettings, Dura
     if (!workload.faults().isEmpty()) {
       notices.accept("warning: the workload field 'faults' is ignored on an existing cluster");
     }
-    try (LoadRun run = new LoadRun(workload, createLoadOptions(bootstrap, false));
+    try (LoadRun run = new LoadRun(workload, createLoadOptions(bootstrap, credentials, false));
         ExitAction _ = new ExitAction(run::deleteLogs).register()) {
       ResourceMonitor resources = new ResourceMonitor(localNodes);
       run.prepare();
@@ -86,7 +88,8 @@ public record Benchmark(Workload workload, Map<String, String> logSettings, Dura
     LocalCluster nodes = cluster.getCluster();
     String fileSystem = Files.getFileStore(nodes.getDirectory()).type();
     notices.accept("started " + options.nodeCount() + " nodes in " + nodes.getDirectory() + " (" + fileSystem + ")");
-    try (LoadRun run = new LoadRun(workload.withDefaultSnapshots(), createLoadOptions(nodes.getBootstrap(), true))) {
+    LoadOptions loadOptions = createLoadOptions(nodes.getBootstrap(), nodes.loadAdminCredentials(), true);
+    try (LoadRun run = new LoadRun(workload.withDefaultSnapshots(), loadOptions)) {
       ResourceMonitor resources = new ResourceMonitor(nodes.getNodes());
       FaultSchedule faults = new FaultSchedule(cluster, run, notices);
       TaskGroup.Task exitCheck = () -> cluster.getFaults().takeUnexpectedExits().forEach(run::recordFailure);
@@ -95,15 +98,16 @@ public record Benchmark(Workload workload, Map<String, String> logSettings, Dura
       faults.start(workload);
       monitorLoad(run, resources, exitCheck);
       faults.finish(timeout);
-      ObjectNode result = run.finish(exitCheck).put("file_system", fileSystem);
+      ObjectNode result = run.finish(exitCheck).put("file_system", fileSystem)
+          .put("tls", options.tls() ? TlsContext.getProviderName() : "off");
       faults.addToResult(result);
       return completeResult(run, resources, result);
     }
   }
 
-  private LoadOptions createLoadOptions(String bootstrap, boolean readEveryReplica) {
+  private LoadOptions createLoadOptions(String bootstrap, Credentials credentials, boolean readEveryReplica) {
     String logPrefix = "bench-" + HexFormat.of().toHexDigits(new SecureRandom().nextInt());
-    return new LoadOptions(bootstrap, logPrefix, logSettings, timeout, readEveryReplica, notices);
+    return new LoadOptions(bootstrap, credentials, logPrefix, logSettings, timeout, readEveryReplica, notices);
   }
 
   /** Takes a sample every second until the duration has passed, and then stops the load. */

@@ -38,6 +38,9 @@ public final class BenchCommand extends TemporaryClusterCommand {
   @Option(names = "--nodes", paramLabel = "COUNT", description = "The number of local nodes. Default: 5.")
   private @Nullable Integer nodeCount;
 
+  @Option(names = "--tls", description = "Start the local nodes with TLS and authentication.")
+  private boolean tls;
+
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of all local nodes. Repeatable.")
   private List<String> nodeAssignments = new ArrayList<>();
 
@@ -79,20 +82,20 @@ public final class BenchCommand extends TemporaryClusterCommand {
 
   private ObjectNode runOnExistingCluster(Benchmark benchmark, String bootstrap)
       throws IOException, InterruptedException {
-    if (hasClusterOptions() || nodeCount != null || !nodeAssignments.isEmpty()) {
-      throw createUsageError("--directory, --base-port, --keep, --nodes and --set apply to a new local cluster, but "
-          + "an option, TIDEMARK_CLUSTER or TIDEMARK_BOOTSTRAP selects the existing cluster " + bootstrap);
+    if (hasClusterOptions() || nodeCount != null || tls || !nodeAssignments.isEmpty()) {
+      throw createUsageError("--directory, --base-port, --keep, --nodes, --tls and --set apply to a new local "
+          + "cluster, but an option, TIDEMARK_CLUSTER or TIDEMARK_BOOTSTRAP selects the existing cluster " + bootstrap);
     }
     Optional<Path> directory = findClusterDirectory().filter(LocalCluster::exists);
     boolean isLocal = directory.isPresent() && LocalCluster.open(directory.get()).getBootstrap().equals(bootstrap);
-    return benchmark.runOnExistingCluster(bootstrap,
+    return benchmark.runOnExistingCluster(bootstrap, loadCredentials(),
         isLocal ? LocalCluster.open(directory.get()).getNodes() : List.of());
   }
 
   private ObjectNode runOnNewCluster(Benchmark benchmark) throws IOException, InterruptedException {
     ClusterOptions defaults = ClusterOptions.DEFAULTS;
     ClusterOptions options = new ClusterOptions(Objects.requireNonNullElse(nodeCount, defaults.nodeCount()),
-        defaults.rackCount(), defaults.basePort(), parseAssignments(nodeAssignments));
+        defaults.rackCount(), defaults.basePort(), parseAssignments(nodeAssignments), tls);
     return runWithCluster(options.nodeCount(),
         (cluster, firstPort) -> benchmark.runOnTemporaryCluster(cluster, options.withBasePort(firstPort)));
   }

@@ -33,6 +33,10 @@ final class ClusterStartCommand extends ClusterCommands.DirectoryCommand {
       description = "The space that each node may use. Default: an equal share of 80%% of the free space.")
   private @Nullable String diskCapacity;
 
+  @Option(names = "--tls", description = "Create certificates in DIRECTORY/tls, and require TLS and authentication. "
+      + "Commands with --cluster act as the user admin.")
+  private boolean tls;
+
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A node setting for all nodes. Repeatable.")
   private List<String> assignments = new ArrayList<>();
 
@@ -56,19 +60,20 @@ final class ClusterStartCommand extends ClusterCommands.DirectoryCommand {
     }
     return new ClusterOptions(Objects.requireNonNullElse(nodeCount, defaults.nodeCount()),
         Objects.requireNonNullElse(rackCount, defaults.rackCount()),
-        Objects.requireNonNullElse(basePort, defaults.basePort()), parseAssignments(allAssignments));
+        Objects.requireNonNullElse(basePort, defaults.basePort()), parseAssignments(allAssignments),
+        tls || defaults.tls());
   }
 
   /** Applies the settings to an existing cluster, and refuses any option that could not take effect. */
   private LocalCluster reconfigureCluster(LocalCluster cluster) throws IOException {
     List<NodeInfo> members = cluster.getNode(1).loadConfig().nodes();
     var current = new ClusterOptions(members.size(), (int) members.stream().map(NodeInfo::rack).distinct().count(),
-        members.getFirst().address().port(), Map.of());
+        members.getFirst().address().port(), Map.of(), cluster.findAdminFiles().isPresent());
     ClusterOptions requested = buildOptions(current);
     if (!requested.withSettings(Map.of()).equals(current)) {
       throw createUsageError("the cluster in " + cluster.getDirectory() + " was created with --nodes "
           + current.nodeCount() + " --racks " + current.rackCount() + " --base-port " + current.basePort()
-          + "; omit these options or choose another directory");
+          + (current.tls() ? " --tls" : " and without --tls") + "; omit these options or choose another directory");
     }
     List<LocalNode> changedNodes = new ArrayList<>();
     for (LocalNode node : cluster.getNodes()) {

@@ -26,7 +26,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private static final Set<ErrorCode> REFUSALS = Set.of(ErrorCode.OVERLOADED, ErrorCode.SEQUENCE_GAP,
       ErrorCode.REPLICA_UNAVAILABLE, ErrorCode.DISK_FULL, ErrorCode.RECORD_TOO_LARGE, ErrorCode.SESSION_EXPIRED,
       ErrorCode.SESSION_FENCED, ErrorCode.UNKNOWN_LOG, ErrorCode.INVALID_ARGUMENT, ErrorCode.MALFORMED_REQUEST,
-      ErrorCode.UNREACHABLE);
+      ErrorCode.UNREACHABLE, ErrorCode.ACCESS_DENIED, ErrorCode.UNAUTHENTICATED);
 
   private final ClientContext context;
   private final Response.LogLocation location;

@@ -39,6 +39,11 @@ public final class Failures {
     return failure.code().isRetriable() || isConnectionLoss(failure) || failure.code() == ErrorCode.NO_QUORUM;
   }
 
+  /** Returns whether the node refused the request because of the sender's identity, without looking at the log. */
+  static boolean isDenial(Failure failure) {
+    return failure.code() == ErrorCode.ACCESS_DENIED || failure.code() == ErrorCode.UNAUTHENTICATED;
+  }
+
   static boolean isConnectionLoss(Failure failure) {
     return failure.code() == ErrorCode.UNREACHABLE || failure.code() == ErrorCode.OUTCOME_UNKNOWN;
   }

@@ -1,0 +1,38 @@
+package io.tidemark.bench.cluster;
+
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.server.config.NodeSetting;
+import io.tidemark.server.security.CertificateAuthority;
+import io.tidemark.transport.tls.TlsFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+/** The certificate authority of a local cluster that uses TLS, in the cluster's subdirectory {@code tls}. */
+final class LocalCertificates {
+  static final String DIRECTORY_NAME = "tls";
+  private static final String ADMIN_USER = "admin";
+
+  private LocalCertificates() {}
+
+  static TlsFiles getAdminFiles(Path clusterDirectory) {
+    return CertificateAuthority.getFiles(clusterDirectory.resolve(DIRECTORY_NAME), Identity.ofUser(ADMIN_USER));
+  }
+
+  /** Issues all certificates, and adds their paths to the settings of the nodes, which are ordered by id. */
+  static void createCertificates(Path clusterDirectory, List<Map<String, String>> settingsByNode) throws IOException {
+    var authority = CertificateAuthority.create(clusterDirectory.resolve(DIRECTORY_NAME),
+        Objects.requireNonNull(settingsByNode.getFirst().get(NodeSetting.CLUSTER_ID.getKey())));
+    authority.issueUserCertificate(ADMIN_USER, CertificateAuthority.DEFAULT_VALIDITY);
+    for (int nodeId = 1; nodeId <= settingsByNode.size(); nodeId++) {
+      authority.issueNodeCertificate(nodeId, List.of("localhost", "127.0.0.1"), CertificateAuthority.DEFAULT_VALIDITY);
+      TlsFiles files = CertificateAuthority.getFiles(Path.of("..", DIRECTORY_NAME), Identity.ofNode(nodeId));
+      Map<String, String> settings = settingsByNode.get(nodeId - 1);
+      settings.put(NodeSetting.TLS_CA_FILE.getKey(), files.caFile().toString());
+      settings.put(NodeSetting.TLS_CERTIFICATE_FILE.getKey(), files.certificateFile().orElseThrow().toString());
+      settings.put(NodeSetting.TLS_KEY_FILE.getKey(), files.keyFile().orElseThrow().toString());
+      settings.merge(NodeSetting.ADMIN_USERS.getKey(), ADMIN_USER, (given, admin) -> given + "," + admin);
+    }
+  }
+}
