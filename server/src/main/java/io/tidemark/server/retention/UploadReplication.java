@@ -128,7 +128,7 @@ final class UploadReplication {
   }
 
   /**
-   * Follows a change of the voters. Stops waiting for replicas that delay the oldest chunk, as long as a quorum remains.
+   * Follows a change of the voters. Stops waiting for replicas that delay the oldest chunk, if a quorum remains.
    */
   void checkReplicas() {
     targetNodeIds.retainAll(getMembership().listMembers(Membership.Role.VOTER, Membership.Role.LEARNER));
