@@ -8,15 +8,24 @@ import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Waits for the results of an {@link AsyncClient} on behalf of the public API. */
 final class BlockingClient {
+  private static final int PAGE_SIZE = 1_000;
+  private static final int MAX_CONCURRENT_CALLS = 256;
+
   final AsyncClient async;
   final Duration timeout;
 
@@ -51,6 +60,34 @@ final class BlockingClient {
 
   <T extends Response> T queryLog(String logName, Query query, Class<T> type) {
     return queryLog(resolveLog(logName), query, type);
+  }
+
+  /** Returns the logs of one node, or with 0 all logs, in the order of their names. */
+  List<Response.LogLocation> listLogs(int nodeId) {
+    List<Response.LogLocation> logs = new ArrayList<>();
+    long fromLogId = 0;
+    do {
+      Response.LogList page = callAnyNode(new NodeRequest.ListLogs(fromLogId, PAGE_SIZE, nodeId),
+          Response.LogList.class);
+      logs.addAll(page.logs());
+      fromLogId = page.nextLogId();
+    } while (fromLogId != 0);
+    logs.sort(Comparator.comparing(Response.LogLocation::name));
+    return logs;
+  }
+
+  /** Starts a call for each item, a bounded number at a time, and returns the results in order. */
+  <T, R> List<R> awaitAll(List<T> items, Function<T, CompletableFuture<R>> call) {
+    Deque<CompletableFuture<R>> running = new ArrayDeque<>();
+    List<R> results = new ArrayList<>();
+    for (T item : items) {
+      if (running.size() == MAX_CONCURRENT_CALLS) {
+        results.add(await(running.removeFirst()));
+      }
+      running.add(call.apply(item));
+    }
+    running.forEach(future -> results.add(await(future)));
+    return results;
   }
 
   <T> T await(CompletableFuture<T> future) {

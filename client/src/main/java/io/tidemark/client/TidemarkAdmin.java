@@ -63,9 +63,18 @@ public final class TidemarkAdmin {
     return client.resolveLog(logName);
   }
 
-  /** Returns all logs. */
+  /**
+   * Creates many logs with the same settings, hundreds at a time, and returns once all accept appends. After a failure,
+   * any of them may exist.
+   */
+  public List<Response.LogLocation> createLogs(List<String> logNames, Map<String, String> settings) {
+    logNames.forEach(name -> Names.requireValidName("log name", name));
+    return client.awaitAll(logNames, name -> client.async.createLog(name, new TreeMap<>(settings), client.timeout));
+  }
+
+  /** Returns all logs in the order of their names. */
   public List<Response.LogLocation> listLogs() {
-    return client.callAnyNode(new NodeRequest.ListLogs(), Response.LogList.class).logs();
+    return client.listLogs(0);
   }
 
   /** Deletes a log and its records. Fails with the code LOG_IN_USE while consumers are registered. */

@@ -52,7 +52,7 @@ final class ClientConnection implements ConnectionListener {
     switch (message) {
       case NodeRequest.Ping _ -> responder.respond(Response.DONE);
       case NodeRequest request -> metadata.submitRequest(request, responder);
-      case LogRequest.ReserveSpace request -> metadata.reserveSpace(request, responder);
+      case LogRequest.CallController call -> metadata.submitControllerRequest(call.request(), responder);
       case LogRequest request -> {
         LogReplica replica = replicas.findReplica(request.logId());
         if (replica == null) {

@@ -2,8 +2,8 @@ package io.tidemark.server;
 
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogDescriptor;
-import io.tidemark.protocol.message.Response;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.metadata.MetadataLocator;
 import io.tidemark.server.metadata.MetadataService;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
@@ -38,10 +38,7 @@ public final class Node {
     }
     List<LogDescriptor> storedLogs = dataDirectory.listReplicas();
     replicas = new ReplicaManager(config, environment, dataDirectory, shards);
-    long capacityBytes = config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes();
-    var description = new Response.ClusterDescription(config.clusterId(), config.nodeId(), nodeDirectory.listNodes(),
-        environment.random().nextLong() | 1, capacityBytes);
-    metadata = new MetadataService(description, replicas, storedLogs);
+    metadata = new MetadataService(replicas, environment, dataDirectory, storedLogs);
     RequestRouter router = new RequestRouter(config, replicas, metadata);
     environment.network().listen(config.listenAddress(), router::acceptConnection);
     storedLogs.forEach(descriptor -> replicas.startReplica(descriptor, false));
@@ -58,7 +55,7 @@ public final class Node {
         throw new IOException("data directory " + config.dataDirectory() + " is already in use by node "
             + config.nodeId() + "; a cluster is formatted once. Start the node with 'tidemark server'");
       }
-      LogDescriptor metadataLog = MetadataService.describeMetadataLog(config.nodes());
+      LogDescriptor metadataLog = MetadataLocator.describeMetadataLog(config.nodes());
       if (metadataLog.voters().contains(config.nodeId())) {
         directory.createReplica(metadataLog, HardState.FOUNDING);
       }
@@ -71,7 +68,7 @@ public final class Node {
     try {
       Node node = new Node(config, environment, directory);
       LOGGER.info("node {} of cluster {} listens on {}", config.nodeId(), config.clusterId(), config.listenAddress());
-      if (directory.wasEmpty()) {
+      if (directory.wasEmpty() && config.seeds().isEmpty()) {
         LOGGER.warn("data directory {} was empty, so this node recovers from its peers. To found a new cluster"
             + " instead, empty it and run 'tidemark format' on every node", config.dataDirectory());
       }
@@ -92,8 +89,7 @@ public final class Node {
 
   /** Stops the replicas and releases the data directory. The caller closes the network afterwards. */
   public CompletableFuture<Void> stop() {
-    metadata.close();
-    return replicas.stopAll().thenRun(() -> {
+    return CompletableFuture.allOf(metadata.close(), replicas.stopAll()).thenRun(() -> {
       shards.forEach(Shard::close);
       try {
         dataDirectory.close();

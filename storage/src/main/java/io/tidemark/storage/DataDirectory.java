@@ -128,6 +128,12 @@ public final class DataDirectory implements Closeable {
     return descriptors;
   }
 
+  /** Returns the ids of the logs that have a replica here, readable or not, or a tombstone. */
+  public List<Long> listLogIds() throws IOException {
+    return context.fileSystem().listDirectory(logsPath).stream().map(name -> name.split("\\.", 2)[0])
+        .filter(prefix -> prefix.matches("\\d{1,18}")).map(Long::valueOf).distinct().toList();
+  }
+
   /**
    * Atomically and durably creates a replica with an empty log.
    *

@@ -13,9 +13,11 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** A client's connections, opened on first use, and its memory of nodes that failed recently. */
+/** A client's connections, opened on first use and closed when idle, and its memory of nodes that failed recently. */
 final class ConnectionPool {
   private static final long SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** A client of a large cluster thereby keeps connections only to the nodes that it works with. */
+  private static final long IDLE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final Network network;
   private final EventLoop loop;
@@ -23,11 +25,13 @@ final class ConnectionPool {
   /** Separate, so that an acknowledgement never waits behind megabytes of records or snapshot chunks. */
   private final Map<Address, NodeConnection> bulkConnections = new LinkedHashMap<>();
   private final Map<Address, Long> failureNanos = new HashMap<>();
+  private final Alarm idleCheck;
   private long frameCount;
 
   ConnectionPool(Network network, EventLoop loop) {
     this.network = network;
     this.loop = loop;
+    idleCheck = new Alarm(loop, this::closeIdleConnections);
   }
 
   /** Sends a request and takes over one reference to each buffer. The handler is called in a later task. */
@@ -39,6 +43,7 @@ final class ConnectionPool {
     if (connection == null || connection.isClosed()) {
       connection = new NodeConnection(this, network, loop, address);
       connections.put(address, connection);
+      idleCheck.scheduleIfIdle(IDLE_CHECK_INTERVAL_NANOS);
     }
     return connection.startExchange(request, payload, handler);
   }
@@ -65,7 +70,16 @@ final class ConnectionPool {
     failureNanos.put(address, loop.getNanoTime());
   }
 
+  private void closeIdleConnections() {
+    requestConnections.values().removeIf(NodeConnection::closeIfUnused);
+    bulkConnections.values().removeIf(NodeConnection::closeIfUnused);
+    if (!requestConnections.isEmpty() || !bulkConnections.isEmpty()) {
+      idleCheck.scheduleIfIdle(IDLE_CHECK_INTERVAL_NANOS);
+    }
+  }
+
   void close() {
+    idleCheck.cancel();
     Stream.concat(requestConnections.values().stream(), bulkConnections.values().stream()).toList()
         .forEach(connection -> connection.close("the client was closed"));
   }

@@ -34,6 +34,7 @@ final class NodeConnection implements ConnectionListener {
   private final Alarm silenceCheck;
   private final Connection connection;
   private long lastRequestId;
+  private long checkedRequestId;
   private long lastActivityNanos;
   /** Counted in checks rather than read from the clock, so that a pause of this process is not blamed on the node. */
   private long silenceNanos;
@@ -81,6 +82,17 @@ final class NodeConnection implements ConnectionListener {
 
   void removeExchange(long requestId) {
     exchanges.remove(requestId);
+  }
+
+  /** Closes the connection if no request has used it since the previous call, and returns whether it is closed. */
+  boolean closeIfUnused() {
+    if (!closed && exchanges.isEmpty() && lastRequestId == checkedRequestId) {
+      closed = true;
+      silenceCheck.cancel();
+      connection.close();
+    }
+    checkedRequestId = lastRequestId;
+    return closed;
   }
 
   void close(String reason) {

@@ -141,7 +141,9 @@ abstract class RetryingCall implements Operation {
       // An anonymous session whose id nobody learns changes nothing that a user can observe.
       return !(control.command() instanceof Command.OpenSession open && open.name().isEmpty());
     }
-    return request instanceof NodeRequest.CreateLog || request instanceof NodeRequest.DeleteLog
+    Object inner = request instanceof LogRequest.CallController call ? call.request() : request;
+    return inner instanceof NodeRequest.CreateLog || inner instanceof NodeRequest.SetNodeState
+        || inner instanceof NodeRequest.ChangeReplicas || request instanceof NodeRequest.DeleteLog
         || request instanceof LogRequest.FinishSnapshot || request instanceof LogRequest.TransferLeadership
         || request instanceof LogRequest.TrustDisk;
   }

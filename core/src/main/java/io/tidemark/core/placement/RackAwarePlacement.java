@@ -7,27 +7,23 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
 
-/** Spreads a log's voters evenly over racks, so that with three or more racks the loss of one leaves a majority. */
+/**
+ * Chooses the first voters of the metadata log from the founders' configuration alone, evenly over racks, so that with
+ * three or more racks the loss of one leaves a majority.
+ */
 public final class RackAwarePlacement {
-  private static final int MAX_VOTERS = 5;
-
   private RackAwarePlacement() {}
 
-  /**
-   * Returns the ids of five voters in ascending order, or of all nodes if there are fewer.
-   *
-   * @param load among equally suitable nodes, the one with the lowest value is taken
-   */
-  public static List<Integer> chooseVoters(List<NodeInfo> nodes, ToLongFunction<NodeInfo> load) {
+  /** Returns the ids of five voters in ascending order, or of all nodes if there are fewer. */
+  public static List<Integer> chooseVoters(List<NodeInfo> nodes) {
     List<NodeInfo> candidates = new ArrayList<>(nodes);
     Map<String, Integer> voterCountsByRack = new HashMap<>();
     Comparator<NodeInfo> preference = Comparator
-        .<NodeInfo>comparingInt(node -> voterCountsByRack.getOrDefault(node.rack(), 0)).thenComparingLong(load)
+        .<NodeInfo>comparingInt(node -> voterCountsByRack.getOrDefault(node.rack(), 0))
         .thenComparingInt(NodeInfo::nodeId);
     List<Integer> voters = new ArrayList<>();
-    while (voters.size() < MAX_VOTERS && !candidates.isEmpty()) {
+    while (voters.size() < ClusterLayout.VOTER_COUNT && !candidates.isEmpty()) {
       NodeInfo chosen = Collections.min(candidates, preference);
       candidates.remove(chosen);
       voterCountsByRack.merge(chosen.rack(), 1, Integer::sum);

@@ -2,9 +2,9 @@ package io.tidemark.core.retention;
 
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
@@ -57,17 +57,35 @@ public final class SpaceDivision {
   public record Allocation(long targetBytes, long nextBytes, boolean canGrow) {}
 
   private final List<Claim> claims;
-  private final Map<Integer, Long> capacitiesByNodeId;
+  private final boolean expectsCreations;
+  /** For each claim, the indexes of its nodes in every array of values per node. */
+  private final int[][] hosts;
+  private final long[] capacities;
   private final long[] neededBytes;
   private final long[] targetBytes;
 
-  private SpaceDivision(List<Claim> claims, Map<Integer, Long> capacitiesByNodeId) {
+  private SpaceDivision(List<Claim> claims, Map<Integer, Long> capacitiesByNodeId, boolean expectsCreations) {
     this.claims = claims;
-    this.capacitiesByNodeId = sumByNode(_ -> 1);
-    this.capacitiesByNodeId.replaceAll(
-        (node, logCount) -> Math.max(0, getValue(capacitiesByNodeId, node) - (logCount - 1) * LOG_OVERHEAD_BYTES));
+    this.expectsCreations = expectsCreations;
+    Map<Integer, Integer> indexesByNodeId = new HashMap<>();
+    hosts = new int[claims.size()][];
+    for (int index = 0; index < claims.size(); index++) {
+      List<Integer> nodeIds = claims.get(index).voters();
+      hosts[index] = new int[nodeIds.size()];
+      Arrays.setAll(hosts[index],
+          host -> indexesByNodeId.computeIfAbsent(nodeIds.get(host), _ -> indexesByNodeId.size()));
+    }
+    capacities = new long[indexesByNodeId.size()];
+    long[] logCounts = sumByNode(_ -> 1);
+    indexesByNodeId.forEach((nodeId, node) -> capacities[node] = Math.max(0,
+        capacitiesByNodeId.getOrDefault(nodeId, 0L) - (logCounts[node] - 1) * LOG_OVERHEAD_BYTES));
     neededBytes = new long[claims.size()];
     targetBytes = new long[claims.size()];
+  }
+
+  /** Returns the smallest budget for a log with the setting {@code maxBytes}, which is 0 if it shares space. */
+  public static long computeRequiredBytes(long maxBytes, long pinnedBytes) {
+    return maxBytes > 0 ? maxBytes : Math.max(Budget.MIN_BYTES, addHeadroom(pinnedBytes));
   }
 
   /** Returns the part of a disk that budgets may take. The rest is for the metadata log, indexes and checkpoints. */
@@ -77,19 +95,25 @@ public final class SpaceDivision {
 
   /** Returns one allocation per claim, in order. {@code capacitiesByNodeId} has the usable bytes of every voter. */
   public static List<Allocation> divideSpace(List<Claim> claims, Map<Integer, Long> capacitiesByNodeId) {
-    return new SpaceDivision(claims, capacitiesByNodeId).computeAllocations();
+    return divideSpace(claims, capacitiesByNodeId, false);
+  }
+
+  /** With {@code expectsCreations}, half of the surplus stays free and a log grows only when it needs to. */
+  public static List<Allocation> divideSpace(List<Claim> claims, Map<Integer, Long> capacitiesByNodeId,
+      boolean expectsCreations) {
+    return new SpaceDivision(claims, capacitiesByNodeId, expectsCreations).computeAllocations();
   }
 
   private List<Allocation> computeAllocations() {
-    Map<Integer, Long> sharedCounts = sumByNode(index -> claims.get(index).isShared() ? 1 : 0);
+    long[] sharedCounts = sumByNode(index -> claims.get(index).isShared() ? 1 : 0);
     computeNeeds(sharedCounts);
     Arrays.setAll(targetBytes, index -> Math.min(claims.get(index).budgetBytes(), neededBytes[index]));
     fillDeficitsInOrder(false);
     fillSharedDeficitsEvenly();
     fillDeficitsInOrder(true);
-    Map<Integer, Long> surplus = computeRoom(index -> targetBytes[index]);
+    long[] surplus = computeRoom(index -> targetBytes[index]);
     long[] potentialBytes = new long[claims.size()];
-    Arrays.setAll(potentialBytes, index -> targetBytes[index] + findMinimum(index, node -> getValue(surplus, node)));
+    Arrays.setAll(potentialBytes, index -> targetBytes[index] + findMinimum(index, node -> surplus[node]));
     distributeSurplus(surplus, sharedCounts);
     long[] nextBytes = computeNextSteps();
     return IntStream.range(0, claims.size()).mapToObj(index -> new Allocation(targetBytes[index], nextBytes[index],
@@ -98,17 +122,17 @@ public final class SpaceDivision {
         .toList();
   }
 
-  private void computeNeeds(Map<Integer, Long> sharedCounts) {
-    Map<Integer, Long> sharedSpace = computeRoom(index -> claims.get(index).maxBytes());
-    Map<Integer, Long> rates = sumByNode(
+  private void computeNeeds(long[] sharedCounts) {
+    long[] sharedSpace = computeRoom(index -> claims.get(index).maxBytes());
+    long[] rates = sumByNode(
         index -> claims.get(index).isShared() ? claims.get(index).appendBytesPerSecond() : 0);
     for (int index = 0; index < claims.size(); index++) {
       Claim claim = claims.get(index);
       if (claim.isShared()) {
-        long equalShare = findMinimum(index, node -> getValue(sharedSpace, node) / getValue(sharedCounts, node));
+        long equalShare = findMinimum(index, node -> sharedSpace[node] / sharedCounts[node]);
         long rate = claim.appendBytesPerSecond();
         long lookaheadBytes = Math.min(rate * LOOKAHEAD_SECONDS, findMinimum(index,
-            node -> scale(getValue(sharedSpace, node) / LOOKAHEAD_SPACE_DIVISOR, rate, getValue(rates, node))));
+            node -> scale(sharedSpace[node] / LOOKAHEAD_SPACE_DIVISOR, rate, rates[node])));
         neededBytes[index] = Math.max(Math.max(Budget.MIN_BYTES, addHeadroom(claim.pinnedBytes() + lookaheadBytes)),
             Math.clamp(addHeadroom(claim.peakPinnedBytes()), equalShare / IDLE_SHARE_DIVISOR, equalShare));
       } else {
@@ -119,7 +143,7 @@ public final class SpaceDivision {
 
   /** Gives each fixed or each sharing log what it lacks, as far as there is room; earlier claims come first. */
   private void fillDeficitsInOrder(boolean shared) {
-    Map<Integer, Long> room = computeRoom(index -> targetBytes[index]);
+    long[] room = computeRoom(index -> targetBytes[index]);
     for (int index = 0; index < claims.size(); index++) {
       if (claims.get(index).isShared() == shared) {
         targetBytes[index] += takeRoom(room, index, neededBytes[index] - targetBytes[index]);
@@ -131,29 +155,32 @@ public final class SpaceDivision {
   private void fillSharedDeficitsEvenly() {
     long[] deficits = new long[claims.size()];
     Arrays.setAll(deficits, index -> claims.get(index).isShared() ? neededBytes[index] - targetBytes[index] : 0);
-    Map<Integer, Long> room = computeRoom(index -> targetBytes[index]);
-    Map<Integer, Long> totals = sumByNode(index -> deficits[index]);
+    long[] room = computeRoom(index -> targetBytes[index]);
+    long[] totals = sumByNode(index -> deficits[index]);
     for (int index = 0; index < claims.size(); index++) {
       long deficit = deficits[index];
       targetBytes[index] += Math.min(deficit,
-          findMinimum(index, node -> scale(getValue(room, node), deficit, getValue(totals, node))));
+          findMinimum(index, node -> scale(room[node], deficit, totals[node])));
     }
   }
 
   /** A quarter of the surplus is divided equally, and the rest by write rate. */
-  private void distributeSurplus(Map<Integer, Long> surplus, Map<Integer, Long> sharedCounts) {
+  private void distributeSurplus(long[] surplus, long[] sharedCounts) {
     long meanRate = (long) claims.stream().filter(Claim::isShared).mapToLong(Claim::appendBytesPerSecond).average()
         .orElse(0);
     // The constant keeps the traffic of checkpoints and budget commands from deciding between idle logs.
     IntToLongFunction getWeight = index -> claims.get(index).isShared()
         ? (64 << 10) + meanRate + 3 * claims.get(index).appendBytesPerSecond()
         : 0;
-    Map<Integer, Long> totals = sumByNode(getWeight);
+    long[] totals = sumByNode(getWeight);
     for (int index = 0; index < claims.size(); index++) {
       long weight = getWeight.applyAsLong(index);
       targetBytes[index] += findMinimum(index, node -> {
-        long bytes = scale(getValue(surplus, node), weight, getValue(totals, node));
-        return getValue(sharedCounts, node) >= MIN_LOG_COUNT_FOR_POOL ? bytes - bytes / 5 : bytes;
+        long bytes = scale(surplus[node], weight, totals[node]);
+        if (expectsCreations) {
+          return bytes / 2;
+        }
+        return sharedCounts[node] >= MIN_LOG_COUNT_FOR_POOL ? bytes - bytes / 5 : bytes;
       });
     }
   }
@@ -162,14 +189,14 @@ public final class SpaceDivision {
   private long[] computeNextSteps() {
     long[] growthBytes = new long[claims.size()];
     Arrays.setAll(growthBytes, this::computeWorthwhileGrowth);
-    Map<Integer, Long> demand = sumByNode(index -> claims.get(index).occupiedBytes() + growthBytes[index]);
-    Map<Integer, Long> free = computeRoom(index -> claims.get(index).occupiedBytes());
+    long[] demand = sumByNode(index -> claims.get(index).occupiedBytes() + growthBytes[index]);
+    long[] free = computeRoom(index -> claims.get(index).occupiedBytes());
     long[] nextBytes = new long[claims.size()];
     for (int index = 0; index < claims.size(); index++) {
       Claim claim = claims.get(index);
       long grantedBytes = takeRoom(free, index, growthBytes[index]);
-      boolean isContended = claim.voters().stream()
-          .anyMatch(node -> getValue(demand, node) > getValue(capacitiesByNodeId, node));
+      boolean isContended = Arrays.stream(hosts[index])
+          .anyMatch(node -> demand[node] > capacities[node]);
       nextBytes[index] = isContended && targetBytes[index] < claim.budgetBytes()
           ? targetBytes[index]
           : claim.budgetBytes() + grantedBytes;
@@ -181,40 +208,45 @@ public final class SpaceDivision {
   private long computeWorthwhileGrowth(int index) {
     Claim claim = claims.get(index);
     long growthBytes = targetBytes[index] - claim.budgetBytes();
-    boolean isWorthwhile = growthBytes > (claim.budgetBytes() < neededBytes[index] ? 0 : claim.budgetBytes() / 4);
+    boolean isWorthwhile = claim.budgetBytes() < neededBytes[index]
+        ? growthBytes > 0
+        : growthBytes > claim.budgetBytes() / 4 && !expectsCreations;
     return isWorthwhile && targetBytes[index] >= Budget.MIN_BYTES ? growthBytes : 0;
   }
 
-  private Map<Integer, Long> sumByNode(IntToLongFunction getAmount) {
-    Map<Integer, Long> sums = new TreeMap<>();
+  private long[] sumByNode(IntToLongFunction getAmount) {
+    long[] sums = new long[capacities.length];
     for (int index = 0; index < claims.size(); index++) {
       long amount = getAmount.applyAsLong(index);
-      claims.get(index).voters()
-          .forEach(node -> sums.merge(node, amount, (sum, next) -> Math.min(Long.MAX_VALUE / 2, sum + next)));
+      for (int node : hosts[index]) {
+        sums[node] = Math.min(Long.MAX_VALUE / 2, sums[node] + amount);
+      }
     }
     return sums;
   }
 
   /** Returns each node's capacity less the amounts of its logs, or 0. */
-  private Map<Integer, Long> computeRoom(IntToLongFunction getAmount) {
-    Map<Integer, Long> room = sumByNode(getAmount);
-    room.replaceAll((node, sum) -> Math.max(0, getValue(capacitiesByNodeId, node) - sum));
+  private long[] computeRoom(IntToLongFunction getAmount) {
+    long[] room = sumByNode(getAmount);
+    Arrays.setAll(room, node -> Math.max(0, capacities[node] - room[node]));
     return room;
   }
 
   /** Subtracts up to {@code requestedBytes} from the room on each of a log's nodes, and returns how much. */
-  private long takeRoom(Map<Integer, Long> room, int index, long requestedBytes) {
-    long takenBytes = Math.min(requestedBytes, findMinimum(index, node -> getValue(room, node)));
-    claims.get(index).voters().forEach(node -> room.merge(node, -takenBytes, Long::sum));
+  private long takeRoom(long[] room, int index, long requestedBytes) {
+    long takenBytes = Math.min(requestedBytes, findMinimum(index, node -> room[node]));
+    for (int node : hosts[index]) {
+      room[node] -= takenBytes;
+    }
     return takenBytes;
   }
 
   private long findMinimum(int index, IntToLongFunction getByNode) {
-    return claims.get(index).voters().stream().mapToLong(getByNode::applyAsLong).min().orElse(0);
-  }
-
-  private static long getValue(Map<Integer, Long> values, int nodeId) {
-    return values.getOrDefault(nodeId, 0L);
+    long minimum = hosts[index].length == 0 ? 0 : Long.MAX_VALUE;
+    for (int node : hosts[index]) {
+      minimum = Math.min(minimum, getByNode.applyAsLong(node));
+    }
+    return minimum;
   }
 
   private static long addHeadroom(long bytes) {
@@ -223,8 +255,11 @@ public final class SpaceDivision {
 
   /** Returns {@code amount * part / total}, rounded down, without overflow. */
   private static long scale(long amount, long part, long total) {
-    return part == 0
-        ? 0
+    if (part == 0) {
+      return 0;
+    }
+    return Math.multiplyHigh(amount, part) == 0 && amount * part >= 0
+        ? amount * part / total
         : BigInteger.valueOf(amount).multiply(BigInteger.valueOf(part)).divide(BigInteger.valueOf(total)).longValue();
   }
 }

@@ -11,21 +11,21 @@ import org.junit.jupiter.api.Test;
 
 class RackAwarePlacementTest {
   @Test
-  void keepsMajorityOutsideEveryRackEvenIfOneRackIsIdle() {
+  void keepsMajorityOutsideEveryRack() {
     List<NodeInfo> nodes = IntStream.rangeClosed(1, 12)
         .mapToObj(id -> new NodeInfo(id, "rack-" + id % 3, new Address("localhost", 7400 + id))).toList();
 
-    List<Integer> voters = RackAwarePlacement.chooseVoters(nodes, node -> node.nodeId() % 3 == 0 ? 0 : 100);
+    List<Integer> voters = RackAwarePlacement.chooseVoters(nodes);
 
     assertThat(voters.stream().collect(Collectors.groupingBy(id -> id % 3, Collectors.counting())).values())
         .containsExactlyInAnyOrder(2L, 2L, 1L);
   }
 
   @Test
-  void prefersNodesWithLowerLoad() {
+  void breaksTiesByNodeIdSoThatEveryFounderAgrees() {
     List<NodeInfo> nodes = IntStream.rangeClosed(1, 7)
         .mapToObj(id -> new NodeInfo(id, "rack", new Address("localhost", 7400 + id))).toList();
 
-    assertThat(RackAwarePlacement.chooseVoters(nodes, node -> -node.nodeId())).containsExactly(3, 4, 5, 6, 7);
+    assertThat(RackAwarePlacement.chooseVoters(nodes.reversed())).containsExactly(1, 2, 3, 4, 5);
   }
 }

@@ -131,14 +131,9 @@ public sealed interface LogRequest extends Message {
   @WireTag(42)
   record ReadBlobChunk(long logId, String name, long position) implements LogRequest {}
 
-  /**
-   * To the leader of the metadata log: makes room for a log that is about to be created. Answered with
-   * {@link Response.SpaceReserved}; the reservation lapses unless the log is created within seconds.
-   *
-   * @param maxBytes the new log's setting, or 0
-   */
+  /** From a node to the leader of the metadata log, which answers as {@code request} specifies. */
   @WireTag(43)
-  record ReserveSpace(long logId, String name, List<Integer> voters, long maxBytes) implements LogRequest {}
+  record CallController(long logId, ControllerRequest request) implements LogRequest {}
 
   /**
    * Sets the membership that the log moves to. The leader answers at once with {@link Response.MembershipReport}, and

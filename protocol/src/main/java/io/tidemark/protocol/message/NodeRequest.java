@@ -1,6 +1,8 @@
 package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.NodeState;
+import java.util.List;
 import java.util.Map;
 
 /** A request that any node answers. Each names its response; any may be answered with a {@link Failure}. */
@@ -17,9 +19,19 @@ public sealed interface NodeRequest extends Message {
   @WireTag(3)
   record ResolveLog(String name) implements NodeRequest {}
 
-  /** Answered with {@link Response.LogList}, which includes every log whose creation was acknowledged. */
+  /**
+   * Answered with a {@link Response.LogList} in the order of ids, which reflects every acknowledged creation.
+   *
+   * @param fromLogId 0, or the {@code nextLogId} of the previous page
+   * @param nodeId 0, or a node whose replicas to list, that of the metadata log included
+   */
   @WireTag(4)
-  record ListLogs() implements NodeRequest {}
+  record ListLogs(long fromLogId, int maxCount, int nodeId) implements NodeRequest {
+    /** Asks for all logs at once. */
+    public ListLogs() {
+      this(0, Integer.MAX_VALUE, 0);
+    }
+  }
 
   /**
    * Answered with {@link Response.LogLocation} once the log accepts appends.
@@ -27,9 +39,35 @@ public sealed interface NodeRequest extends Message {
    * @param token a random nonzero number; a retry with the same token succeeds if the first attempt did
    */
   @WireTag(5)
-  record CreateLog(String name, Map<String, String> settings, long token, String actor) implements NodeRequest {}
+  record CreateLog(String name, Map<String, String> settings, long token,
+      String actor) implements NodeRequest, ControllerRequest {}
 
   /** Answered with {@link Response.Done}, also if the log is already deleted. */
   @WireTag(6)
   record DeleteLog(long logId, String actor) implements NodeRequest {}
+
+  /** Answered with {@link Response.NodeDescription}, whose size does not depend on the cluster's. */
+  @WireTag(80)
+  record DescribeNode() implements NodeRequest {}
+
+  /** Answered with {@link Response.NodeList}, from the node's own catalog if the controller does not answer. */
+  @WireTag(81)
+  record ListNodes() implements NodeRequest, ControllerRequest {}
+
+  /** Drains, undrains or begins to decommission a node. Answered with {@link Response.Done} once that is recorded. */
+  @WireTag(82)
+  record SetNodeState(int nodeId, NodeState state, String actor) implements NodeRequest, ControllerRequest {}
+
+  /** Answered with {@link Response.MoveList}. */
+  @WireTag(83)
+  record ListMoves() implements NodeRequest, ControllerRequest {}
+
+  /**
+   * Starts to move a log. Answered with {@link Response.LogLocation} once the move is recorded.
+   *
+   * @param voters the new voters, or empty to keep them
+   */
+  @WireTag(84)
+  record ChangeReplicas(long logId, List<Integer> voters, List<Integer> addedReadReplicas,
+      List<Integer> removedReadReplicas, String actor) implements NodeRequest, ControllerRequest {}
 }

@@ -4,8 +4,11 @@ import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
+import io.tidemark.protocol.model.MoveInfo;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.model.NodeSummary;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.RetentionExplanation;
 import io.tidemark.protocol.model.SnapshotInfo;
@@ -14,7 +17,8 @@ import java.util.Optional;
 
 /** A node's answer. It repeats the request id of the frame that it answers. */
 public sealed interface Response extends Message
-    permits Failure, AccessList, Response.StartPoint, Response.SnapshotFlushed, Response.Usage, Response.SpaceReserved,
+    permits Failure, AccessList, Response.StartPoint, Response.SnapshotFlushed, Response.Usage,
+    Response.NodeDescription, Response.NodeList, Response.MoveList,
     Response.MembershipReport, Response.Done, Response.ClusterDescription,
     Response.LogLocation, Response.LogList, Response.Appended, Response.SessionOpened, Response.Subscribed,
     Response.Records, Response.ReplicaReport, Response.Offsets, Response.OffsetFound, Response.Settings,
@@ -53,8 +57,9 @@ public sealed interface Response extends Message
     }
   }
 
+  /** {@code nextLogId} is where the next page begins, or 0 after the last. */
   @WireTag(104)
-  record LogList(List<LogLocation> logs) implements Response {}
+  record LogList(List<LogLocation> logs, long nextLogId) implements Response {}
 
   /** The offset of the batch's first record. */
   @WireTag(105)
@@ -145,8 +150,29 @@ public sealed interface Response extends Message
   record Usage(long budgetBytes, long maxBytes, long usedBytes, long pinnedBytes, long appendBytesPerSecond,
       long fencingToken, boolean canGrow) implements Response {}
 
-  @WireTag(152)
-  record SpaceReserved(long budgetBytes) implements Response {}
+  /**
+   * One node, and where it knows the metadata log to be.
+   *
+   * @param metadataMembership absent, and {@code metadataLog} has no replicas, until a joining node has reached a seed
+   */
+  @WireTag(180)
+  record NodeDescription(String clusterId, NodeInfo node, long processNonce, long capacityBytes,
+      LogLocation metadataLog, Optional<Membership> metadataMembership) implements Response {}
+
+  /** {@code controllerId} is 0 if no controller answered; the list may then be old, and lacks leaders and sizes. */
+  @WireTag(181)
+  record NodeList(int controllerId, List<NodeSummary> nodes) implements Response {}
+
+  /**
+   * The moves that are under way, and an estimate of those that will follow.
+   *
+   * @param remainingBytes what both kinds of moves have yet to copy
+   * @param remainingMillis absent until progress has been measured
+   * @param blockedBy why the pending moves do not start, or empty
+   */
+  @WireTag(182)
+  record MoveList(List<MoveInfo> moves, long pendingCount, long remainingBytes, Optional<Long> remainingMillis,
+      String blockedBy) implements Response {}
 
   @WireTag(170)
   record MembershipReport(MembershipStatus status) implements Response {}

@@ -94,7 +94,8 @@ class FrameCodecTest {
     var checkpoint = new ConsensusMessage.InstallCheckpoint(new byte[1 << 20]);
     var heartbeat = new ConsensusMessage.Heartbeat(new LogPosition(0, 0, 0), 0, false,
         IntStream.range(0, 20_000).boxed().collect(Collectors.toMap(nodeId -> nodeId, nodeId -> 0L)));
-    Message response = new Response.LogList(Collections.nCopies(20_000, new Response.LogLocation(1, "", List.of(), 0)));
+    Message response =
+        new Response.LogList(Collections.nCopies(20_000, new Response.LogLocation(1, "", List.of(), 0)), 0);
 
     Message install = new PeerMessage.Consensus(1, 2, true, 3, checkpoint);
     assertThat(FrameCodec.readRequestFrame(encodeFrame(install), 0).message()).usingRecursiveComparison()

@@ -1,62 +1,190 @@
 package io.tidemark.server.metadata;
 
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.NodeState;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
-/** The logs that exist after a prefix of the metadata log. */
-final class Catalog {
-  /** A log and the record that created it. */
-  record Item(LogDescriptor descriptor, CatalogRecord.LogCreated creation) {}
+/**
+ * The nodes and logs that exist after a prefix of the metadata log. A record that contradicts the catalog is ignored,
+ * so every host of a log is a node of the catalog that has not been removed.
+ */
+public final class Catalog {
+  /** A whole catalog, for snapshots. Its encoding is a disk format. */
+  public record Image(long nextOffset, long controllerEpoch, List<NodeEntry> nodes, List<LogEntry> logs) {}
 
-  private final Map<Long, Item> itemsById = new TreeMap<>();
-  private final Map<String, Item> itemsByName = new TreeMap<>();
+  /** The ids of the nodes and logs that were added, changed or removed. */
+  public record Changes(Set<Integer> nodeIds, Set<Long> logIds) {
+    Changes() {
+      this(new LinkedHashSet<>(), new LinkedHashSet<>());
+    }
+  }
+
+  private final Map<Integer, NodeEntry> nodesById = new TreeMap<>();
+  private final Map<Integer, Integer> replicaCountsByNodeId = new HashMap<>();
+  private final NavigableMap<Long, LogEntry> logsById = new TreeMap<>();
+  private final Map<String, LogEntry> logsByName = new HashMap<>();
   private long nextOffset;
+  private long controllerEpoch;
+  private Changes changes = new Changes();
 
-  long getNextOffset() {
+  public long getNextOffset() {
     return nextOffset;
   }
 
-  /** Returns the logs in the order of their names. */
-  Collection<Item> getItems() {
-    return itemsByName.values();
+  /** Returns a number that grows with every start of a controller. */
+  public long getControllerEpoch() {
+    return controllerEpoch;
   }
 
-  Optional<Item> findByName(String name) {
-    return Optional.ofNullable(itemsByName.get(name));
+  /** Returns the number of nodes and logs. */
+  public int getEntryCount() {
+    return nodesById.size() + logsById.size();
   }
 
-  Optional<Item> findById(long logId) {
-    return Optional.ofNullable(itemsById.get(logId));
+  /** Returns the nodes in the order of their ids, removed ones included. */
+  public Collection<NodeEntry> getNodes() {
+    return Collections.unmodifiableCollection(nodesById.values());
+  }
+
+  public Optional<NodeEntry> findNode(int nodeId) {
+    return Optional.ofNullable(nodesById.get(nodeId));
+  }
+
+  /** Returns the number of logs that the node hosts, those that move to or from it included. */
+  public int getReplicaCount(int nodeId) {
+    return replicaCountsByNodeId.getOrDefault(nodeId, 0);
+  }
+
+  /** Returns the logs in the order of their ids, the metadata log included. */
+  public Collection<LogEntry> getLogs() {
+    return Collections.unmodifiableCollection(logsById.values());
+  }
+
+  /** Returns the logs from an id on, in the order of their ids. */
+  Stream<LogEntry> streamLogsFrom(long logId) {
+    return logsById.tailMap(logId, true).values().stream();
+  }
+
+  public Optional<LogEntry> findByName(String name) {
+    return Optional.ofNullable(logsByName.get(name));
+  }
+
+  public Optional<LogEntry> findById(long logId) {
+    return Optional.ofNullable(logsById.get(logId));
   }
 
   /** Returns whether the log is known not to exist. A log beyond the applied prefix may. */
-  boolean isAbsent(long logId) {
-    return logId != LogDescriptor.METADATA_LOG_ID && logId <= nextOffset && !itemsById.containsKey(logId);
+  public boolean isAbsent(long logId) {
+    return logId != LogDescriptor.METADATA_LOG_ID && logId <= nextOffset && !logsById.containsKey(logId);
   }
 
-  /** Applies the next record, and returns the id of the log that it concerns. */
-  long applyRecord(CatalogRecord record) {
-    long logId = ++nextOffset;
-    return switch (record) {
-      case CatalogRecord.LogCreated creation -> {
-        Item item = new Item(
-            new LogDescriptor(logId, creation.name(), creation.voters(), creation.settings(), creation.budgetBytes()),
-            creation);
-        if (itemsByName.putIfAbsent(creation.name(), item) == null) {
-          itemsById.put(logId, item);
-        }
-        yield logId;
-      }
+  /** Returns what has changed since the last call. */
+  Changes takeChanges() {
+    Changes taken = changes;
+    changes = new Changes();
+    return taken;
+  }
+
+  Image createImage() {
+    return new Image(nextOffset, controllerEpoch, List.copyOf(nodesById.values()), List.copyOf(logsById.values()));
+  }
+
+  /** Replaces the whole content. */
+  void restoreImage(Image image) {
+    List.copyOf(logsById.keySet()).forEach(this::removeLog);
+    changes.nodeIds().addAll(nodesById.keySet());
+    nodesById.clear();
+    image.nodes().forEach(this::putNode);
+    image.logs().forEach(this::putLog);
+    nextOffset = image.nextOffset();
+    controllerEpoch = image.controllerEpoch();
+  }
+
+  void applyRecord(CatalogRecord record) {
+    long version = ++nextOffset;
+    switch (record) {
+      case CatalogRecord.LogCreated creation -> createLog(new LogDescriptor(version, creation.name(),
+          creation.voters(), creation.settings(), creation.budgetBytes()), creation.token(), creation.foundingNonces());
+      case CatalogRecord.ClusterFounded founding ->
+          createLog(MetadataLocator.describeMetadataLog(Membership.createInitial(founding.metadataVoters())), 0,
+              List.of());
       case CatalogRecord.LogDeleted deletion -> {
-        Item item = itemsById.remove(deletion.logId());
-        if (item != null) {
-          itemsByName.remove(item.descriptor().name());
+        if (deletion.logId() != LogDescriptor.METADATA_LOG_ID) {
+          removeLog(deletion.logId());
         }
-        yield deletion.logId();
       }
-    };
+      case CatalogRecord.AccessChanged _ -> {
+        // The access store applies it.
+      }
+      case CatalogRecord.ControllerStarted _ -> controllerEpoch = version;
+      case CatalogRecord.NodeChanged change -> changeNode(change.entry());
+      case CatalogRecord.MoveStarted start -> findById(start.logId())
+          .filter(_ -> isValidPlacement(start.voters(), start.readReplicas()))
+          .ifPresent(log -> putLog(log.withMove(start, version)));
+      case CatalogRecord.MoveFinished finish -> findById(finish.logId())
+          .filter(log -> isEndOfMove(log, finish.membership()))
+          .ifPresent(log -> putLog(log.withMembership(finish.membership(), version)));
+    }
+  }
+
+  /** Returns whether the nodes are distinct members of the cluster, and neither too few nor too many. */
+  public boolean isValidPlacement(List<Integer> voters, List<Integer> readReplicas) {
+    return !voters.isEmpty() && voters.size() <= Membership.MAX_VOTER_COUNT
+        && readReplicas.size() <= Membership.MAX_READ_REPLICA_COUNT
+        && Stream.concat(voters.stream(), readReplicas.stream()).distinct()
+            .filter(nodeId -> findNode(nodeId).filter(node -> node.state() != NodeState.REMOVED).isPresent())
+            .count() == voters.size() + readReplicas.size();
+  }
+
+  private static boolean isEndOfMove(LogEntry log, Membership membership) {
+    return log.move().isPresent() && membership.epoch() == log.version() && !membership.isChanging()
+        && membership.voters().equals(log.getTargetVoters())
+        && membership.readReplicas().equals(log.getTargetReadReplicas());
+  }
+
+  private void createLog(LogDescriptor descriptor, long token, List<Long> foundingNonces) {
+    if (!logsByName.containsKey(descriptor.name()) && isValidPlacement(descriptor.voters(), List.of())) {
+      putLog(new LogEntry(descriptor, token, foundingNonces, 0, Optional.empty()));
+    }
+  }
+
+  private void changeNode(NodeEntry entry) {
+    boolean wasRemoved = findNode(entry.getNodeId()).filter(node -> node.state() == NodeState.REMOVED).isPresent();
+    if (!wasRemoved && (entry.state() != NodeState.REMOVED || getReplicaCount(entry.getNodeId()) == 0)) {
+      putNode(entry);
+    }
+  }
+
+  private void putNode(NodeEntry entry) {
+    nodesById.put(entry.getNodeId(), entry);
+    changes.nodeIds().add(entry.getNodeId());
+  }
+
+  private void putLog(LogEntry log) {
+    removeLog(log.getLogId());
+    logsById.put(log.getLogId(), log);
+    logsByName.put(log.getName(), log);
+    log.listHosts().forEach(nodeId -> replicaCountsByNodeId.merge(nodeId, 1, Integer::sum));
+    changes.logIds().add(log.getLogId());
+  }
+
+  private void removeLog(long logId) {
+    LogEntry log = logsById.remove(logId);
+    if (log != null) {
+      logsByName.remove(log.getName());
+      log.listHosts().forEach(nodeId -> replicaCountsByNodeId.merge(nodeId, -1, Integer::sum));
+      changes.logIds().add(logId);
+    }
   }
 }

@@ -3,6 +3,9 @@ package io.tidemark.server.metadata;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.MoveReason;
+import io.tidemark.server.security.AccessRecord;
 import java.util.List;
 
 /** The value of a record in the metadata log. Its encoding is a disk format. */
@@ -21,4 +24,29 @@ public sealed interface CatalogRecord {
   /** Removes a log from the catalog. */
   @WireTag(2)
   record LogDeleted(long logId) implements CatalogRecord {}
+
+  /** Changes a grant or a token. */
+  @WireTag(110)
+  record AccessChanged(AccessRecord record) implements CatalogRecord {}
+
+  /** Adds the metadata log itself to the catalog. The first controller writes it after the founding nodes. */
+  @WireTag(80)
+  record ClusterFounded(List<Integer> metadataVoters) implements CatalogRecord {}
+
+  /** Makes every leader report its logs to the new controller, whose epoch is the record's offset plus 1. */
+  @WireTag(81)
+  record ControllerStarted(int nodeId) implements CatalogRecord {}
+
+  /** Adds or replaces a node. {@code actor} is the operator who changed its state, or empty. */
+  @WireTag(82)
+  record NodeChanged(NodeEntry entry, String actor) implements CatalogRecord {}
+
+  /** Sets the replicas that a log moves to, in place of any earlier target. The epoch is the record's offset plus 1. */
+  @WireTag(83)
+  record MoveStarted(long logId, List<Integer> voters, List<Integer> readReplicas, MoveReason reason, long timeMillis,
+      String actor) implements CatalogRecord {}
+
+  /** Ends the move whose epoch is that of {@code membership}, which the log has committed. */
+  @WireTag(84)
+  record MoveFinished(long logId, Membership membership) implements CatalogRecord {}
 }

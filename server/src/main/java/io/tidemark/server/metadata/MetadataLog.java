@@ -4,111 +4,125 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.AsyncSubscription;
+import io.tidemark.client.internal.SnapshotDownload;
 import io.tidemark.client.internal.SubscriptionListener;
 import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.ControllerRequest;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.MissingRange;
+import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.protocol.record.RecordCursor;
+import io.tidemark.server.security.AccessStore;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's access to the metadata log, as an ordinary client: it follows the log into a catalog, and appends to it. */
-final class MetadataLog implements SubscriptionListener {
+/**
+ * A node's access to the metadata log, as an ordinary client: it follows the log into a catalog, starting from a
+ * snapshot where the log has been cut. Runs on one event loop.
+ */
+public final class MetadataLog implements SubscriptionListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataLog.class);
   private static final long RESUBSCRIBE_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
   private record Waiter(long offset, CompletableFuture<Catalog> future) {}
 
   private final AsyncClient client;
-  private final Response.LogLocation location;
-  private final LongConsumer onLogChanged;
+  private final MetadataLocator locator;
+  private final AccessStore accessStore;
+  private final Consumer<Catalog.Changes> onChanged;
   private final Catalog catalog = new Catalog();
-  private final List<Waiter> waiters = new ArrayList<>();
-  private final Set<Long> changedLogIds = new LinkedHashSet<>();
-
+  private final Set<Waiter> waiters = new LinkedHashSet<>();
   private @Nullable AsyncSubscription subscription;
+  private long openingEndOffset = Long.MAX_VALUE;
+  private boolean current;
+  private boolean restoring;
   private boolean closed;
 
-  /** {@code onLogChanged} is called only at the end of the log, so that replay does not revive deleted logs. */
-  MetadataLog(AsyncClient client, Response.LogLocation location, LongConsumer onLogChanged) {
+  /** {@code onChanged} is called only while the catalog is {@linkplain #isCurrent current}. */
+  MetadataLog(AsyncClient client, MetadataLocator locator, AccessStore accessStore,
+      Consumer<Catalog.Changes> onChanged) {
+    this.accessStore = accessStore;
     this.client = client;
-    this.location = location;
-    this.onLogChanged = onLogChanged;
+    this.locator = locator;
+    this.onChanged = onChanged;
   }
 
   /** Returns the catalog as far as this node has read it. */
-  Catalog getCatalog() {
+  public Catalog getCatalog() {
     return catalog;
   }
 
-  Response.LogLocation getLocation() {
-    return location;
+  public Response.LogLocation getLocation() {
+    return locator.getDialedLocation();
   }
 
+  public MetadataSnapshot createSnapshot() {
+    return new MetadataSnapshot(catalog.createImage(), accessStore.encodePolicy());
+  }
+
+  /**
+   * Returns whether the catalog covers everything that was committed when this process started. Only then may it start
+   * and remove replicas: an older one would revive deleted logs, and remove replicas that have moved here since.
+   */
+  boolean isCurrent() {
+    return current;
+  }
+
+  void restoreSnapshot(MetadataSnapshot snapshot) {
+    catalog.restoreImage(snapshot.catalog());
+    accessStore.restorePolicy(snapshot.access());
+  }
+
+  /** Starts to follow the log, or starts over at the log's newest location. */
   void subscribe() {
-    if (!closed) {
+    closeSubscription();
+    Response.LogLocation location = getLocation();
+    if (!closed && !restoring && !location.replicas().isEmpty()) {
       subscription = client.subscribe(location, SubscriptionSpec.followFrom(catalog.getNextOffset()), this);
     }
   }
 
   void close() {
     closed = true;
-    if (subscription != null) {
-      subscription.close();
-    }
+    closeSubscription();
   }
 
   /** Completes once the catalog includes everything that is committed now. */
-  CompletableFuture<Catalog> readCurrentCatalog(Duration timeout) {
-    return client.queryLog(location, new Query.GetOffsets(), timeout)
+  public CompletableFuture<Catalog> readCurrentCatalog(Duration timeout) {
+    return client.queryLog(getLocation(), new Query.GetOffsets(), timeout)
         .thenCompose(response -> awaitOffset(((Response.Offsets) response).endOffset(), timeout));
   }
 
-  /** Completes once the record is committed and in the catalog. */
+  /** Completes once the record is committed and in the catalog. The controller writes through a session of its own. */
   CompletableFuture<Catalog> appendRecord(CatalogRecord record, Duration timeout) {
-    return client.openSession(location, "", timeout)
+    return client.openSession(getLocation(), "", timeout)
         .thenCompose(session -> session.append(null, CatalogRecord.CODEC.encode(record))
             .whenComplete((_, _) -> session.close()))
         .thenCompose(offset -> awaitOffset(offset + 1, timeout));
   }
 
-  @Override
-  public void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset) {
-    for (RecordCursor cursor = new RecordCursor(batches.nioBuffer()); cursor.advance();) {
-      if (cursor.getOffset() == catalog.getNextOffset()) {
-        changedLogIds.add(catalog.applyRecord(CatalogRecord.CODEC.decode(Objects.requireNonNull(cursor.copyValue()))));
-      }
-    }
-    Objects.requireNonNull(subscription).returnCredit(batches.readableBytes());
-    if (toOffset >= visibleOffset) {
-      changedLogIds.forEach(onLogChanged::accept);
-      changedLogIds.clear();
-    }
-    List<Waiter> satisfied = waiters.stream().filter(waiter -> waiter.offset() <= toOffset).toList();
-    waiters.removeAll(satisfied);
-    satisfied.forEach(waiter -> waiter.future().complete(catalog));
+  /** Sends a request to the leader of the metadata log. */
+  CompletableFuture<Response> callController(ControllerRequest request, Duration timeout) {
+    return client.callLeader(getLocation(), new LogRequest.CallController(LogDescriptor.METADATA_LOG_ID, request),
+        timeout);
   }
 
-  @Override
-  public void onFailure(TidemarkException exception) {
-    if (!closed) {
-      LOGGER.warn("reading the metadata log failed, retrying: {}", exception.toString());
-      client.getEventLoop().schedule(RESUBSCRIBE_DELAY_NANOS, this::subscribe);
-    }
-  }
-
-  private CompletableFuture<Catalog> awaitOffset(long offset, Duration timeout) {
-    if (catalog.getNextOffset() >= offset) {
+  /** Completes once the catalog has the records below {@code offset}, and their changes have been passed on. */
+  public CompletableFuture<Catalog> awaitOffset(long offset, Duration timeout) {
+    if (current && catalog.getNextOffset() >= offset) {
       return CompletableFuture.completedFuture(catalog);
     }
     Waiter waiter = new Waiter(offset, new CompletableFuture<>());
@@ -120,5 +134,91 @@ final class MetadataLog implements SubscriptionListener {
       }
     });
     return waiter.future();
+  }
+
+  @Override
+  public void onOpened(long startOffset, long endOffset) {
+    openingEndOffset = Math.min(openingEndOffset, endOffset);
+    publishChanges();
+  }
+
+  @Override
+  public void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset) {
+    for (RecordCursor cursor = new RecordCursor(batches.nioBuffer()); cursor.advance();) {
+      if (cursor.getOffset() == catalog.getNextOffset()) {
+        CatalogRecord record = CatalogRecord.CODEC.decode(Objects.requireNonNull(cursor.copyValue()));
+        if (record instanceof CatalogRecord.AccessChanged change) {
+          accessStore.applyRecord(cursor.getOffset(), change.record());
+        }
+        catalog.applyRecord(record);
+      }
+    }
+    Objects.requireNonNull(subscription).returnCredit(batches.readableBytes());
+    publishChanges();
+  }
+
+  @Override
+  public void onFailure(TidemarkException exception) {
+    subscription = null;
+    if (closed) {
+      return;
+    }
+    Optional<SnapshotInfo> snapshot = exception.getFailure().missingRange().flatMap(MissingRange::snapshot)
+        .filter(info -> info.form() == SnapshotInfo.Form.STORED && info.sizeBytes() < Integer.MAX_VALUE);
+    if (snapshot.isPresent()) {
+      downloadSnapshot(snapshot.get());
+      return;
+    }
+    if (exception.getCode() == ErrorCode.OFFSET_OUT_OF_RANGE) {
+      // Only trusting disks that had lost records can shorten the log.
+      catalog.restoreImage(new Catalog().createImage());
+      current = false;
+      openingEndOffset = Long.MAX_VALUE;
+    }
+    retryLater(exception);
+  }
+
+  private void downloadSnapshot(SnapshotInfo snapshot) {
+    restoring = true;
+    byte[] content = new byte[(int) snapshot.sizeBytes()];
+    new SnapshotDownload(client, getLocation(), snapshot,
+        (position, chunk) -> System.arraycopy(chunk, 0, content, (int) position, chunk.length), client.getEventLoop())
+        .start().thenApply(_ -> MetadataSnapshot.CODEC.decode(content))
+        .whenCompleteAsync((decoded, error) -> {
+          restoring = false;
+          if (error != null) {
+            retryLater(error);
+          } else {
+            restoreSnapshot(decoded);
+            publishChanges();
+            subscribe();
+          }
+        }, client.getEventLoop());
+  }
+
+  private void publishChanges() {
+    if (closed || catalog.getNextOffset() < openingEndOffset) {
+      return;
+    }
+    current = true;
+    accessStore.markCaughtUp();
+    onChanged.accept(catalog.takeChanges());
+    List<Waiter> satisfied = waiters.stream().filter(waiter -> waiter.offset() <= catalog.getNextOffset()).toList();
+    satisfied.forEach(waiters::remove);
+    satisfied.forEach(waiter -> waiter.future().complete(catalog));
+  }
+
+  private void retryLater(Throwable error) {
+    if (!closed) {
+      LOGGER.warn("reading the metadata log failed, retrying: {}", error.toString());
+      client.getEventLoop().schedule(RESUBSCRIBE_DELAY_NANOS, this::subscribe);
+    }
+  }
+
+  private void closeSubscription() {
+    if (subscription != null) {
+      subscription.close();
+      subscription = null;
+    }
   }
 }

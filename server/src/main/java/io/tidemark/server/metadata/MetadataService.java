@@ -2,78 +2,100 @@ package io.tidemark.server.metadata;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.TidemarkException;
-import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.LogDescriptor;
-import io.tidemark.core.placement.RackAwarePlacement;
-import io.tidemark.core.replica.Replica;
-import io.tidemark.core.retention.Budget;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.model.NodeState;
 import io.tidemark.protocol.record.RecordCursor;
-import io.tidemark.server.replica.LogReplica;
+import io.tidemark.server.NodeEnvironment;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.controller.ControllerHost;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.replica.Responder;
+import io.tidemark.server.security.AccessStore;
+import io.tidemark.server.security.MetadataPort;
+import io.tidemark.server.shard.NodeDirectory;
 import io.tidemark.server.shard.Shard;
+import io.tidemark.storage.DataDirectory;
 import io.tidemark.transport.EventLoop;
+import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Keeps the node's replicas in line with the catalog, and answers requests about logs. Runs on one event loop. */
+/**
+ * A node's part in the cluster: it follows the catalog, keeps the replicas in line with it, reports to the controller,
+ * runs the controller while it leads the metadata log, and answers requests about logs and nodes. Runs on one event
+ * loop.
+ */
 public final class MetadataService {
-  static final String METADATA_LOG_NAME = "tidemark.metadata";
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration LIST_NODES_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final long METADATA_BUDGET_BYTES = 256 << 20;
-  private static final Duration LEADERSHIP_CHECK_INTERVAL = Duration.ofMillis(250);
-  private static final Duration BARRIER_TIMEOUT = Duration.ofMillis(500);
-
-  private final Response.ClusterDescription description;
-  private final ReplicaManager replicas;
+  private final NodeConfig config;
+  private final NodeDirectory nodeDirectory;
   private final EventLoop eventLoop;
-  private final LogDescriptor metadataDescriptor;
-  private final List<LogDescriptor> storedLogs;
+  private final long processNonce;
+  private final long capacityBytes;
+  private final MetadataLocator locator;
   private final MetadataLog metadataLog;
+  private final AccessStore accessStore;
+  private final MetadataPort metadataPort;
+  private final CatalogFile catalogFile;
+  private final ReplicaReconciler reconciler;
+  private final LogLookup logLookup;
   private final LogAdministration administration;
-  private @Nullable BudgetController controller;
+  private final NodeReporter nodeReporter;
+  private final LogReporter logReporter;
+  private final ControllerHost controllerHost;
   private boolean closed;
 
-  /** {@code storedLogs} are the replicas that the node found on its disk. */
-  public MetadataService(Response.ClusterDescription description, ReplicaManager replicas,
-      List<LogDescriptor> storedLogs) {
-    this.description = description;
-    this.replicas = replicas;
-    this.storedLogs = storedLogs;
+  /** Reads the stored catalog. {@code storedLogs} are the replicas that the node found on its disk. */
+  public MetadataService(ReplicaManager replicas, NodeEnvironment environment, DataDirectory dataDirectory,
+      List<LogDescriptor> storedLogs) throws IOException {
+    config = replicas.getConfig();
+    nodeDirectory = replicas.getNodeDirectory();
     Shard shard = replicas.getShard(LogDescriptor.METADATA_LOG_ID);
     eventLoop = shard.eventLoop();
-    metadataDescriptor = storedLogs.stream().filter(log -> log.logId() == LogDescriptor.METADATA_LOG_ID).findFirst()
-        .orElseGet(() -> describeMetadataLog(description.nodes()));
-    metadataLog = new MetadataLog(shard.client(), replicas.locateForNode(metadataDescriptor), this::reconcileReplica);
-    administration = new LogAdministration(replicas, shard.client(), metadataLog);
+    processNonce = environment.random().nextLong() | 1;
+    capacityBytes = config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes();
+    locator = new MetadataLocator(replicas);
+    accessStore = new AccessStore(environment.storage(), config.dataDirectory());
+    metadataLog = new MetadataLog(shard.client(), locator, accessStore, this::applyChanges);
+    Catalog catalog = metadataLog.getCatalog();
+    catalogFile = new CatalogFile(environment.storage(), config.dataDirectory(), eventLoop, metadataLog);
+    catalogFile.loadCatalog();
+    catalog.getNodes().forEach(this::updateDirectory);
+    Stream.concat(storedLogs.stream().map(LogEntry::of), catalog.getLogs().stream())
+        .filter(log -> log.getLogId() == LogDescriptor.METADATA_LOG_ID).forEach(locator::acceptEntry);
+    reconciler = new ReplicaReconciler(replicas, catalog, processNonce, dataDirectory.listLogIds());
+    logLookup = new LogLookup(replicas, metadataLog, locator, storedLogs);
+    administration = new LogAdministration(nodeDirectory, shard.client(), metadataLog);
+    nodeReporter = new NodeReporter(replicas, metadataLog, capacityBytes, environment.onFatalError());
+    logReporter = new LogReporter(replicas, metadataLog);
+    controllerHost = new ControllerHost(replicas, metadataLog);
+    metadataPort = new SecurityPort(this, metadataLog, replicas);
   }
 
-  /** Returns the metadata log of a cluster with these nodes. Every node computes the same. */
-  public static LogDescriptor describeMetadataLog(List<NodeInfo> nodes) {
-    return new LogDescriptor(LogDescriptor.METADATA_LOG_ID, METADATA_LOG_NAME,
-        RackAwarePlacement.chooseVoters(nodes, _ -> 0),
-        LogSettings.DEFAULTS.withChanges(Map.of("segment-bytes", "1MiB")),
-        METADATA_BUDGET_BYTES);
+  public AccessStore getAccessStore() {
+    return accessStore;
+  }
+
+  public MetadataPort getMetadataPort() {
+    return metadataPort;
   }
 
   /**
@@ -84,50 +106,40 @@ public final class MetadataService {
   public static void validateCatalogRecords(ByteBuf batch) {
     for (RecordCursor cursor = new RecordCursor(batch.nioBuffer()); cursor.advance();) {
       if (cursor.getValueLength() < 0 || cursor.getValueLength() > Limits.MAX_REQUEST_MESSAGE_BYTES) {
-        throw new MalformedDataException(
-            "a value of length " + cursor.getValueLength() + " is not a record of log " + METADATA_LOG_NAME);
+        throw new MalformedDataException("a value of length " + cursor.getValueLength() + " is not a record of log "
+            + MetadataLocator.METADATA_LOG_NAME);
       }
       CatalogRecord.CODEC.decode(Objects.requireNonNull(cursor.copyValue()));
     }
   }
 
   public void start() {
-    if (metadataDescriptor.voters().contains(description.nodeId())) {
-      replicas.startReplica(metadataDescriptor, false);
-      eventLoop.execute(this::checkLeadership);
-    }
-    eventLoop.execute(metadataLog::subscribe);
+    eventLoop.execute(() -> {
+      locator.startOwnReplica();
+      locator.setListener(() -> eventLoop.execute(metadataLog::subscribe));
+      metadataLog.subscribe();
+      runTick();
+    });
   }
 
-  public void close() {
-    eventLoop.execute(() -> {
+  /** Completes once the catalog is stored. */
+  public CompletableFuture<Void> close() {
+    return CompletableFuture.supplyAsync(() -> {
       closed = true;
-      updateController();
+      controllerHost.close();
       metadataLog.close();
-    });
+      return catalogFile.close();
+    }, eventLoop).thenCompose(stored -> stored);
   }
 
   /** Passes a request to the controller, if this node runs it. May be called from any thread. */
-  public void reserveSpace(LogRequest.ReserveSpace request, Responder responder) {
-    eventLoop.execute(() -> {
-      updateController();
-      Set<Integer> nodeIds = description.nodes().stream().map(NodeInfo::nodeId).collect(Collectors.toSet());
-      if (request.maxBytes() < 0 || request.maxBytes() > Budget.MAX_BYTES || !nodeIds.containsAll(request.voters())) {
-        responder.respond(Failure.of(ErrorCode.INVALID_ARGUMENT,
-            "maxBytes=" + request.maxBytes() + " is out of range, or a voter is not a node of the cluster"));
-      } else if (controller == null) {
-        responder.respond(findMetadataReplica().map(Replica::createNotLeaderFailure).orElse(Failure
-            .of(ErrorCode.REPLICA_UNAVAILABLE, "node " + description.nodeId() + " does not run the metadata log")));
-      } else {
-        controller.reserveSpace(request, responder);
-      }
-    });
+  public void submitControllerRequest(ControllerRequest request, Responder responder) {
+    respondWith(() -> controllerHost.handleRequest(request), responder);
   }
 
   /** May be called from any thread. */
   public void submitRequest(NodeRequest request, Responder responder) {
-    CompletableFuture.completedFuture(request).thenComposeAsync(this::handleRequest, eventLoop)
-        .whenComplete((response, error) -> responder.respond(error == null ? response : convertToFailure(error)));
+    respondWith(() -> handleRequest(request), responder);
   }
 
   /** Answers a request for a log of which this node has no replica. May be called from any thread. */
@@ -135,91 +147,75 @@ public final class MetadataService {
     eventLoop.execute(() -> responder.respond(metadataLog.getCatalog().isAbsent(logId)
         ? Failure.of(ErrorCode.UNKNOWN_LOG, "the log with id " + logId + " was deleted")
         : Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
-            "node " + description.nodeId() + " has no replica of the log with id " + logId)));
+            "node " + config.nodeId() + " has no replica of the log with id " + logId)));
   }
 
-  private void checkLeadership() {
-    updateController();
-    if (!closed) {
-      eventLoop.schedule(LEADERSHIP_CHECK_INTERVAL.toNanos(), this::checkLeadership);
-    }
-  }
-
-  /** Runs one controller for each term in which this node leads the metadata log. */
-  private void updateController() {
-    long term = findMetadataReplica().map(Replica::getRaft).filter(raft -> !closed && raft.getLeader() != null)
-        .map(RaftReplica::getTerm).orElse(0L);
-    if (controller != null && controller.getTerm() != term) {
-      controller.close();
-      controller = null;
-    }
-    if (controller == null && term > 0) {
-      controller = new BudgetController(term, replicas, replicas.getShard(LogDescriptor.METADATA_LOG_ID).client(),
-          metadataLog);
-    }
-  }
-
-  private Optional<Replica> findMetadataReplica() {
-    return Optional.ofNullable(replicas.findReplica(LogDescriptor.METADATA_LOG_ID))
-        .flatMap(LogReplica::getRunningReplica);
+  private void respondWith(Supplier<CompletableFuture<Response>> handler, Responder responder) {
+    CompletableFuture.supplyAsync(handler, eventLoop).thenCompose(response -> response)
+        .whenComplete((response, error) -> responder.respond(error == null ? response : convertToFailure(error)));
   }
 
   private CompletableFuture<Response> handleRequest(NodeRequest request) {
     return switch (request) {
       case NodeRequest.Ping _ -> CompletableFuture.completedFuture(Response.DONE);
-      case NodeRequest.DescribeCluster _ -> CompletableFuture.completedFuture(description);
-      case NodeRequest.ResolveLog resolve -> resolveLog(Names.requireValidName("log name", resolve.name()));
-      case NodeRequest.ListLogs _ -> metadataLog.readCurrentCatalog(BARRIER_TIMEOUT).thenApply(
-          catalog -> new Response.LogList(
-              catalog.getItems().stream().map(item -> locateLog(item.descriptor())).toList()));
-      case NodeRequest.CreateLog create -> administration.createLog(create).thenApply(this::locateLog);
+      case NodeRequest.DescribeCluster _ -> CompletableFuture.completedFuture(new Response.ClusterDescription(
+          config.clusterId(), config.nodeId(), nodeDirectory.listNodes(), processNonce, capacityBytes));
+      case NodeRequest.DescribeNode _ -> CompletableFuture.completedFuture(new Response.NodeDescription(
+          config.clusterId(), config.getOwnNode(), processNonce, capacityBytes, locator.getAdvertisedLocation(),
+          locator.getMembership()));
+      case NodeRequest.ResolveLog resolve -> logLookup.resolveLog(Names.requireValidName("log name", resolve.name()));
+      case NodeRequest.ListLogs list -> logLookup.listLogs(list);
+      case NodeRequest.CreateLog create -> administration.createLog(create).thenApply(logLookup::locateLog);
       case NodeRequest.DeleteLog delete -> administration.deleteLog(delete).thenApply(_ -> Response.DONE);
+      case NodeRequest.ListNodes list -> metadataLog.callController(list, LIST_NODES_TIMEOUT).exceptionally(
+          _ -> new Response.NodeList(0, NodeSummaries.summarizeCatalog(metadataLog.getCatalog())));
+      case NodeRequest.SetNodeState change -> metadataLog.callController(change, LogAdministration.STEP_TIMEOUT);
+      case NodeRequest.ListMoves list -> metadataLog.callController(list, LogAdministration.STEP_TIMEOUT);
+      case NodeRequest.ChangeReplicas change -> metadataLog.callController(change, LogAdministration.STEP_TIMEOUT);
     };
   }
 
-  /** Existing logs stay usable without the metadata log; only the claim that a log does not exist needs it. */
-  private CompletableFuture<Response> resolveLog(String name) {
-    if (name.equals(METADATA_LOG_NAME)) {
-      return CompletableFuture.completedFuture(locateLog(metadataDescriptor));
+  private void runTick() {
+    if (closed) {
+      return;
     }
-    return metadataLog.readCurrentCatalog(BARRIER_TIMEOUT).handle((_, error) -> {
-      Catalog catalog = metadataLog.getCatalog();
-      Optional<LogDescriptor> descriptor = Stream
-          .concat(catalog.findByName(name).map(Catalog.Item::descriptor).stream(),
-              storedLogs.stream().filter(log -> log.name().equals(name) && !catalog.isAbsent(log.logId())))
-          .max(Comparator.comparingLong(LogDescriptor::logId));
-      if (descriptor.isPresent()) {
-        return locateLog(descriptor.get());
-      }
-      return error != null
-          ? convertToFailure(error)
-          : Failure.of(ErrorCode.UNKNOWN_LOG,
-              "log '" + name + "' does not exist; see 'log list', or create it with 'log create " + name + "'");
-    });
-  }
-
-  private Response.LogLocation locateLog(LogDescriptor descriptor) {
-    LogReplica replica = replicas.findReplica(descriptor.logId());
-    return new Response.LogLocation(descriptor.logId(), descriptor.name(),
-        description.nodes().stream().filter(node -> descriptor.voters().contains(node.nodeId())).toList(),
-        replica == null ? 0 : replica.getLeaderId());
-  }
-
-  private void reconcileReplica(long logId) {
-    Optional<Catalog.Item> item = metadataLog.getCatalog().findById(logId);
-    if (controller != null && item.isPresent()) {
-      controller.trackLog(item.get().descriptor());
-    }
-    if (item.isEmpty()) {
-      replicas.deleteReplica(logId);
-    } else if (item.get().descriptor().voters().contains(description.nodeId())) {
-      replicas.startReplica(item.get().descriptor(),
-          item.get().creation().foundingNonces().contains(description.processNonce()));
+    eventLoop.schedule(TICK_INTERVAL.toNanos(), this::runTick);
+    locator.queryIfDue(!metadataLog.isCurrent());
+    controllerHost.onTick();
+    logReporter.reportChanges();
+    if (metadataLog.isCurrent()) {
+      nodeReporter.reportTransitions();
     }
   }
 
-  /** Creating and deleting are idempotent, so a step that found no majority is reported as retriable. */
-  private static Failure convertToFailure(Throwable error) {
+  private void applyChanges(Catalog.Changes changes) {
+    Catalog catalog = metadataLog.getCatalog();
+    boolean hasNewAddress = false;
+    for (int nodeId : changes.nodeIds()) {
+      hasNewAddress |= catalog.findNode(nodeId).map(this::updateDirectory).orElse(false);
+      nodeReporter.onNodesChanged();
+    }
+    if (changes.logIds().contains(LogDescriptor.METADATA_LOG_ID)) {
+      catalog.findById(LogDescriptor.METADATA_LOG_ID).ifPresent(locator::acceptEntry);
+    }
+    reconciler.reconcileChanges(changes);
+    controllerHost.onCatalogChanged(changes);
+    catalogFile.scheduleWrite(hasNewAddress);
+  }
+
+  /** Returns whether the node's address is new. */
+  private boolean updateDirectory(NodeEntry entry) {
+    if (entry.state() == NodeState.REMOVED) {
+      nodeDirectory.removeNode(entry.getNodeId());
+      return false;
+    }
+    Optional<Address> previous = nodeDirectory.findNode(entry.getNodeId()).map(NodeInfo::address);
+    nodeDirectory.putNode(entry.node());
+    return !previous.equals(Optional.of(entry.node().address()));
+  }
+
+  /** Every change of the catalog is idempotent, so a step that found no majority is reported as retriable. */
+  static Failure convertToFailure(Throwable error) {
     Throwable cause = error instanceof CompletionException ? Objects.requireNonNull(error.getCause()) : error;
     return switch (cause) {
       case IllegalArgumentException e -> Failure.of(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));

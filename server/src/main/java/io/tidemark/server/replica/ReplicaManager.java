@@ -2,6 +2,7 @@ package io.tidemark.server.replica;
 
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
@@ -12,9 +13,13 @@ import io.tidemark.storage.DataDirectory;
 import io.tidemark.transport.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,6 +39,8 @@ public final class ReplicaManager {
   private final DataDirectory dataDirectory;
   private final List<Shard> shards;
   private final Map<Long, LogReplica> replicas = new ConcurrentHashMap<>();
+  private final Map<Shard, Map<Long, LogReplica>> replicasByShard = new HashMap<>();
+  private final Map<Long, String> logNames = new ConcurrentHashMap<>();
   private final Set<Long> deletedLogIds = new HashSet<>();
   private boolean stopped;
 
@@ -43,6 +50,7 @@ public final class ReplicaManager {
     this.environment = environment;
     this.dataDirectory = dataDirectory;
     this.shards = shards;
+    shards.forEach(shard -> replicasByShard.put(shard, new ConcurrentHashMap<>()));
   }
 
   public NodeConfig getConfig() {
@@ -75,6 +83,20 @@ public final class ReplicaManager {
     return List.copyOf(replicas.values());
   }
 
+  public List<Shard> getShards() {
+    return shards;
+  }
+
+  /** Returns the replicas that a shard owns, by log id, as a view that follows later changes. */
+  public Map<Long, LogReplica> getReplicasOf(Shard shard) {
+    return Collections.unmodifiableMap(Objects.requireNonNull(replicasByShard.get(shard)));
+  }
+
+  /** Returns the name of a log of which this node has a replica. */
+  public Optional<String> findLogName(long logId) {
+    return Optional.ofNullable(logNames.get(logId));
+  }
+
   public @Nullable LogReplica findReplica(long logId) {
     return replicas.get(logId);
   }
@@ -91,9 +113,12 @@ public final class ReplicaManager {
    * @param founding whether the log was created for this process, so that an empty replica has lost nothing
    */
   public synchronized void startReplica(LogDescriptor descriptor, boolean founding) {
-    if (!stopped && !replicas.containsKey(descriptor.logId())) {
+    if (!stopped && !replicas.containsKey(descriptor.logId()) && !deletedLogIds.contains(descriptor.logId())
+        && !dataDirectory.isRetired(descriptor)) {
       LogReplica replica = new LogReplica(config, environment, dataDirectory, getShard(descriptor.logId()), descriptor);
+      logNames.put(descriptor.logId(), descriptor.name());
       replicas.put(descriptor.logId(), replica);
+      Objects.requireNonNull(replicasByShard.get(getShard(descriptor.logId()))).put(descriptor.logId(), replica);
       replica.start(founding);
     }
   }
@@ -103,7 +128,7 @@ public final class ReplicaManager {
     if (stopped || !deletedLogIds.add(logId)) {
       return;
     }
-    LogReplica replica = replicas.remove(logId);
+    LogReplica replica = removeReplica(logId);
     CompletableFuture<Void> closed = replica == null ? CompletableFuture.completedFuture(null) : replica.stop();
     closed.thenRunAsync(() -> {
       try {
@@ -112,6 +137,7 @@ public final class ReplicaManager {
           LOGGER.info("removing the files of the deleted log with id {}", logId);
         }
         dataDirectory.deleteReplica(logId);
+        dataDirectory.deleteTombstone(logId);
       } catch (IOException | UncheckedIOException e) {
         LOGGER.warn("cannot remove the files of the deleted log with id {} until the next start: {}", logId,
             e.toString());
@@ -119,8 +145,49 @@ public final class ReplicaManager {
     }, environment.storage().maintenanceExecutor());
   }
 
+  /**
+   * Stops the replica of a log that has moved away and replaces its files by a tombstone. The caller starts no replica
+   * of the log until the result has completed, which it always does normally.
+   *
+   * @param removal a committed membership without this node
+   */
+  public synchronized CompletableFuture<?> retireReplica(long logId, Membership removal) {
+    if (stopped) {
+      return CompletableFuture.completedFuture(null);
+    }
+    LogReplica replica = replicas.get(logId);
+    CompletableFuture<Boolean> retired = replica != null
+        ? replica.retire(removal)
+        : CompletableFuture.supplyAsync(() -> retireFiles(logId, removal), environment.storage().maintenanceExecutor());
+    return retired.exceptionally(error -> {
+      LOGGER.warn("cannot remove the files of the moved log with id {} until the next start: {}", logId,
+          error.toString());
+      return true;
+    }).thenAccept(isStopped -> {
+      if (isStopped) {
+        removeReplica(logId);
+      }
+    });
+  }
+
   public synchronized CompletableFuture<Void> stopAll() {
     stopped = true;
     return CompletableFuture.allOf(replicas.values().stream().map(LogReplica::stop).toArray(CompletableFuture[]::new));
+  }
+
+  /** Damaged files may exist without a replica. */
+  private boolean retireFiles(long logId, Membership removal) {
+    try {
+      dataDirectory.retireReplica(logId, removal);
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private @Nullable LogReplica removeReplica(long logId) {
+    logNames.remove(logId);
+    Objects.requireNonNull(replicasByShard.get(getShard(logId))).remove(logId);
+    return replicas.remove(logId);
   }
 }

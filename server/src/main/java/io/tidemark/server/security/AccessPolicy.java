@@ -35,11 +35,20 @@ final class AccessPolicy {
   private long nextOffset;
   private int grantCount;
 
-  synchronized void restoreImage(Image image) {
+  /** Replaces the policy, and returns true, if {@code image} is newer. A right that both have never lapses. */
+  synchronized boolean restoreImage(Image image) {
+    if (image.nextOffset() <= nextOffset) {
+      return false;
+    }
     nextOffset = image.nextOffset();
+    Set<Grant> keptGrants = Set.copyOf(image.grants());
+    createImage().grants().stream().filter(grant -> !keptGrants.contains(grant)).forEach(this::removeGrant);
+    tokens.values().retainAll(Set.copyOf(image.tokens()));
+    recentRequests.clear();
     image.grants().forEach(this::addGrant);
     image.tokens().forEach(token -> tokens.put(token.info().tokenId(), token));
     recentRequests.addAll(image.recentRequests());
+    return true;
   }
 
   synchronized Image createImage() {

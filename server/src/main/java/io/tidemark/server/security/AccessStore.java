@@ -1,6 +1,7 @@
 package io.tidemark.server.security;
 
 import io.tidemark.protocol.Tokens;
+import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.storage.StorageContext;
 import io.tidemark.storage.ValueFile;
@@ -54,6 +55,16 @@ public final class AccessStore {
       modified = false;
       executor.execute(this::writeFile);
     }
+  }
+
+  /** Returns the grants and tokens for a snapshot of the metadata log. */
+  public byte[] encodePolicy() {
+    return Codec.of(AccessPolicy.Image.class).encode(policy.createImage());
+  }
+
+  /** Takes over the result of {@link #encodePolicy}, unless this copy is newer. */
+  public synchronized void restorePolicy(byte[] encoded) {
+    modified |= policy.restoreImage(Codec.of(AccessPolicy.Image.class).decode(encoded));
   }
 
   /** Returns false while a node without a stored copy replays the log, whose old records grant revoked rights. */

@@ -57,9 +57,14 @@ public final class Permissions {
     return switch (message) {
       case LogRequest request -> forRequest(request, logName);
       case NodeRequest.DeleteLog _ -> Permission.of(Right.ADMIN, logName);
+      case NodeRequest.ChangeReplicas _ -> Permission.CLUSTER_ADMIN;
+      case NodeRequest.SetNodeState _ -> Permission.CLUSTER_ADMIN;
+      case NodeRequest.ListMoves _ -> Permission.CLUSTER_ADMIN;
+      case NodeRequest.ListNodes _ -> Permission.AUTHENTICATED;
       case NodeRequest.Ping _ -> Permission.AUTHENTICATED;
       case NodeRequest.DescribeCluster _ -> Permission.AUTHENTICATED;
-      case NodeRequest.ListLogs _ -> Permission.AUTHENTICATED;
+      // The list of a node's replicas decides whether it may stop, so it must not be a filtered one.
+      case NodeRequest.ListLogs list -> list.nodeId() == 0 ? Permission.AUTHENTICATED : Permission.CLUSTER_ADMIN;
       case NodeRequest.ResolveLog resolve -> new Permission.Describe(resolve.name());
       case NodeRequest.CreateLog create -> Permission.of(Right.ADMIN, create.name());
       case AccessRequest.ListAccess _ -> Permission.AUTHENTICATED;

@@ -137,7 +137,8 @@ final class RequestGuard implements ConnectionListener {
   private void listVisibleLogs(NodeRequest.ListLogs request, Responder responder) {
     metadata.submitRequest(request, (response, _) -> responder.respond(response instanceof Response.LogList list
         ? new Response.LogList(list.logs().stream()
-            .filter(log -> security.checkAccess(identity, new Permission.Describe(log.name())).isEmpty()).toList())
+            .filter(log -> security.checkAccess(identity, new Permission.Describe(log.name())).isEmpty()).toList(),
+            list.nextLogId())
         : response));
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.server.shard;
 
+import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.config.NodeConfig;
 import java.util.Collection;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 
 /**
  * The members of the cluster as far as this node knows them, and the addresses at which it reaches them. It starts with
@@ -14,10 +16,12 @@ import java.util.concurrent.ConcurrentSkipListMap;
  */
 public final class NodeDirectory {
   private final NodeConfig config;
+  private final Map<Integer, Address> founderAddresses;
   private final Map<Integer, NodeInfo> nodesById = new ConcurrentSkipListMap<>();
 
   public NodeDirectory(NodeConfig config) {
     this.config = config;
+    founderAddresses = config.nodes().stream().collect(Collectors.toMap(NodeInfo::nodeId, NodeInfo::address));
     config.nodes().forEach(this::putNode);
     nodesById.put(config.nodeId(), config.getOwnNode());
   }
@@ -47,10 +51,13 @@ public final class NodeDirectory {
     return nodeIds.stream().flatMap(nodeId -> findDialedNode(nodeId).stream()).toList();
   }
 
-  /** Adds or updates a member. This node's own entry always comes from its configuration. */
+  /**
+   * Adds or updates a member. This node's own entry and the founders' addresses always come from the configuration, so
+   * that a cluster whose addresses have all changed can still reach the metadata log.
+   */
   public void putNode(NodeInfo node) {
     if (node.nodeId() != config.nodeId()) {
-      nodesById.put(node.nodeId(), node);
+      nodesById.put(node.nodeId(), node.withAddress(founderAddresses.getOrDefault(node.nodeId(), node.address())));
     }
   }
 

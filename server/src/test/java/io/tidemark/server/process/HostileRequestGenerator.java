@@ -109,7 +109,7 @@ final class HostileRequestGenerator extends MessageGenerator {
     if (type == Map.class && isPlausible) {
       return Map.of(chooseElement(List.copyOf(LogSettings.DEFAULTS.toMap().keySet())), chooseElement(SETTING_VALUES));
     }
-    if (type == List.class && isPlausible) {
+    if (component.getGenericType().getTypeName().equals("java.util.List<java.lang.Integer>") && isPlausible) {
       return Collections.nCopies(random.nextInt(3), 1);
     }
     return super.generateComponent(component);

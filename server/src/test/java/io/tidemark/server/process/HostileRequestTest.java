@@ -162,7 +162,7 @@ class HostileRequestTest {
   }
 
   private static boolean mayWaitForSpace(Message request) {
-    return request instanceof LogRequest.ReserveSpace || request instanceof NodeRequest.CreateLog;
+    return request instanceof LogRequest.CallController || request instanceof NodeRequest.CreateLog;
   }
 
   private void sendRequests(Socket socket, HostileRequestGenerator generator) throws IOException {

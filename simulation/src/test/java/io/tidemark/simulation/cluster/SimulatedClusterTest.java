@@ -76,7 +76,8 @@ class SimulatedClusterTest {
     CompletableFuture<Response.LogLocation> creation = cluster.getClient().getAsyncClient().createLog("second",
         Map.of(), Duration.ofSeconds(30));
     CommittedLog metadataLog = cluster.getCommittedLog(LogDescriptor.METADATA_LOG_ID);
-    cluster.runUntil("the record of the log", () -> metadataLog.getCommitOffset() == 2, Duration.ofSeconds(10));
+    long offset = metadataLog.getCommitOffset();
+    cluster.runUntil("the record of the log", () -> metadataLog.getCommitOffset() > offset, Duration.ofSeconds(10));
     for (SimulatedNode node : cluster.getNodes()) {
       node.losePower();
       node.resumeDisk();

@@ -109,7 +109,8 @@ class CorruptionTest extends Scenario {
     cluster.runFor(OBSERVATION_TIME);
     nodeE.stallReads();
     damageFile(nodeE, listFiles(nodeE, ".segment").getLast());
-    filter.removePartition();
+    // A follower wakes a sleeping leader with its pre-vote, so those must pass again too.
+    filter.removeAllRules();
     updateSettings(Map.of("snapshots-per-kind", "1"));
     deleteExistingEntries();
     cluster.runFor(OBSERVATION_TIME);

@@ -13,6 +13,7 @@ import io.tidemark.protocol.message.LogRequest;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MalformedInputTest extends LoopbackTest {
@@ -49,7 +50,7 @@ class MalformedInputTest extends LoopbackTest {
   void refusesAMessageOfManySmallElementsAndKeepsTheConnection() throws Exception {
     ByteBuf oversized = Unpooled.buffer();
     FrameCodec.writeFrameStart(oversized, 9,
-        new LogRequest.ReserveSpace(0, "orders", Collections.nCopies(1_000_000, 1), 0), 0);
+        new LogRequest.ChangeMembership(1, 1, Collections.nCopies(1_000_000, 1), List.of()), 0);
     try (Socket socket = fixture.connectSocket()) {
       oversized.readBytes(socket.getOutputStream(), oversized.readableBytes());
       socket.getOutputStream().write(TestFrames.encodeFrame(1, 10));

@@ -1,0 +1,34 @@
+package io.tidemark.api;
+
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeState;
+import io.tidemark.protocol.model.NodeSummary;
+
+/** The JSON form of nodes and moves. */
+public final class ClusterResults {
+  private ClusterResults() {}
+
+  /** {@code controllerId} is 0 if no controller answered; the figures that only it has are then null. */
+  public static JsonObject convertNode(NodeSummary summary, int controllerId) {
+    boolean confirmed = controllerId != 0;
+    return JsonObject.fromRecord(summary.node()).put("state", summary.state())
+        .put("up", summary.state() == NodeState.REMOVED ? null : summary.isUp())
+        .put("down_since_millis", summary.isUp() ? null : summary.downSinceMillis())
+        .put("repair_at_millis", summary.repairAtMillis() == 0 ? null : summary.repairAtMillis())
+        .put("capacity_bytes", summary.capacityBytes()).put("used_bytes", confirmed ? summary.usedBytes() : null)
+        .put("replica_count", summary.replicaCount()).put("leader_count", confirmed ? summary.leaderCount() : null)
+        .put("leader_bytes_per_second", confirmed ? summary.leaderBytesPerSecond() : null)
+        .put("metadata_voter", summary.metadataVoter()).put("controller", summary.node().nodeId() == controllerId)
+        .put("confirmed", confirmed);
+  }
+
+  public static JsonObject convertMoves(Response.MoveList list) {
+    return JsonObject.fromRecord(list).put("blocked_by", list.blockedBy().isEmpty() ? null : list.blockedBy());
+  }
+
+  /** Returns where a log is or is moving to. */
+  public static JsonObject convertPlacement(Response.LogLocation location, boolean finished) {
+    return Results.convertLocation(location).put("read_replica_ids", location.readReplicaIds()).put("finished",
+        finished);
+  }
+}

@@ -1,0 +1,126 @@
+package io.tidemark.client;
+
+import io.tidemark.client.internal.LogStatusQuery;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.ReplicaStatus;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Judges nodes by what the replicas of their logs report now. The controller's view would be too old for that. */
+final class NodeChecks {
+  /** A replica is current if within this time it flushes what was committed at the start. */
+  private static final Duration CATCH_UP_TIME = Duration.ofMillis(400);
+
+  /** The reports of one log's replicas. */
+  private record Sample(Response.LogLocation log, List<LogStatus.Replica> replicas) {
+    Stream<ReplicaStatus> streamReports() {
+      return replicas.stream().flatMap(replica -> replica.status().stream());
+    }
+
+    long getCommitOffset() {
+      return streamReports().mapToLong(ReplicaStatus::commitOffset).max().orElse(0);
+    }
+
+    Optional<Membership> findNewestMembership() {
+      return streamReports().map(status -> status.membership().membership())
+          .max(Comparator.comparingLong(Membership::index));
+    }
+
+    /** Returns why the node's replica cannot be relied on, or an empty string. */
+    String describeReplica(int nodeId, long requiredOffset) {
+      Optional<LogStatus.Replica> replica = replicas.stream().filter(next -> next.node().nodeId() == nodeId).findAny();
+      ReplicaStatus status = replica.flatMap(LogStatus.Replica::status).orElse(null);
+      if (status == null) {
+        return "node " + nodeId + " gives no report (" + replica.map(LogStatus.Replica::problem).orElse("") + ")";
+      }
+      if (status.state() != ReplicaStatus.State.ACTIVE && status.state() != ReplicaStatus.State.READ_REPLICA
+          || !status.waitingFor().isEmpty()) {
+        return "node " + nodeId + " is " + status.state().name().toLowerCase(Locale.ROOT)
+            + (status.waitingFor().isEmpty() ? "" : " (" + status.waitingFor() + ")");
+      }
+      return status.durableOffset() >= requiredOffset
+          ? ""
+          : "node " + nodeId + " is " + (requiredOffset - status.durableOffset()) + " records behind";
+    }
+  }
+
+  private final BlockingClient client;
+
+  NodeChecks(BlockingClient client) {
+    this.client = client;
+  }
+
+  List<String> listLedLogs(int nodeId) {
+    return sampleLogs(client.listLogs(nodeId)).stream()
+        .filter(sample -> sample.streamReports().anyMatch(own -> own.nodeId() == nodeId && own.leaderId() == nodeId))
+        .map(sample -> sample.log().name()).toList();
+  }
+
+  List<LogProblem> checkStop(Set<Integer> nodeIds) {
+    Map<Long, Response.LogLocation> logs = new LinkedHashMap<>();
+    nodeIds.forEach(nodeId -> client.listLogs(nodeId).stream().filter(log -> !log.readReplicaIds().contains(nodeId))
+        .forEach(log -> logs.put(log.logId(), log)));
+    return findProblems(List.copyOf(logs.values()), (sample, offset) -> describeQuorum(sample, offset, nodeIds));
+  }
+
+  List<LogProblem> checkReadiness(int nodeId) {
+    return findProblems(client.listLogs(nodeId), (sample, offset) -> {
+      // A node does not have to finish copying a log that is only moving to it.
+      boolean isMember = sample.findNewestMembership().map(membership -> membership.getRole(nodeId))
+          .map(role -> role == Membership.Role.VOTER || role == Membership.Role.READ_REPLICA).orElse(true);
+      return isMember ? sample.describeReplica(nodeId, offset) : "";
+    });
+  }
+
+  /** During a move, the target's voters need a majority too, since the log may switch to them at any moment. */
+  private static String describeQuorum(Sample sample, long requiredOffset, Set<Integer> stoppingIds) {
+    Membership membership = sample.findNewestMembership().orElse(null);
+    if (membership == null) {
+      return "no replica answers";
+    }
+    for (List<Integer> voters : List.of(membership.voters(), membership.targetVoters())) {
+      List<Integer> remaining = voters.stream().filter(nodeId -> !stoppingIds.contains(nodeId)).toList();
+      List<String> problems = remaining.stream().map(nodeId -> sample.describeReplica(nodeId, requiredOffset))
+          .filter(problem -> !problem.isEmpty()).toList();
+      int currentCount = remaining.size() - problems.size();
+      if (remaining.size() < voters.size() && currentCount <= voters.size() / 2) {
+        return "only " + currentCount + " of the voters " + voters + " would be left"
+            + (problems.isEmpty() ? "" : ": " + String.join("; ", problems));
+      }
+    }
+    return "";
+  }
+
+  /** Under load some replica is always an instant behind, so a log that fails is judged again a little later. */
+  private List<LogProblem> findProblems(List<Response.LogLocation> logs, BiFunction<Sample, Long, String> describe) {
+    List<Sample> suspects = sampleLogs(logs).stream()
+        .filter(sample -> !describe.apply(sample, sample.getCommitOffset()).isEmpty()).toList();
+    if (suspects.isEmpty()) {
+      return List.of();
+    }
+    client.await(new CompletableFuture<Boolean>().completeOnTimeout(true, CATCH_UP_TIME.toMillis(),
+        TimeUnit.MILLISECONDS));
+    List<Sample> later = sampleLogs(suspects.stream().map(Sample::log).toList());
+    return IntStream.range(0, later.size())
+        .mapToObj(index -> new LogProblem(later.get(index).log().name(),
+            describe.apply(later.get(index), suspects.get(index).getCommitOffset())))
+        .filter(problem -> !problem.problem().isEmpty()).toList();
+  }
+
+  private List<Sample> sampleLogs(List<Response.LogLocation> logs) {
+    return client.awaitAll(logs,
+        log -> LogStatusQuery.describeReplicas(client.async, log).thenApply(replicas -> new Sample(log, replicas)));
+  }
+}

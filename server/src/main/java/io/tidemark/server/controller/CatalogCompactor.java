@@ -1,0 +1,71 @@
+package io.tidemark.server.controller;
+
+import io.tidemark.client.internal.SnapshotUpload;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.server.metadata.MetadataSnapshot;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Bounds the metadata log with the product's own means: it publishes the catalog as a stored snapshot, and cuts the log
+ * at the snapshot before that one, so that no node that follows closely falls below the floor.
+ */
+final class CatalogCompactor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogCompactor.class);
+  private static final String SNAPSHOT_KIND = "catalog";
+  /** A snapshot follows this many records, or as many as the catalog has entries: constant work per record. */
+  private static final int MIN_RECORD_COUNT = 1_000;
+  private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final ControllerContext context;
+  /** The offset of the newest snapshot, once it has been asked for. */
+  private long snapshotOffset;
+  private boolean running;
+
+  CatalogCompactor(ControllerContext context) {
+    this.context = context;
+  }
+
+  void onTick() {
+    if (running || !isSnapshotDue()) {
+      return;
+    }
+    running = true;
+    Response.LogLocation location = context.metadataLog.getLocation();
+    context.onResponse(context.client.queryLog(location, new Query.ListSnapshots(), ControllerContext.CALL_TIMEOUT)
+        .thenCompose(response -> {
+          snapshotOffset = ((Response.SnapshotList) response).snapshots().stream().mapToLong(SnapshotInfo::offset).max()
+              .orElse(0);
+          return isSnapshotDue() ? publishAndTrim(location) : CompletableFuture.completedFuture(Response.DONE);
+        }), response -> {
+          if (response instanceof Failure failure) {
+            LOGGER.warn("cannot compact the metadata log, retrying: {}", failure.message());
+          }
+          context.scheduleTask(response instanceof Failure ? RETRY_DELAY_NANOS : 0, () -> running = false);
+        });
+  }
+
+  private boolean isSnapshotDue() {
+    return context.catalog.getNextOffset() - snapshotOffset >= Math.max(MIN_RECORD_COUNT,
+        context.catalog.getEntryCount());
+  }
+
+  private CompletableFuture<Response> publishAndTrim(Response.LogLocation location) {
+    long previousOffset = snapshotOffset;
+    byte[] content = MetadataSnapshot.CODEC.encode(context.metadataLog.createSnapshot());
+    var begin = new Command.BeginSnapshot(context.catalog.getNextOffset(), SNAPSHOT_KIND, content.length);
+    return new SnapshotUpload(context.client, location, begin,
+        (position, chunk) -> System.arraycopy(content, (int) position, chunk, 0, chunk.length), context.eventLoop)
+        .start().thenCompose(snapshot -> {
+          snapshotOffset = snapshot.offset();
+          return context.client.commitCommand(location, new Command.Trim(previousOffset),
+              ControllerContext.CALL_TIMEOUT);
+        });
+  }
+}

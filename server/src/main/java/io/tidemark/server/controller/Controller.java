@@ -1,0 +1,119 @@
+package io.tidemark.server.controller;
+
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.message.ControllerRequest;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.server.metadata.Catalog;
+import io.tidemark.server.metadata.CatalogRecord;
+import io.tidemark.server.metadata.LogEntry;
+import io.tidemark.server.metadata.MetadataLocator;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of the controller: passes requests, changes of the catalog and time to its parts. */
+final class Controller {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
+
+  private final ControllerContext context;
+  private final NodeRegistry nodes;
+  private final TrackedLogs logs;
+  private final BudgetController budgets;
+  private final LogCreator creator;
+  private final MoveScheduler moves;
+  private final LeaderBalancer leaders;
+  private final CatalogCompactor compactor;
+  private final OperatorRequests operatorRequests;
+
+  /** The catalog must include this controller's first record, whose offset plus 1 is {@code epoch}. */
+  Controller(ControllerContext context, long epoch) {
+    this.context = context;
+    nodes = new NodeRegistry(context);
+    logs = new TrackedLogs(context);
+    budgets = new BudgetController(context, logs, epoch);
+    creator = new LogCreator(context, nodes, budgets);
+    moves = new MoveScheduler(context, logs);
+    leaders = new LeaderBalancer(context, logs);
+    compactor = new CatalogCompactor(context);
+    operatorRequests = new OperatorRequests(context, nodes, logs, moves);
+    nodes.setListener(() -> {
+      moves.onNodesChanged();
+      leaders.markOutdated();
+      budgets.requestDivision();
+    });
+    context.catalog.getLogs().forEach(log -> trackLog(log.getLogId(), true));
+    if (context.catalog.findById(LogDescriptor.METADATA_LOG_ID).isEmpty()) {
+      nodes.addFounders();
+      context.appendRecord(
+          new CatalogRecord.ClusterFounded(MetadataLocator.describeMetadataLog(context.config.nodes()).voters()));
+    }
+    LOGGER.info("node {} runs the controller for {} nodes and {} logs", context.config.nodeId(),
+        context.layout.getMemberCount(), logs.getAll().size());
+  }
+
+  CompletableFuture<Response> handleRequest(ControllerRequest request) {
+    if (context.isClosed()) {
+      throw ControllerContext.createClosedException();
+    }
+    return switch (request) {
+      case ControllerRequest.RegisterNode register -> nodes.registerNode(register.node()).thenApply(_ -> Response.DONE);
+      case ControllerRequest.ReportSilentNode report -> nodes.probeNode(report.nodeId()).thenApply(_ -> Response.DONE);
+      case ControllerRequest.ReportLogs report -> context.metadataLog
+          .awaitOffset(report.catalogOffset(), ControllerContext.CALL_TIMEOUT).thenApply(_ -> recordReports(report));
+      case NodeRequest.CreateLog create -> creator.createLog(create).thenApply(this::locateLog);
+      case NodeRequest.ListNodes _ -> CompletableFuture.completedFuture(operatorRequests.listNodes());
+      case NodeRequest.SetNodeState change -> operatorRequests.setNodeState(change).thenApply(_ -> Response.DONE);
+      case NodeRequest.ListMoves _ -> CompletableFuture.completedFuture(moves.listMoves());
+      case NodeRequest.ChangeReplicas change -> operatorRequests.changeReplicas(change).thenApply(this::locateLog);
+    };
+  }
+
+  void onCatalogChanged(Catalog.Changes changes) {
+    changes.logIds().forEach(logId -> trackLog(logId, false));
+    if (!changes.logIds().isEmpty()) {
+      budgets.requestDivision();
+    }
+  }
+
+  void onTick() {
+    nodes.onTick();
+    budgets.onTick();
+    moves.onTick();
+    leaders.onTick();
+    compactor.onTick();
+  }
+
+  void close() {
+    budgets.close();
+  }
+
+  private void trackLog(long logId, boolean isInherited) {
+    Optional<LogEntry> entry = context.catalog.findById(logId);
+    if (entry.isEmpty()) {
+      logs.removeLog(logId);
+    } else {
+      logs.putLog(entry.get());
+    }
+    moves.onLogChanged(logId, isInherited);
+  }
+
+  private Response recordReports(ControllerRequest.ReportLogs request) {
+    context.runGuarded(() -> {
+      for (ControllerRequest.LogReport report : request.reports()) {
+        logs.findLog(report.logId()).ifPresent(log -> {
+          log.recordLeader(request.leaderId(), report.term());
+          logs.recordUsage(log, report.usage());
+        });
+      }
+      budgets.requestDivision();
+      leaders.markOutdated();
+    });
+    return Response.DONE;
+  }
+
+  private Response locateLog(LogEntry log) {
+    return log.toLocation(context.nodeDirectory::listNodes, 0);
+  }
+}

@@ -1,0 +1,123 @@
+package io.tidemark.server.controller;
+
+import io.tidemark.client.TidemarkException;
+import io.tidemark.core.placement.CopysetPlacement;
+import io.tidemark.core.placement.PlacedLog;
+import io.tidemark.core.retention.Budget;
+import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.server.metadata.CatalogRecord;
+import io.tidemark.server.metadata.LogEntry;
+import io.tidemark.server.metadata.MetadataLocator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Places new logs, reserves their space and records them. Any number of creations may be under way. */
+public final class LogCreator {
+  /** A probe that finds a chosen node down marks it so, and the next choice avoids it. */
+  private static final int MAX_PLACEMENT_ATTEMPTS = 3;
+
+  private record Creation(long token, CompletableFuture<LogEntry> result) {}
+
+  private final ControllerContext context;
+  private final NodeRegistry nodes;
+  private final BudgetController budgets;
+  private final Map<String, Creation> creationsByName = new HashMap<>();
+  /** Until it has an id, a log is in the layout under a negative number, so that the next choice counts it. */
+  private long lastProvisionalId;
+
+  LogCreator(ControllerContext context, NodeRegistry nodes, BudgetController budgets) {
+    this.context = context;
+    this.nodes = nodes;
+    this.budgets = budgets;
+  }
+
+  /** Returns the settings of the log, or throws {@link IllegalArgumentException} if the request is invalid. */
+  public static LogSettings parseSettings(NodeRequest.CreateLog request) {
+    if (Names.requireValidName("log name", request.name()).equals(MetadataLocator.METADATA_LOG_NAME)) {
+      throw new IllegalArgumentException("log name '" + request.name() + "' is reserved; choose another");
+    }
+    LogSettings settings = LogSettings.DEFAULTS.withChanges(request.settings());
+    if (settings.maxBytes() > Budget.MAX_BYTES) {
+      throw new IllegalArgumentException("max-bytes=" + settings.maxBytes() + " exceeds " + Budget.MAX_BYTES);
+    }
+    return settings;
+  }
+
+  CompletableFuture<LogEntry> createLog(NodeRequest.CreateLog request) {
+    LogSettings settings = parseSettings(request);
+    Creation running = creationsByName.get(request.name());
+    if (running != null) {
+      return running.token() == request.token()
+          ? running.result()
+          : running.result().handle((_, _) -> request).thenCompose(this::createLog);
+    }
+    if (context.catalog.findByName(request.name()).isPresent()) {
+      // Any node may have recorded a deletion that this catalog has yet to see.
+      return context.metadataLog.readCurrentCatalog(ControllerContext.CALL_TIMEOUT)
+          .thenCompose(catalog -> catalog.findByName(request.name()).isPresent()
+              ? CompletableFuture.completedFuture(getOwnLog(request))
+              : createLog(request));
+    }
+    Creation creation = new Creation(request.token(), new CompletableFuture<>());
+    creationsByName.put(request.name(), creation);
+    long provisionalId = --lastProvisionalId;
+    CompletableFuture.completedFuture(1).thenCompose(attempt -> placeLog(request, settings, provisionalId, attempt))
+        .thenApply(_ -> getOwnLog(request)).whenComplete((log, error) -> {
+          creationsByName.remove(request.name());
+          context.layout.removeLog(provisionalId);
+          budgets.releaseSpace(request.name());
+          if (error == null) {
+            creation.result().complete(log);
+          } else {
+            creation.result().completeExceptionally(error);
+          }
+        });
+    return creation.result();
+  }
+
+  private CompletableFuture<Long> placeLog(NodeRequest.CreateLog request, LogSettings settings, long provisionalId,
+      int attempt) {
+    context.layout.removeLog(provisionalId);
+    long requiredBytes = SpaceDivision.computeRequiredBytes(settings.maxBytes(), 0);
+    List<Integer> voters = CopysetPlacement.chooseVoters(context.layout, requiredBytes, request.token());
+    context.layout.putLog(new PlacedLog(provisionalId, voters, settings.maxBytes(), requiredBytes));
+    long expectedCount = voters.stream().filter(nodeId -> context.layout.getNode(nodeId).getNode().up()).count();
+    List<CompletableFuture<Optional<Response.NodeDescription>>> probes = voters.stream().map(nodes::probeNode).toList();
+    return CompletableFuture.allOf(probes.toArray(CompletableFuture[]::new)).thenCompose(_ -> {
+      List<Long> nonces = probes.stream().flatMap(probe -> probe.join().stream())
+          .map(Response.NodeDescription::processNonce).toList();
+      if (context.isClosed()) {
+        throw ControllerContext.createClosedException();
+      }
+      if (nonces.size() < expectedCount && attempt < MAX_PLACEMENT_ATTEMPTS
+          && voters.size() < context.layout.getMemberCount()) {
+        return placeLog(request, settings, provisionalId, attempt + 1);
+      }
+      if (nonces.size() <= voters.size() / 2) {
+        throw TidemarkException.of(ErrorCode.OVERLOADED, "only " + nonces.size() + " of the nodes " + voters
+            + " that would hold log '" + request.name() + "' answer");
+      }
+      return budgets.reserveSpace(request.name(), voters, settings.maxBytes())
+          .thenCompose(budgetBytes -> context.appendRecord(
+              new CatalogRecord.LogCreated(request.name(), request.token(), voters, nonces, settings, budgetBytes)));
+    });
+  }
+
+  private LogEntry getOwnLog(NodeRequest.CreateLog request) {
+    LogEntry log = context.catalog.findByName(request.name()).orElseThrow(
+        () -> TidemarkException.of(ErrorCode.UNKNOWN_LOG, "log '" + request.name() + "' was deleted at once"));
+    if (log.token() != request.token()) {
+      throw TidemarkException.of(ErrorCode.LOG_EXISTS,
+          "log '" + request.name() + "' already exists; use 'log update' to change its settings");
+    }
+    return log;
+  }
+}

@@ -1,0 +1,170 @@
+package io.tidemark.server.controller;
+
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.MembershipStatus;
+import io.tidemark.protocol.model.MoveInfo;
+import io.tidemark.protocol.model.MoveReason;
+import io.tidemark.server.metadata.CatalogRecord;
+import io.tidemark.server.metadata.LogEntry;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes one move of the catalog to its end: waits until the new hosts have room, repeats the membership request to the
+ * log's leader, and records the result. It keeps no state that a later controller would need.
+ */
+final class MoveDriver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MoveDriver.class);
+  private static final long MIN_POLL_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long MAX_POLL_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+  private static final Duration ROOM_TIMEOUT = Duration.ofMinutes(2);
+  /** A learner that restarts within this time continues its copy. */
+  private static final Duration LEARNER_TIMEOUT = Duration.ofSeconds(30);
+
+  /** What a driver asks of its scheduler. */
+  interface Listener {
+    void onBytesCopied(long byteCount);
+
+    /** Replaces the move by one to {@code voters}, which the log has or is about to have. */
+    void cancelMove(LogEntry log, List<Integer> voters, String reason);
+  }
+
+  private final ControllerContext context;
+  private final TrackedLogs logs;
+  private final Listener listener;
+  private final LogEntry entry;
+  private final LogEntry.Move move;
+  private final long startNanos;
+  private final ProgressMeter copyMeter;
+  private boolean hasRoom;
+  private boolean stopped;
+  private long pollIntervalNanos = MIN_POLL_INTERVAL_NANOS;
+  private long totalBytes;
+  private long remainingBytes;
+  private String waitingFor = "";
+
+  /** {@code isInherited} tells that an earlier controller started the move, so that the copy may be under way. */
+  MoveDriver(ControllerContext context, TrackedLogs logs, Listener listener, LogEntry entry, boolean isInherited) {
+    this.context = context;
+    this.logs = logs;
+    this.listener = listener;
+    this.entry = entry;
+    move = entry.move().orElseThrow();
+    hasRoom = isInherited;
+    startNanos = context.eventLoop.getNanoTime();
+    copyMeter = new ProgressMeter(startNanos);
+    totalBytes = logs.getUsedBytes(entry.getLogId())
+        * move.voters().stream().filter(nodeId -> !entry.descriptor().voters().contains(nodeId)).count();
+    remainingBytes = totalBytes;
+    scheduleStep();
+  }
+
+  long getEpoch() {
+    return entry.version();
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  MoveInfo describeMove() {
+    return new MoveInfo(entry.getLogId(), entry.getName(), move.reason(), entry.descriptor().voters(), move.voters(),
+        move.readReplicas(), move.startMillis(), totalBytes, remainingBytes,
+        copyMeter.estimateMillis(remainingBytes, context.eventLoop.getNanoTime()), waitingFor);
+  }
+
+  private void scheduleStep() {
+    context.scheduleTask(pollIntervalNanos, () -> {
+      if (!stopped && (hasRoom || checkRoom())) {
+        requestMembership();
+      }
+    });
+    pollIntervalNanos = Math.min(MAX_POLL_INTERVAL_NANOS, pollIntervalNanos * 3 / 2);
+  }
+
+  /** The catalog has named the new hosts, so the budget controller is shrinking their other logs. */
+  private boolean checkRoom() {
+    List<Integer> members = entry.descriptor().membership().listMembers();
+    List<Integer> fullNodeIds = Stream.concat(move.voters().stream(), move.readReplicas().stream())
+        .filter(nodeId -> !members.contains(nodeId)).filter(nodeId -> {
+          TrackedLogs.NodeSpace space = logs.computeSpace(nodeId, 0);
+          return space.occupiedBytes() > space.capacityBytes();
+        }).toList();
+    hasRoom = fullNodeIds.isEmpty() || entry.getLogId() == LogDescriptor.METADATA_LOG_ID
+        || move.reason() == MoveReason.CANCELLATION;
+    if (!hasRoom) {
+      waitingFor = "the logs on nodes " + fullNodeIds + " to release space";
+      if (context.eventLoop.getNanoTime() - startNanos > ROOM_TIMEOUT.toNanos()) {
+        listener.cancelMove(entry, entry.descriptor().voters(), "nodes " + fullNodeIds + " have no room");
+      } else {
+        scheduleStep();
+      }
+    }
+    return hasRoom;
+  }
+
+  private void requestMembership() {
+    var request = new LogRequest.ChangeMembership(entry.getLogId(), getEpoch(), move.voters(), move.readReplicas());
+    context.onResponse(context.client.callLeader(logs.locateLog(entry), request, ControllerContext.CALL_TIMEOUT),
+        response -> {
+          if (stopped) {
+            return;
+          }
+          if (response instanceof Response.MembershipReport report) {
+            handleStatus(report.status());
+          } else if (response instanceof Failure failure) {
+            handleFailure(failure);
+          }
+        });
+  }
+
+  private void handleFailure(Failure failure) {
+    waitingFor = failure.message();
+    if (failure.code() == ErrorCode.INVALID_ARGUMENT && !move.voters().equals(entry.descriptor().voters())) {
+      listener.cancelMove(entry, entry.descriptor().voters(), failure.message());
+    } else {
+      scheduleStep();
+    }
+  }
+
+  private void handleStatus(MembershipStatus status) {
+    Membership membership = status.membership();
+    waitingFor = status.waitingFor();
+    if (membership.epoch() != getEpoch()) {
+      scheduleStep();
+      return;
+    }
+    recordProgress(membership.isChanging() ? status.remainingBytes() : 0);
+    List<Integer> lostLearners = membership.listMembers(Membership.Role.LEARNER).stream().filter(this::isLost).toList();
+    if (!membership.isChanging()) {
+      LOGGER.info("log {} is now on nodes {}", entry.getName(), membership.listMembers());
+      context.appendRecord(new CatalogRecord.MoveFinished(entry.getLogId(), membership));
+    } else if (!lostLearners.isEmpty()) {
+      listener.cancelMove(entry, membership.voters(), "nodes " + lostLearners + " are down or leaving");
+    } else {
+      scheduleStep();
+    }
+  }
+
+  private void recordProgress(long newRemainingBytes) {
+    long copiedBytes = Math.max(0, remainingBytes - newRemainingBytes);
+    copyMeter.addProgress(copiedBytes, context.eventLoop.getNanoTime());
+    listener.onBytesCopied(copiedBytes);
+    remainingBytes = newRemainingBytes;
+    totalBytes = Math.max(totalBytes, remainingBytes);
+  }
+
+  private boolean isLost(int nodeId) {
+    return context.layout.getNode(nodeId).getNode().isVacating() || context.catalog.findNode(nodeId).filter(
+        node -> !node.isUp() && context.eventLoop.getTimeMillis() - node.downSinceMillis() > LEARNER_TIMEOUT.toMillis())
+        .isPresent();
+  }
+}

@@ -1,0 +1,230 @@
+package io.tidemark.server.controller;
+
+import io.tidemark.client.TidemarkException;
+import io.tidemark.core.placement.FailurePolicy;
+import io.tidemark.core.placement.NodeLoad;
+import io.tidemark.core.placement.PlacedNode;
+import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.model.NodeState;
+import io.tidemark.server.config.ControllerConfig;
+import io.tidemark.server.metadata.CatalogRecord;
+import io.tidemark.server.metadata.NodeEntry;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The controller's nodes, with its unfinished writes applied. Whether a node is up is decided by the controller's own
+ * probe, which it sends only when a node or a peer reports a transition, or a log is about to be placed there.
+ */
+final class NodeRegistry {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeRegistry.class);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  /** A node that is listed as down is probed only in case it has just returned, which must not delay a creation. */
+  private static final Duration DOWN_PROBE_TIMEOUT = Duration.ofMillis(200);
+  private static final long PROBE_LIFETIME_NANOS = Duration.ofMillis(100).toNanos();
+
+  private record Probe(long startNanos, CompletableFuture<Optional<Response.NodeDescription>> answer) {}
+
+  private final ControllerContext context;
+  private final FailurePolicy failurePolicy;
+  private final Map<Integer, NodeEntry> entries = new TreeMap<>();
+  private final Map<Integer, Probe> probes = new HashMap<>();
+  /** The nodes that are down or leaving, which are the only ones that a tick looks at. */
+  private final Set<Integer> irregularNodeIds = new TreeSet<>();
+  private Map<Integer, Long> failureMillisByNodeId = Map.of();
+  private long smallestCapacityBytes = Long.MAX_VALUE;
+  private Runnable onChanged = () -> {};
+
+  NodeRegistry(ControllerContext context) {
+    this.context = context;
+    ControllerConfig config = context.config.controller();
+    failurePolicy = new FailurePolicy(config.repairDelay(), config.rackRepairDelay());
+    context.catalog.getNodes().forEach(this::putEntry);
+  }
+
+  void setListener(Runnable listener) {
+    onChanged = listener;
+  }
+
+  Collection<NodeEntry> getEntries() {
+    return entries.values();
+  }
+
+  Optional<NodeEntry> findEntry(int nodeId) {
+    return Optional.ofNullable(entries.get(nodeId));
+  }
+
+  /** Returns when the replicas of a node that is down are due to be replaced, or 0. */
+  long getFailureMillis(int nodeId) {
+    return failureMillisByNodeId.getOrDefault(nodeId, 0L);
+  }
+
+  /** Founders are members before they have ever run, so that the first logs get all their voters. */
+  void addFounders() {
+    context.config.nodes().stream().filter(node -> !entries.containsKey(node.nodeId()))
+        .forEach(node -> writeEntry(new NodeEntry(node, 0, NodeState.ACTIVE, 0), ""));
+  }
+
+  CompletableFuture<?> registerNode(NodeInfo node) {
+    Names.requireValidName("rack", node.rack());
+    if (node.nodeId() < 1) {
+      throw new IllegalArgumentException("node-id=" + node.nodeId() + " is not positive");
+    }
+    NodeEntry known = entries.get(node.nodeId());
+    if (known != null && known.state() == NodeState.REMOVED) {
+      throw new IllegalArgumentException("node " + node.nodeId() + " was decommissioned; choose an unused node-id");
+    }
+    CompletableFuture<Optional<Response.NodeDescription>> previous = known == null
+        || known.node().address().equals(node.address())
+            ? CompletableFuture.completedFuture(Optional.empty())
+            : describeNode(known.node(), PROBE_TIMEOUT);
+    return previous.thenCombine(describeNode(node, PROBE_TIMEOUT), (holder, answer) -> {
+      Response.NodeDescription description = answer.orElseThrow(() -> TidemarkException.of(ErrorCode.OVERLOADED,
+          "the controller cannot reach node " + node.nodeId() + " at its advertised address " + node.address()));
+      if (holder.isPresent() && holder.get().processNonce() != description.processNonce()) {
+        throw new IllegalArgumentException("node " + node.nodeId() + " is running at " + holder.get().node().address()
+            + "; give the node at " + node.address() + " an unused node-id");
+      }
+      return description;
+    }).thenCompose(this::recordAnswer);
+  }
+
+  /** Asks a member for its description and records whether it answers. Concurrent calls share one probe. */
+  CompletableFuture<Optional<Response.NodeDescription>> probeNode(int nodeId) {
+    NodeEntry entry = entries.get(nodeId);
+    if (entry == null || entry.state() == NodeState.REMOVED) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    long now = context.eventLoop.getNanoTime();
+    Probe probe = probes.get(nodeId);
+    if (probe == null || probe.answer().isDone() && now - probe.startNanos() > PROBE_LIFETIME_NANOS) {
+      probe = new Probe(now,
+          describeNode(entry.node(), entry.isUp() ? PROBE_TIMEOUT : DOWN_PROBE_TIMEOUT).thenApply(answer -> {
+            context.runGuarded(() -> answer.ifPresentOrElse(this::recordAnswer, () -> recordSilence(entry)));
+            return answer;
+          }));
+      probes.put(nodeId, probe);
+    }
+    return probe.answer();
+  }
+
+  CompletableFuture<?> writeEntry(NodeEntry entry, String actor) {
+    putEntry(entry);
+    onChanged.run();
+    return context.appendRecord(new CatalogRecord.NodeChanged(entry, actor));
+  }
+
+  /** Lets nodes fail whose delay has passed, and removes those that have finished leaving. */
+  void onTick() {
+    long nowMillis = context.eventLoop.getTimeMillis();
+    failureMillisByNodeId = irregularNodeIds.isEmpty()
+        ? Map.of()
+        : failurePolicy.computeFailureTimes(entries.values().stream().filter(node -> node.state() != NodeState.REMOVED)
+            .map(node -> new FailurePolicy.Liveness(node.getNodeId(), node.node().rack(), node.downSinceMillis()))
+            .toList(), nowMillis);
+    for (int nodeId : List.copyOf(irregularNodeIds)) {
+      NodeEntry entry = Objects.requireNonNull(entries.get(nodeId));
+      NodeLoad load = context.layout.getNode(nodeId);
+      if (entry.state() == NodeState.DECOMMISSIONING && load.getLogIds().isEmpty()
+          && context.catalog.getReplicaCount(nodeId) == 0) {
+        LOGGER.info("node {} holds no more replicas and is removed from the cluster", nodeId);
+        writeEntry(entry.withState(NodeState.REMOVED), "");
+      } else if (computeRole(entry) != load.getNode().role()) {
+        if (computeRole(entry) == PlacedNode.Role.FAILED) {
+          LOGGER.warn("node {} has been down since {}, so its {} replicas are rebuilt on other nodes where possible",
+              nodeId, Instant.ofEpochMilli(entry.downSinceMillis()), load.getLogIds().size());
+        }
+        putEntry(entry);
+        onChanged.run();
+      }
+    }
+  }
+
+  private CompletableFuture<Optional<Response.NodeDescription>> describeNode(NodeInfo node, Duration timeout) {
+    return context.client
+        .callNode(node.withAddress(context.config.getDialAddress(node)), new NodeRequest.DescribeNode(), timeout)
+        .thenApply(response -> response instanceof Response.NodeDescription description
+            && description.clusterId().equals(context.config.clusterId())
+            && description.node().nodeId() == node.nodeId() ? Optional.of(description) : Optional.empty());
+  }
+
+  private CompletableFuture<?> recordAnswer(Response.NodeDescription description) {
+    NodeInfo node = description.node();
+    NodeEntry known = entries.get(node.nodeId());
+    if (known != null && (known.state() == NodeState.REMOVED || known.describes(node, description.capacityBytes()))) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (known == null || !known.isUp()) {
+      LOGGER.info("node {} at {} {}", node.nodeId(), node.address(), known == null ? "joins the cluster" : "is up");
+    }
+    probes.computeIfPresent(node.nodeId(), (_, probe) -> probe.answer().isDone() ? null : probe);
+    return writeEntry(new NodeEntry(node, description.capacityBytes(), known == null ? NodeState.ACTIVE : known.state(),
+        0), "");
+  }
+
+  /** The node may have registered anew while the probe of {@code probed} was under way. */
+  private void recordSilence(NodeEntry probed) {
+    if (probed.isUp() && probed.equals(entries.get(probed.getNodeId()))) {
+      LOGGER.warn("node {} at {} is down; unless it returns, its replicas are rebuilt elsewhere after repair-delay",
+          probed.getNodeId(), probed.node().address());
+      writeEntry(new NodeEntry(probed.node(), probed.capacityBytes(), probed.state(),
+          Math.max(1, context.eventLoop.getTimeMillis())), "");
+    }
+  }
+
+  private void putEntry(NodeEntry entry) {
+    int nodeId = entry.getNodeId();
+    entries.put(nodeId, entry);
+    irregularNodeIds.remove(nodeId);
+    if (entry.state() == NodeState.REMOVED) {
+      context.layout.removeNode(nodeId);
+      probes.remove(nodeId);
+      return;
+    }
+    if (!entry.isUp() || entry.state() == NodeState.DECOMMISSIONING) {
+      irregularNodeIds.add(nodeId);
+    }
+    placeNode(entry);
+    if (entry.capacityBytes() > 0 && entry.capacityBytes() < smallestCapacityBytes) {
+      smallestCapacityBytes = entry.capacityBytes();
+      entries.values().stream().filter(other -> other.capacityBytes() == 0 && other.state() != NodeState.REMOVED)
+          .forEach(this::placeNode);
+    }
+  }
+
+  /** A node that has never answered is taken to equal the smallest that has. */
+  private void placeNode(NodeEntry entry) {
+    long capacityBytes = entry.capacityBytes() > 0 ? entry.capacityBytes() : smallestCapacityBytes;
+    context.layout.putNode(new PlacedNode(entry.getNodeId(), entry.node().rack(),
+        SpaceDivision.computeUsableBytes(capacityBytes), entry.isUp(), computeRole(entry)));
+  }
+
+  private PlacedNode.Role computeRole(NodeEntry entry) {
+    if (entry.state() == NodeState.DECOMMISSIONING) {
+      return PlacedNode.Role.LEAVING;
+    }
+    long failureMillis = getFailureMillis(entry.getNodeId());
+    if (!entry.isUp() && failureMillis > entry.downSinceMillis()
+        && context.eventLoop.getTimeMillis() >= failureMillis) {
+      return PlacedNode.Role.FAILED;
+    }
+    return entry.state() == NodeState.DRAINED ? PlacedNode.Role.DRAINED : PlacedNode.Role.SERVING;
+  }
+}

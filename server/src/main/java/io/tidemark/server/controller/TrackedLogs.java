@@ -1,0 +1,140 @@
+package io.tidemark.server.controller;
+
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.placement.PlacedLog;
+import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.server.metadata.LogEntry;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The logs that have budgets, by id and by node. Keeps the planners' layout in line with the catalog and reports. */
+final class TrackedLogs {
+  /** The space that is held for a log whose record is being written. */
+  record Grant(String name, List<Integer> voters, long maxBytes, long budgetBytes) {}
+
+  /** The budgets on one node. {@code capacityBytes} is what is left for them after the logs' overhead. */
+  record NodeSpace(long capacityBytes, long occupiedBytes, long fixedBytes, int sharedCount, boolean fenced) {}
+
+  private final ControllerContext context;
+  private final Map<Long, TrackedLog> logsById = new LinkedHashMap<>();
+  private final Map<Integer, Set<TrackedLog>> logsByNodeId = new HashMap<>();
+  private final Map<String, Grant> grantsByName = new LinkedHashMap<>();
+  private final Map<Integer, Set<Grant>> grantsByNodeId = new HashMap<>();
+
+  TrackedLogs(ControllerContext context) {
+    this.context = context;
+  }
+
+  Collection<TrackedLog> getAll() {
+    return logsById.values();
+  }
+
+  Optional<TrackedLog> findLog(long logId) {
+    return Optional.ofNullable(logsById.get(logId));
+  }
+
+  Set<TrackedLog> getLogsOn(int nodeId) {
+    return logsByNodeId.getOrDefault(nodeId, Set.of());
+  }
+
+  Collection<Grant> getGrants() {
+    return grantsByName.values();
+  }
+
+  /** Returns the size of a log as last reported, or 0. */
+  long getUsedBytes(long logId) {
+    return findLog(logId).map(log -> log.getUsage().usedBytes()).orElse(0L);
+  }
+
+  /** Returns where the log is, with its last known leader. */
+  Response.LogLocation locateLog(LogEntry entry) {
+    return context.locateLog(entry, findLog(entry.getLogId()).map(TrackedLog::getLeaderId).orElse(0));
+  }
+
+  void addGrant(Grant grant) {
+    grantsByName.put(grant.name(), grant);
+    grant.voters().forEach(nodeId -> grantsByNodeId.computeIfAbsent(nodeId, _ -> new HashSet<>()).add(grant));
+  }
+
+  Optional<Grant> removeGrant(String name) {
+    Optional<Grant> grant = Optional.ofNullable(grantsByName.remove(name));
+    grant.ifPresent(removed -> removed.voters()
+        .forEach(nodeId -> Objects.requireNonNull(grantsByNodeId.get(nodeId)).remove(removed)));
+    return grant;
+  }
+
+  void putLog(LogEntry entry) {
+    long fixedBytes = 0;
+    long requiredBytes = 0;
+    if (entry.getLogId() != LogDescriptor.METADATA_LOG_ID) {
+      TrackedLog log = logsById.computeIfAbsent(entry.getLogId(), _ -> new TrackedLog(entry,
+          removeGrant(entry.getName()).isPresent(), context.eventLoop.getNanoTime()));
+      unlinkLog(log);
+      log.setEntry(entry);
+      entry.listHosts().forEach(nodeId -> logsByNodeId.computeIfAbsent(nodeId, _ -> new LinkedHashSet<>()).add(log));
+      fixedBytes = log.getUsage().maxBytes();
+      requiredBytes = log.getRequiredBytes();
+    }
+    List<Integer> members = entry.descriptor().membership().listMembers();
+    List<Integer> incoming = Stream.concat(entry.getTargetVoters().stream(), entry.getTargetReadReplicas().stream())
+        .filter(nodeId -> !members.contains(nodeId)).toList();
+    context.layout.putLog(new PlacedLog(entry.getLogId(), entry.getTargetVoters(), entry.getTargetReadReplicas(),
+        entry.move().isPresent(), incoming, fixedBytes, requiredBytes));
+  }
+
+  void removeLog(long logId) {
+    TrackedLog log = logsById.remove(logId);
+    if (log != null) {
+      unlinkLog(log);
+    }
+    context.layout.removeLog(logId);
+  }
+
+  void recordUsage(TrackedLog log, Response.Usage usage) {
+    log.recordUsage(usage, context.eventLoop.getNanoTime());
+    context.layout.findLog(log.getEntry().getLogId())
+        .filter(placed -> placed.fixedBytes() != log.getUsage().maxBytes()
+            || placed.requiredBytes() != log.getRequiredBytes())
+        .ifPresent(
+            placed -> context.layout.putLog(placed.withBytes(log.getUsage().maxBytes(), log.getRequiredBytes())));
+  }
+
+  /** Sums the budgets on a node, as if it had {@code additionalCount} more logs. */
+  NodeSpace computeSpace(int nodeId, int additionalCount) {
+    long occupiedBytes = 0;
+    long fixedBytes = 0;
+    int sharedCount = 0;
+    boolean fenced = true;
+    for (TrackedLog log : getLogsOn(nodeId)) {
+      occupiedBytes += log.getOccupiedBytes();
+      fixedBytes += log.getUsage().maxBytes();
+      sharedCount += log.getUsage().maxBytes() == 0 ? 1 : 0;
+      fenced &= log.isFenced();
+    }
+    Set<Grant> grants = grantsByNodeId.getOrDefault(nodeId, Set.of());
+    for (Grant grant : grants) {
+      occupiedBytes += grant.budgetBytes();
+      fixedBytes += grant.maxBytes();
+      sharedCount += grant.maxBytes() == 0 ? 1 : 0;
+    }
+    long overheadBytes = Math.max(0, getLogsOn(nodeId).size() + grants.size() + additionalCount - 1)
+        * SpaceDivision.LOG_OVERHEAD_BYTES;
+    return new NodeSpace(context.layout.getNode(nodeId).getNode().capacityBytes() - overheadBytes, occupiedBytes,
+        fixedBytes, sharedCount, fenced);
+  }
+
+  private void unlinkLog(TrackedLog log) {
+    log.getEntry().listHosts().stream().map(logsByNodeId::get).filter(Objects::nonNull)
+        .forEach(logs -> logs.remove(log));
+  }
+}

@@ -1,0 +1,132 @@
+package io.tidemark.server.metadata;
+
+import io.netty.buffer.Unpooled;
+import io.tidemark.core.consensus.FollowerStatus;
+import io.tidemark.core.consensus.Leader;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.replica.Replica;
+import io.tidemark.core.retention.LogExtent;
+import io.tidemark.core.retention.RetentionExplainer;
+import io.tidemark.protocol.message.ControllerRequest;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.server.replica.LogReplica;
+import io.tidemark.server.replica.ReplicaManager;
+import io.tidemark.server.retention.AppendRateMeter;
+import io.tidemark.server.shard.Shard;
+import io.tidemark.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Visits the logs that this node leads on one event loop. It sends no message and wakes no idle log. */
+final class LeaderScanner {
+  /** The use of a log is reported again once its pinned bytes change by this fraction of its budget. */
+  private static final int PINNED_STEP_DIVISOR = 32;
+  private static final long MIN_RATE_STEP_BYTES_PER_SECOND = 8 << 10;
+
+  private static final class LedLog {
+    final long term;
+    final AppendRateMeter rateMeter = new AppendRateMeter();
+    long sampledIndex;
+    long sampledRate;
+    Response.@Nullable Usage reported;
+    int handoverCount;
+
+    LedLog(long term) {
+      this.term = term;
+    }
+  }
+
+  private final ReplicaManager replicas;
+  private final Shard shard;
+  private final Map<Long, LedLog> logsById = new HashMap<>();
+
+  LeaderScanner(ReplicaManager replicas, Shard shard) {
+    this.replicas = replicas;
+    this.shard = shard;
+  }
+
+  EventLoop getEventLoop() {
+    return shard.eventLoop();
+  }
+
+  /**
+   * Returns the logs whose leader, budget or use differs noticeably from their last report.
+   *
+   * @param reportAll whether to disregard the earlier reports
+   * @param successorIds present if this node is drained: the nodes to which it hands its leaderships
+   */
+  List<ControllerRequest.LogReport> scanLogs(boolean reportAll, Optional<Set<Integer>> successorIds) {
+    List<ControllerRequest.LogReport> reports = new ArrayList<>();
+    Map<Long, LogReplica> localReplicas = replicas.getReplicasOf(shard);
+    logsById.keySet().retainAll(localReplicas.keySet());
+    localReplicas.forEach((logId, logReplica) -> {
+      Replica replica = logReplica.getRunningReplica().orElse(null);
+      Leader leader = replica == null ? null : replica.getRaft().getLeader();
+      if (replica == null || leader == null || !leader.isReady()) {
+        logsById.remove(logId);
+        return;
+      }
+      long term = replica.getRaft().getTerm();
+      LedLog log =
+          logsById.compute(logId, (_, known) -> known == null || known.term != term ? new LedLog(term) : known);
+      if (reportAll) {
+        log.reported = null;
+      }
+      successorIds.ifPresent(nodeIds -> handOver(logId, logReplica, leader, log, nodeIds));
+      if (logId != LogDescriptor.METADATA_LOG_ID) {
+        sampleUsage(replica, log).ifPresent(usage -> reports.add(new ControllerRequest.LogReport(logId, term, usage)));
+      }
+    });
+    return reports;
+  }
+
+  private Optional<Response.Usage> sampleUsage(Replica replica, LedLog log) {
+    LogTail visible = replica.getRaft().getWatermarks().getVisible().tail();
+    if (log.reported != null && visible.getIndex() == log.sampledIndex && log.sampledRate == 0) {
+      return Optional.empty();
+    }
+    log.rateMeter.addSample(shard.eventLoop().getNanoTime(), visible.bytePosition());
+    // The first sample after a pause gives no rate, so the log is sampled once more.
+    log.sampledRate = Math.max(log.rateMeter.getBytesPerSecond(), visible.getIndex() == log.sampledIndex ? 0 : 1);
+    log.sampledIndex = visible.getIndex();
+    Response.Usage usage = new RetentionExplainer(replica.getRetention(),
+        new LogExtent(replica.getRaft().getSegments(), visible), shard.eventLoop().getTimeMillis(),
+        log.rateMeter.getBytesPerSecond()).describeUsage();
+    if (log.reported != null && !differsNoticeably(log.reported, usage)) {
+      return Optional.empty();
+    }
+    log.reported = usage;
+    return Optional.of(usage);
+  }
+
+  /** The thresholds are relative, so the number of reports follows the turnover of the disk and not the requests. */
+  static boolean differsNoticeably(Response.Usage previous, Response.Usage next) {
+    long stepBytes = next.budgetBytes() / PINNED_STEP_DIVISOR;
+    long higherRate = Math.max(previous.appendBytesPerSecond(), next.appendBytesPerSecond());
+    return previous.budgetBytes() != next.budgetBytes() || previous.maxBytes() != next.maxBytes()
+        || previous.fencingToken() != next.fencingToken()
+        || Math.abs(previous.pinnedBytes() - next.pinnedBytes()) > stepBytes
+        || Math.abs(previous.usedBytes() - next.usedBytes()) > 4 * stepBytes
+        || previous.usedBytes() > previous.budgetBytes() && next.usedBytes() < previous.usedBytes()
+        || Math.abs(previous.appendBytesPerSecond() - next.appendBytesPerSecond()) > Math
+            .max(MIN_RATE_STEP_BYTES_PER_SECOND, higherRate / 4);
+  }
+
+  /** The log id picks the successor, which spreads the node's logs. After a failed attempt the next one is tried. */
+  private static void handOver(long logId, LogReplica logReplica, Leader leader, LedLog log, Set<Integer> nodeIds) {
+    List<Integer> candidates = leader.getFollowers().stream()
+        .filter(follower -> follower.active() && follower.responsive()).map(FollowerStatus::nodeId)
+        .filter(nodeIds::contains).toList();
+    if (!candidates.isEmpty()) {
+      int nodeId = candidates.get(Math.floorMod(logId + log.handoverCount++, candidates.size()));
+      logReplica.submitRequest(new LogRequest.TransferLeadership(logId, nodeId), Unpooled.EMPTY_BUFFER, (_, _) -> {});
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.tidemark.server.metadata;
+
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.MoveReason;
+import io.tidemark.protocol.model.NodeInfo;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * What the catalog holds about a log.
+ *
+ * @param descriptor with the newest membership that is recorded as committed
+ * @param token that of the request that created the log
+ * @param foundingNonces the process nonces of the voters that were running then; emptied by the first move
+ * @param version the offset of the last record that changed the log's hosts, plus 1; 0 if none has
+ */
+public record LogEntry(LogDescriptor descriptor, long token, List<Long> foundingNonces, long version,
+    Optional<Move> move) {
+
+  /**
+   * The membership that a log is moving to. The entry's {@code version} is the epoch of the change.
+   *
+   * @param hosts the nodes of the recorded membership and of every target since, any of which the log may have reached
+   */
+  public record Move(List<Integer> voters, List<Integer> readReplicas, List<Integer> hosts, MoveReason reason,
+      long startMillis) {}
+
+  /** Returns the entry of a log that is known only from a replica's descriptor or from the configuration. */
+  static LogEntry of(LogDescriptor descriptor) {
+    return new LogEntry(descriptor, 0, List.of(), descriptor.membership().epoch(), Optional.empty());
+  }
+
+  public long getLogId() {
+    return descriptor.logId();
+  }
+
+  public String getName() {
+    return descriptor.name();
+  }
+
+  /** Returns the nodes that must run a replica, ascending. */
+  public List<Integer> listHosts() {
+    if (move.isPresent()) {
+      return move.get().hosts();
+    }
+    Membership membership = descriptor.membership();
+    return membership.readReplicas().isEmpty() ? membership.voters() : membership.listMembers();
+  }
+
+  /** Returns the voters that the log has once any move has finished. */
+  public List<Integer> getTargetVoters() {
+    return move.map(Move::voters).orElse(descriptor.voters());
+  }
+
+  /** Returns the read replicas that the log has once any move has finished. */
+  public List<Integer> getTargetReadReplicas() {
+    return move.map(Move::readReplicas).orElse(descriptor.membership().readReplicas());
+  }
+
+  /** Returns where the log is. {@code nodes} gives the addresses of its hosts. */
+  public Response.LogLocation toLocation(Function<List<Integer>, List<NodeInfo>> nodes, int leaderId) {
+    List<Integer> readReplicas = Stream
+        .concat(descriptor.membership().readReplicas().stream(), getTargetReadReplicas().stream()).distinct()
+        .filter(nodeId -> !descriptor.voters().contains(nodeId) && !getTargetVoters().contains(nodeId)).toList();
+    return new Response.LogLocation(getLogId(), getName(), nodes.apply(listHosts()), leaderId, readReplicas, version);
+  }
+
+  LogEntry withMove(CatalogRecord.MoveStarted start, long epoch) {
+    List<Integer> hosts = Stream.of(listHosts(), start.voters(), start.readReplicas()).flatMap(List::stream).distinct()
+        .sorted().toList();
+    return new LogEntry(descriptor, token, foundingNonces, epoch,
+        Optional.of(new Move(start.voters(), start.readReplicas(), hosts, start.reason(), start.timeMillis())));
+  }
+
+  LogEntry withMembership(Membership membership, long newVersion) {
+    return new LogEntry(new LogDescriptor(getLogId(), getName(), membership, descriptor.initialSettings(),
+        descriptor.initialBudgetBytes()), token, List.of(), newVersion, Optional.empty());
+  }
+}

@@ -1,0 +1,166 @@
+package io.tidemark.server.metadata;
+
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.placement.RackAwarePlacement;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.replica.ReplicaManager;
+import io.tidemark.server.shard.NodeDirectory;
+import io.tidemark.server.shard.Shard;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the replicas of the metadata log, which move like those of any log. Its sources are the configuration, the
+ * node's own replica, the catalog, and other nodes; the newest answer wins. Runs on the metadata log's event loop.
+ */
+public final class MetadataLocator {
+  public static final String METADATA_LOG_NAME = "tidemark.metadata";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataLocator.class);
+  private static final long BUDGET_BYTES = 256 << 20;
+  private static final LogSettings SETTINGS = LogSettings.DEFAULTS.withChanges(Map.of("segment-bytes", "1MiB"));
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final long SEARCH_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+  /** A node that was cut off while every replica moved learns of that only from another node. */
+  private static final long CHECK_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final NodeConfig config;
+  private final ReplicaManager replicas;
+  private final NodeDirectory directory;
+  private final Shard shard;
+  private Runnable onMoved = () -> {};
+  private @Nullable Membership membership;
+  private Response.LogLocation location = new Response.LogLocation(LogDescriptor.METADATA_LOG_ID, METADATA_LOG_NAME,
+      List.of(), 0, List.of(), -1);
+  private long lastQueryNanos;
+  private String lastProblem = "";
+
+  MetadataLocator(ReplicaManager replicas) {
+    this.replicas = replicas;
+    config = replicas.getConfig();
+    directory = replicas.getNodeDirectory();
+    shard = replicas.getShard(LogDescriptor.METADATA_LOG_ID);
+    lastQueryNanos = shard.eventLoop().getNanoTime() - (config.nodes().isEmpty() ? SEARCH_INTERVAL_NANOS : 0);
+    if (!config.nodes().isEmpty()) {
+      acceptEntry(LogEntry.of(describeMetadataLog(config.nodes())));
+    }
+  }
+
+  /** Returns the metadata log of a cluster with these founders. Every founder computes the same. */
+  public static LogDescriptor describeMetadataLog(List<NodeInfo> founders) {
+    return describeMetadataLog(Membership.createInitial(RackAwarePlacement.chooseVoters(founders)));
+  }
+
+  static LogDescriptor describeMetadataLog(Membership membership) {
+    return new LogDescriptor(LogDescriptor.METADATA_LOG_ID, METADATA_LOG_NAME, membership, SETTINGS, BUDGET_BYTES);
+  }
+
+  void setListener(Runnable listener) {
+    onMoved = listener;
+  }
+
+  /** Returns the replicas under the addresses that this node dials; none until a joining node has reached a seed. */
+  Response.LogLocation getDialedLocation() {
+    return withReplicas(directory::listDialedNodes);
+  }
+
+  Response.LogLocation getAdvertisedLocation() {
+    return withReplicas(directory::listNodes);
+  }
+
+  Optional<Membership> getMembership() {
+    return Optional.ofNullable(membership);
+  }
+
+  void acceptEntry(LogEntry entry) {
+    acceptLocation(entry.toLocation(directory::listNodes, 0), entry.descriptor().membership());
+  }
+
+  /** Starts this node's replica without the catalog, which cannot be read if the log needs that replica's vote. */
+  void startOwnReplica() {
+    if (membership != null && location.replicas().stream().anyMatch(node -> node.nodeId() == config.nodeId())) {
+      replicas.startReplica(describeMetadataLog(membership), false);
+    }
+  }
+
+  /** Asks a random node if it is time to. {@code isSearching} tells that the metadata log has not been reached yet. */
+  void queryIfDue(boolean isSearching) {
+    long now = shard.eventLoop().getNanoTime();
+    if (now - lastQueryNanos < (isSearching ? SEARCH_INTERVAL_NANOS : CHECK_INTERVAL_NANOS)) {
+      return;
+    }
+    lastQueryNanos = now;
+    List<Address> addresses = Stream.concat(config.seeds().stream(),
+        directory.listNodes().stream().filter(node -> node.nodeId() != config.nodeId()).map(config::getDialAddress))
+        .toList();
+    if (!addresses.isEmpty()) {
+      Address address = addresses.get(shard.random().nextInt(addresses.size()));
+      shard.client().callNode(new NodeInfo(0, "", address), new NodeRequest.DescribeNode(), TIMEOUT)
+          .thenAccept(response -> handleAnswer(address, response, isSearching));
+    }
+  }
+
+  private void handleAnswer(Address address, Response response, boolean isSearching) {
+    if (!(response instanceof Response.NodeDescription description)) {
+      if (location.replicas().isEmpty()) {
+        reportProblem("seed " + address + " does not answer; check the setting 'seeds'");
+      }
+    } else if (!description.clusterId().equals(config.clusterId())) {
+      reportProblem(address + " belongs to cluster " + Names.quote(description.clusterId()) + ", not to "
+          + Names.quote(config.clusterId()) + "; check the settings 'cluster-id' and 'seeds'");
+    } else if (description.metadataMembership().isPresent()) {
+      Response.LogLocation reported = description.metadataLog();
+      // After a change of addresses, a seed knows better than the stored catalog.
+      boolean isTrusted = isSearching && config.seeds().contains(address);
+      if (reported.placementVersion() >= location.placementVersion()) {
+        reported.replicas().stream().filter(node -> isTrusted || directory.findNode(node.nodeId()).isEmpty())
+            .forEach(directory::putNode);
+      }
+      acceptLocation(reported, description.metadataMembership().get());
+      // A node without founders in its configuration might have been given the id of another by mistake.
+      if (isSearching && reported.placementVersion() == location.placementVersion()
+          && reported.replicas().stream().anyMatch(node -> node.nodeId() == config.nodeId()
+              && node.address().equals(config.getOwnNode().address()))) {
+        startOwnReplica();
+      }
+    }
+  }
+
+  private void acceptLocation(Response.LogLocation newLocation, Membership newMembership) {
+    boolean isNewer = newLocation.placementVersion() > location.placementVersion()
+        || newLocation.placementVersion() == location.placementVersion()
+            && newLocation.replicas().size() > location.replicas().size();
+    if (isNewer) {
+      location = newLocation;
+      membership = newMembership;
+      onMoved.run();
+    }
+  }
+
+  private Response.LogLocation withReplicas(Function<List<Integer>, List<NodeInfo>> nodes) {
+    return new Response.LogLocation(location.logId(), location.name(),
+        nodes.apply(location.replicas().stream().map(NodeInfo::nodeId).toList()), 0, location.readReplicaIds(),
+        location.placementVersion());
+  }
+
+  private void reportProblem(String problem) {
+    if (!problem.equals(lastProblem)) {
+      lastProblem = problem;
+      LOGGER.warn("cannot locate the metadata log, retrying: {}", problem);
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package io.tidemark.server.metadata;
+
+import io.tidemark.protocol.codec.Codec;
+import io.tidemark.server.security.AccessStore;
+
+/**
+ * Everything that a prefix of the metadata log has built. Its encoding is a disk format.
+ *
+ * @param access the grants and tokens, as {@link AccessStore#encodePolicy} returns them
+ */
+@SuppressWarnings("ArrayRecordComponent") // Snapshots are only encoded, never compared.
+public record MetadataSnapshot(Catalog.Image catalog, byte[] access) {
+  public static final Codec<MetadataSnapshot> CODEC = Codec.of(MetadataSnapshot.class);
+}

@@ -1,0 +1,71 @@
+package io.tidemark.server.metadata;
+
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.replica.ReplicaManager;
+import io.tidemark.transport.EventLoop;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Starts and removes this node's replicas as the catalog says. Runs on the metadata log's event loop. */
+final class ReplicaReconciler {
+  private final ReplicaManager replicas;
+  private final Catalog catalog;
+  private final EventLoop eventLoop;
+  private final long processNonce;
+  /** The logs that have a directory or a tombstone on this node. */
+  private final Set<Long> localLogIds;
+  private final Set<Long> retiringLogIds = new HashSet<>();
+  private boolean active;
+
+  ReplicaReconciler(ReplicaManager replicas, Catalog catalog, long processNonce, Collection<Long> storedLogIds) {
+    this.replicas = replicas;
+    this.catalog = catalog;
+    this.processNonce = processNonce;
+    eventLoop = replicas.getShard(LogDescriptor.METADATA_LOG_ID).eventLoop();
+    localLogIds = new TreeSet<>(storedLogIds);
+    localLogIds.add(LogDescriptor.METADATA_LOG_ID);
+  }
+
+  /** Does nothing until the catalog lists this node at its address: two processes must never act as one node. */
+  void reconcileChanges(Catalog.Changes changes) {
+    if (active) {
+      changes.logIds().forEach(this::reconcileLog);
+      return;
+    }
+    NodeInfo ownNode = replicas.getConfig().getOwnNode();
+    active = catalog.findNode(ownNode.nodeId()).filter(entry -> entry.node().address().equals(ownNode.address()))
+        .isPresent();
+    if (active) {
+      List.copyOf(localLogIds).forEach(this::reconcileLog);
+      catalog.getLogs().forEach(log -> reconcileLog(log.getLogId()));
+    }
+  }
+
+  private void reconcileLog(long logId) {
+    Optional<LogEntry> log = catalog.findById(logId);
+    if (retiringLogIds.contains(logId)) {
+      return;
+    }
+    if (log.isEmpty()) {
+      if (catalog.isAbsent(logId) && localLogIds.remove(logId)) {
+        replicas.deleteReplica(logId);
+      }
+    } else if (log.get().listHosts().contains(replicas.getConfig().nodeId())) {
+      localLogIds.add(logId);
+      replicas.startReplica(log.get().descriptor(), log.get().foundingNonces().contains(processNonce));
+    } else if (localLogIds.contains(logId) && log.get().descriptor().membership().index() > 0) {
+      retiringLogIds.add(logId);
+      replicas.retireReplica(logId, log.get().descriptor().membership()).whenCompleteAsync((_, _) -> {
+        retiringLogIds.remove(logId);
+        if (!catalog.findById(logId).equals(log)) {
+          reconcileLog(logId);
+        }
+      }, eventLoop);
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.tidemark.server.metadata;
+
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.server.replica.ReplicaManager;
+import io.tidemark.server.replica.Responder;
+import io.tidemark.server.security.AccessRecord;
+import io.tidemark.server.security.MetadataPort;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Gives the security layer its access to the metadata log. */
+record SecurityPort(MetadataService service, MetadataLog metadataLog, ReplicaManager replicas) implements MetadataPort {
+  private static final Duration BARRIER_TIMEOUT = Duration.ofMillis(500);
+
+  @Override
+  public CompletableFuture<?> readCommittedRecords() {
+    return callOnEventLoop(() -> metadataLog.readCurrentCatalog(BARRIER_TIMEOUT));
+  }
+
+  @Override
+  public CompletableFuture<?> appendAccessRecord(AccessRecord record) {
+    return callOnEventLoop(
+        () -> metadataLog.appendRecord(new CatalogRecord.AccessChanged(record), LogAdministration.STEP_TIMEOUT));
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> findLogName(long logId) {
+    Catalog catalog = metadataLog.getCatalog();
+    return callOnEventLoop(() -> (logId <= catalog.getNextOffset()
+        ? CompletableFuture.completedFuture(catalog)
+        : metadataLog.readCurrentCatalog(BARRIER_TIMEOUT))
+        .thenApply(_ -> logId == LogDescriptor.METADATA_LOG_ID
+            ? Optional.of(MetadataLocator.METADATA_LOG_NAME)
+            : catalog.findById(logId).map(LogEntry::getName)));
+  }
+
+  @Override
+  public Optional<String> findReplicaName(long logId) {
+    return replicas.findLogName(logId);
+  }
+
+  @Override
+  public void submitRequest(NodeRequest request, Responder responder) {
+    service.submitRequest(request, responder);
+  }
+
+  @Override
+  public void explainMissingReplica(long logId, Responder responder) {
+    service.explainMissingReplica(logId, responder);
+  }
+
+  @Override
+  public Failure describeError(Throwable error) {
+    return MetadataService.convertToFailure(error);
+  }
+
+  private <T> CompletableFuture<T> callOnEventLoop(Supplier<CompletableFuture<T>> call) {
+    return CompletableFuture.supplyAsync(call, replicas.getShard(LogDescriptor.METADATA_LOG_ID).eventLoop())
+        .thenCompose(result -> result);
+  }
+}
