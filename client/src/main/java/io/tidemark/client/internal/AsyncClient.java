@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -34,7 +35,13 @@ public final class AsyncClient implements AutoCloseable {
   /** Creates a client that connects on first use. It draws from {@code random} only here and on {@code loop}. */
   public AsyncClient(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
       RandomGenerator random) {
-    context = new ClientContext(network, loop, bootstrap, options, random);
+    this(network, loop, bootstrap, options, random, NodeInfo::address);
+  }
+
+  /** Creates the client of a node, which may reach a replica at another address than the advertised one. */
+  public AsyncClient(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
+      RandomGenerator random, Function<NodeInfo, Address> getDialAddress) {
+    context = new ClientContext(network, loop, bootstrap, options, random, getDialAddress);
   }
 
   public EventLoop getEventLoop() {

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** What the operations of one client share. Confined to the event loop, except where a method says otherwise. */
@@ -33,17 +34,21 @@ final class ClientContext {
 
   /** The nodes to ask about the cluster. The last one that answered is first, so a client reads its own writes. */
   private final List<Address> contacts;
+  private final Set<Address> bootstrap;
+  private final Function<NodeInfo, Address> getDialAddress;
   private final Map<Long, LogRoute> routes = new LinkedHashMap<>();
   private final Set<Operation> operations = new LinkedHashSet<>();
   private volatile boolean closed;
 
   ClientContext(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
-      RandomGenerator random) {
+      RandomGenerator random, Function<NodeInfo, Address> getDialAddress) {
+    this.getDialAddress = getDialAddress;
     this.loop = loop;
     this.options = options;
     this.random = random;
     allocator = network.getAllocator();
     connections = new ConnectionPool(network, loop);
+    this.bootstrap = Set.copyOf(bootstrap);
     contacts = copyShuffled(bootstrap);
   }
 
@@ -81,13 +86,18 @@ final class ClientContext {
 
   LogRoute getRoute(Response.LogLocation location) {
     for (NodeInfo replica : location.replicas()) {
-      if (contacts.size() < MAX_CONTACT_COUNT && !contacts.contains(replica.address())) {
-        contacts.add(replica.address());
-      }
+      addContact(replica.address());
     }
     LogRoute route = routes.computeIfAbsent(location.logId(), unused -> new LogRoute(this, location));
     route.updateLocation(location);
     return route;
+  }
+
+  /** Takes over a location that a node has sent in answer to a route's own question. */
+  void updateRoute(Response.LogLocation resolved) {
+    getRoute(new Response.LogLocation(resolved.logId(), resolved.name(),
+        resolved.replicas().stream().map(node -> node.withAddress(getDialAddress.apply(node))).toList(),
+        resolved.leaderId(), resolved.readReplicaIds(), resolved.placementVersion()));
   }
 
   List<Address> rankContacts() {
@@ -125,6 +135,25 @@ final class ClientContext {
             subject + ": no node answered" + detail + "; check the addresses and that the nodes are running")
         : Failure.of(ErrorCode.NO_QUORUM,
             subject + ": no majority answered" + detail + "; check the replicas with 'tidemark log status'");
+  }
+
+  /** A learned contact that has failed makes room, so that a client outlives the nodes that it knew at first. */
+  private void addContact(Address address) {
+    if (contacts.contains(address)) {
+      return;
+    }
+    if (contacts.size() >= MAX_CONTACT_COUNT) {
+      contacts.stream().filter(contact -> connections.isSuspected(contact) && !bootstrap.contains(contact)).findFirst()
+          .ifPresent(contacts::remove);
+    }
+    if (contacts.size() < MAX_CONTACT_COUNT) {
+      contacts.add(address);
+    }
+  }
+
+  /** Returns the bootstrap nodes and the learned ones in random order, those that have failed recently last. */
+  List<Address> shuffleContacts() {
+    return copyShuffled(contacts).stream().sorted(Comparator.comparing(connections::isSuspected)).toList();
   }
 
   private void abortOperations() {

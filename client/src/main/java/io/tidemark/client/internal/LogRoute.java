@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,17 +145,24 @@ final class LogRoute {
 
   /** Asks the cluster where the log is, at most once per second. A log of the same name and another id is ignored. */
   void refreshLocation() {
-    long nowNanos = context.loop.getNanoTime();
-    if (refreshing || nowNanos - lastRefreshNanos < REFRESH_INTERVAL_NANOS) {
+    if (context.loop.getNanoTime() - lastRefreshNanos >= REFRESH_INTERVAL_NANOS) {
+      // A node that is cut off keeps answering with an old location, so no node is preferred.
+      resolveLocation(() -> Stream.concat(context.shuffleContacts().stream(), rankReplicas().stream()).toList());
+    }
+  }
+
+  private void resolveLocation(Supplier<List<Address>> ranking) {
+    if (refreshing) {
       return;
     }
     refreshing = true;
-    lastRefreshNanos = nowNanos;
-    AnyNodeCall.toContacts(context, new NodeRequest.ResolveLog(location.name()), REFRESH_TIMEOUT).submit()
+    lastRefreshNanos = context.loop.getNanoTime();
+    NodeRequest request = new NodeRequest.ResolveLog(location.name());
+    new AnyNodeCall(context, describeLog(location), () -> request, REFRESH_TIMEOUT, ranking).submit()
         .whenComplete((response, unused) -> {
           refreshing = false;
           if (response instanceof Response.LogLocation resolved && resolved.logId() == location.logId()) {
-            updateLocation(resolved);
+            context.updateRoute(resolved);
           }
         });
   }
@@ -199,6 +208,11 @@ final class LogRoute {
     // Followers name a dead leader until they notice its death, so a lost leader has to speak for itself.
     boolean isCredible = status.term() > term || leader == null && status.leaderId() == status.nodeId();
     Optional<NodeInfo> reported = findReplica(status.leaderId());
+    if (reported.isEmpty() && status.leaderId() != 0) {
+      // The log has moved to a node that this client does not know, and the replica that says so knows where it is.
+      findReplica(status.nodeId()).ifPresent(node -> resolveLocation(
+          () -> Stream.concat(Stream.of(node.address()), context.shuffleContacts().stream()).toList()));
+    }
     if (isCredible && reported.isPresent()) {
       term = status.term();
       lastProblem = "";
