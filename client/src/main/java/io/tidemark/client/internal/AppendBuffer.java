@@ -31,12 +31,14 @@ final class AppendBuffer {
   private long nextSequence;
   private long lastNumber;
   private int previousBatchBytes;
+  /** The size from which the first batch is sent although it could take more records. */
+  private long minSendBytes;
   /** Includes the batches that were taken and not yet released. */
   private long bufferedBytes;
   private @Nullable AppendException rejection;
   private CompletableFuture<Response> lastCompletion = CompletableFuture.completedFuture(Response.DONE);
 
-  /** {@code sendTask} is queued on the event loop once for each new batch. */
+  /** {@code sendTask} is queued on the event loop whenever a batch has become ready to send. */
   AppendBuffer(ClientContext context, Response.SessionOpened opened, Runnable sendTask) {
     this.context = context;
     this.sendTask = sendTask;
@@ -62,16 +64,27 @@ final class AppendBuffer {
       }
       lastNumber = number;
     }
+    int previousBatchCount = batches.size();
     PendingBatch batch = selectBatch((int) contentBytes + RECORD_FRAMING_BYTES);
     int previousSize = batch.getSize();
     CompletableFuture<Long> future = batch.addRecord(number, timestampMillis, key, value, headers);
     bufferedBytes += batch.getSize() - previousSize + RECORD_FUTURE_BYTES;
+    boolean isNewBatch = batches.size() > previousBatchCount;
+    boolean reachesMinimum = batch.getSize() >= minSendBytes && (isNewBatch || previousSize < minSendBytes);
+    if (reachesMinimum || isNewBatch && previousBatchCount > 0) {
+      context.loop.execute(sendTask);
+    }
     return future;
   }
 
-  /** Removes the first batch. With {@code onlyIfFull}, a batch that is still accepting records stays. */
-  synchronized @Nullable PendingBatch pollBatch(boolean onlyIfFull) {
-    if (batches.isEmpty() || onlyIfFull && batches.size() == 1) {
+  /** Sets the size from which a batch that could take more records is ready to send. */
+  synchronized void setMinSendBytes(long sizeBytes) {
+    minSendBytes = sizeBytes;
+  }
+
+  /** Removes the first batch if it is ready to send. */
+  synchronized @Nullable PendingBatch pollBatch() {
+    if (batches.isEmpty() || batches.size() == 1 && batches.getFirst().getSize() < minSendBytes) {
       return null;
     }
     previousBatchBytes = batches.getFirst().getSize();
@@ -126,7 +139,6 @@ final class AppendBuffer {
     batches.addLast(batch);
     lastCompletion = batch.completion;
     bufferedBytes += batch.getSize();
-    context.loop.execute(sendTask);
     return batch;
   }
 }

@@ -28,6 +28,12 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       ErrorCode.SESSION_FENCED, ErrorCode.UNKNOWN_LOG, ErrorCode.INVALID_ARGUMENT, ErrorCode.MALFORMED_REQUEST,
       ErrorCode.UNREACHABLE, ErrorCode.ACCESS_DENIED, ErrorCode.UNAUTHENTICATED);
 
+  /**
+   * Each unanswered batch raises the size of the next by this much. A busy session then does not wait a round trip to
+   * send, and a request is never spent on a few bytes. See journal/25.
+   */
+  private static final long PIPELINE_STEP_BYTES = 4 << 10;
+
   private final ClientContext context;
   private final Response.LogLocation location;
   private final long sessionId;
@@ -119,14 +125,19 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       }
     }
     while (failure == null && window.size() < Limits.SESSION_WINDOW_BATCHES) {
-      PendingBatch batch = buffer.pollBatch(window.size() >= context.options.getBatchesInFlight());
+      PendingBatch batch = buffer.pollBatch();
       if (batch == null) {
         return;
       }
       batch.seal(context.options.getCompression());
       window.addLast(batch);
+      updateMinSendBytes();
       sendBatch(batch, leader);
     }
+  }
+
+  private void updateMinSendBytes() {
+    buffer.setMinSendBytes(Math.max(0, window.size() + 1 - context.options.getBatchesInFlight()) * PIPELINE_STEP_BYTES);
   }
 
   private void sendBatch(PendingBatch batch, NodeInfo leader) {
@@ -170,8 +181,9 @@ final class BatchSender implements Operation, LogRoute.Watcher {
         || window.getFirst().sequence >= failedSequence && window.getFirst().attempt == null)) {
       finished.add(window.removeFirst());
     }
+    updateMinSendBytes();
     if (failure != null && window.isEmpty()) {
-      for (PendingBatch batch = buffer.pollBatch(false); batch != null; batch = buffer.pollBatch(false)) {
+      for (PendingBatch batch = buffer.pollBatch(); batch != null; batch = buffer.pollBatch()) {
         finished.add(batch);
       }
       retryAlarm.cancel();
