@@ -9,6 +9,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.shard.PeerLink;
+import io.tidemark.server.shard.Shard;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import java.util.LinkedHashSet;
@@ -44,7 +45,12 @@ final class PeerReceiver implements ConnectionListener {
       connection.send(0, Response.DONE);
     }
     switch (message) {
-      case PeerMessage.Consensus envelope -> submitToReplica(connection, envelope, payload);
+      case PeerMessage.Consensus envelope -> submitToReplica(connection, hello.senderId(), envelope, payload);
+      case PeerMessage.Relay relay -> {
+        forwardToTargets(relay, payload);
+        submitToReplica(connection, hello.senderId(), relay.message(), payload);
+      }
+      case PeerMessage.Relayed relayed -> submitToReplica(connection, relayed.originId(), relayed.message(), payload);
       case PeerMessage.NodeHeartbeat heartbeat -> submitToMonitor(connection, heartbeat);
       default ->
           throw new MalformedDataException("node " + hello.senderId() + " sent " + message.getClass().getSimpleName());
@@ -59,7 +65,16 @@ final class PeerReceiver implements ConnectionListener {
     replicas.getPeerMonitor().submitHeartbeat(hello.senderId(), heartbeat);
   }
 
-  private void submitToReplica(Connection connection, PeerMessage.Consensus envelope, ByteBuf payload) {
+  private void forwardToTargets(PeerMessage.Relay relay, ByteBuf payload) {
+    Shard shard = replicas.getShard(relay.message().logId());
+    var relayed = new PeerMessage.Relayed(hello.senderId(), relay.message());
+    for (int targetId : relay.targetIds()) {
+      ByteBuf frames = payload.retainedSlice();
+      shard.eventLoop().dispatch(() -> shard.sendToPeer(targetId, relayed, List.of(frames)));
+    }
+  }
+
+  private void submitToReplica(Connection connection, int senderId, PeerMessage.Consensus envelope, ByteBuf payload) {
     LogReplica replica = replicas.findReplica(envelope.logId());
     if (replica == null) {
       return;
@@ -72,7 +87,7 @@ final class PeerReceiver implements ConnectionListener {
     ByteBuf frames = size == 0 || size >= MIN_SHARED_PAYLOAD_BYTES ? payload.retain() : payload.copy();
     try {
       List<Entry> entries = Entry.readAll(frames);
-      replica.submitPeerMessage(hello.senderId(), envelope, entries, frames.retain());
+      replica.submitPeerMessage(senderId, envelope, entries, frames.retain());
     } finally {
       frames.release();
     }

@@ -1,6 +1,7 @@
 package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
+import java.util.List;
 import java.util.Map;
 
 /** A one-way message between nodes. Each node sends on connections that it opened. */
@@ -19,6 +20,14 @@ public sealed interface PeerMessage extends Message {
   record Consensus(long logId, long senderNonce, boolean senderActive, long term, ConsensusMessage body)
       implements
         PeerMessage {}
+
+  /** A message for the receiver's replica that the receiver also forwards, as {@link Relayed}, to {@code targetIds}. */
+  @WireTag(202)
+  record Relay(List<Integer> targetIds, Consensus message) implements PeerMessage {}
+
+  /** A message of node {@code originId}, forwarded by the sender. */
+  @WireTag(203)
+  record Relayed(int originId, Consensus message) implements PeerMessage {}
 
   /**
    * Shows that the sender's process runs. One stream of these serves all logs that two nodes share.

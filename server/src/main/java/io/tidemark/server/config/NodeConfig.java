@@ -33,7 +33,7 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
     long tailCacheBytes, long maxUnflushedBytes, long catchUpBytesPerSecond,
     long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
-    WalOptions.Mode sharedFlush,
+    WalOptions.Mode sharedFlush, boolean rackRelay,
     ControllerConfig controller, Optional<Duration> trustDisksAfter, Optional<Address> httpListenAddress,
     boolean insecure, SecurityConfig security) {
   private static final long MAX_WAL_BYTES = 256 << 20;

@@ -74,6 +74,7 @@ final class NodeConfigParser {
         parseValue(NodeSetting.DIRECT_IO, NodeConfigParser::parseBoolean),
         parseValue(NodeSetting.REUSE_SEGMENTS, NodeConfigParser::parseBoolean),
         parseValue(NodeSetting.SHARED_FLUSH, NodeConfigParser::parseSharedFlush),
+        parseValue(NodeSetting.RACK_RELAY, NodeConfigParser::parseBoolean),
         buildControllerConfig(),
         parseValue(NodeSetting.TRUST_DISKS_AFTER, NodeConfigParser::parseOptionalDuration),
         parseValue(NodeSetting.HTTP_LISTEN_ADDRESS,

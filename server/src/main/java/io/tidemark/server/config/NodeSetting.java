@@ -44,6 +44,13 @@ public enum NodeSetting {
   SHARED_FLUSH("auto"),
 
   /**
+   * Sends entries once per rack, which lowers a leader's egress from four copies to three or two, and the copies that
+   * cross racks to two. It is off because the relayed follower is one hop later, which raises the latency. Turn it on
+   * where the leader's network or the links between racks are the limit. See journal/26-replication-topology.md.
+   */
+  RACK_RELAY("false"),
+
+  /**
    * Lets a log resume without an operator when three hosts reboot together while another stays away. It is off because
    * the remaining nodes cannot tell that case from a disk restored from an old copy, where trusting the disk loses
    * acknowledged records. Turn it on only if disks are never rolled back. See journal/03-restart-rules.md.

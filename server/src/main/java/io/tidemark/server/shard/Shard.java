@@ -1,5 +1,6 @@
 package io.tidemark.server.shard;
 
+import io.netty.buffer.ByteBuf;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.protocol.message.PeerMessage;
@@ -99,6 +100,16 @@ public final class Shard {
       links.put(nodeId, link);
     }
     return link;
+  }
+
+  /** Sends a message, or drops it if the node's address is not known yet. Takes over the payload's references. */
+  public void sendToPeer(int nodeId, PeerMessage message, List<ByteBuf> payload) {
+    PeerLink link = findLink(nodeId);
+    if (link == null) {
+      payload.forEach(ByteBuf::release);
+    } else {
+      link.send(message, payload);
+    }
   }
 
   /** May be called from any thread. */

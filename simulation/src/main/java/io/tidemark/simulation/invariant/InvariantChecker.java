@@ -64,6 +64,8 @@ public final class InvariantChecker {
           uncheckedFrames.add(envelope);
         }
       }
+      case PeerMessage.Relay relay -> recordFrame(new Envelope(envelope.senderId(), envelope.receiverId(),
+          envelope.connectionId(), envelope.requestId(), relay.message(), envelope.payload()));
       case LogRequest request -> {
         CommittedLog log = getLog(request.logId());
         requests.put(new RequestId(envelope.connectionId(), envelope.requestId()),
