@@ -128,6 +128,8 @@ public final class FaultSchedule {
       Runnable heal = injector.isolateNodes(nodeIds, fault.direction());
       waitFor(fault.durationNanos());
       heal.run();
+    } else if (fault.kind() == Fault.Kind.TRANSFER) {
+      run.getClient().getAdmin().transferLeadership(run.getFirstLogName(), nodeIds.getFirst());
     } else {
       long seed = random.nextLong();
       TaskGroup.runForEach(nodeIds, nodeId -> () -> stopProcess(fault, nodeId, new SplittableRandom(seed + nodeId)));

@@ -65,6 +65,7 @@ final class TargetSelector {
   }
 
   private static boolean stopsProcess(Fault fault) {
-    return fault.kind() != Fault.Kind.FLUSH_STALL && fault.kind() != Fault.Kind.PARTITION;
+    return fault.kind() != Fault.Kind.FLUSH_STALL && fault.kind() != Fault.Kind.PARTITION
+        && fault.kind() != Fault.Kind.TRANSFER;
   }
 }
