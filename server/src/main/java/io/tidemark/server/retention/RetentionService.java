@@ -119,6 +119,8 @@ public final class RetentionService implements ReplicaService {
   }
 
   private void answerQuery(Query.RetentionQuery query, Responder responder) {
+    // An idle log has no ticks, and would forecast forever with the rate of its last appends.
+    appendRate.addSample(replica.getNanoTime(), replica.getVisibleTail().bytePosition());
     RetentionState state = replica.getState();
     RetentionExplainer explainer = new RetentionExplainer(state, replica.getExtent(),
         replica.context().eventLoop().getTimeMillis(), appendRate.getBytesPerSecond());
