@@ -4,6 +4,7 @@ import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
@@ -42,7 +43,7 @@ final class BlockingClient {
     return await(async.resolveLog(Names.requireValidName("log name", logName), timeout));
   }
 
-  <T extends Response> T callAnyNode(NodeRequest request, Class<T> type) {
+  <T extends Response> T callAnyNode(Message request, Class<T> type) {
     return Failures.castResponse(await(async.callAnyNode(request, timeout)), type);
   }
 

@@ -123,6 +123,11 @@ public final class TidemarkClient implements AutoCloseable {
     return new TidemarkAdmin(client);
   }
 
+  /** Returns the operations on grants and tokens. */
+  public AccessAdmin getAccess() {
+    return new AccessAdmin(client);
+  }
+
   /** Returns the operations on nodes and on the placement of replicas. */
   public ClusterAdmin getClusterAdmin() {
     return new ClusterAdmin(client);

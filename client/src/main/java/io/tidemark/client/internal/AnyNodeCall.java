@@ -4,7 +4,6 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
-import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
 import java.time.Duration;
@@ -40,7 +39,7 @@ final class AnyNodeCall extends RetryingCall {
             () -> context.getRoute(location).refreshLocation(), context.random));
   }
 
-  static AnyNodeCall toContacts(ClientContext context, NodeRequest request, Duration timeout) {
+  static AnyNodeCall toContacts(ClientContext context, Message request, Duration timeout) {
     return new AnyNodeCall(context, request.getClass().getSimpleName(), () -> request, timeout, context::rankContacts);
   }
 
@@ -56,7 +55,12 @@ final class AnyNodeCall extends RetryingCall {
 
   @Override
   void handleTransientFailure(Failure failure) {
-    retryAlarm.scheduleIfIdle(rotation.nextDelayNanos());
+    Failure refusal = context.connections.findMajorityRefusal(failure, rotation::listNodes);
+    if (refusal != null) {
+      abandonCall(refusal);
+    } else {
+      retryAlarm.scheduleIfIdle(rotation.nextDelayNanos());
+    }
   }
 
   @Override

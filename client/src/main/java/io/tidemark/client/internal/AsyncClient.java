@@ -57,7 +57,7 @@ public final class AsyncClient implements AutoCloseable {
   }
 
   /** Sends a request to the bootstrap nodes, and to nodes learned since, until one answers it. */
-  public CompletableFuture<Response> callAnyNode(NodeRequest request, Duration timeout) {
+  public CompletableFuture<Response> callAnyNode(Message request, Duration timeout) {
     return AnyNodeCall.toContacts(context, request, timeout).submit();
   }
 

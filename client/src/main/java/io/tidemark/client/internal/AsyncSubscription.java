@@ -232,6 +232,11 @@ public final class AsyncSubscription {
   }
 
   private void handleFailure(Failure failure) {
+    Failure refusal = context.connections.findMajorityRefusal(failure, this::rankReplicas);
+    if (refusal != null) {
+      fail(refusal);
+      return;
+    }
     // A replica that serves local reads may be behind the one that served the earlier records.
     boolean isReplicaFault = failure.code() == ErrorCode.CORRUPT_DATA
         || failure.code() == ErrorCode.OFFSET_OUT_OF_RANGE && opened && spec.local();

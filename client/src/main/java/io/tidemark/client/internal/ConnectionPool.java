@@ -1,6 +1,8 @@
 package io.tidemark.client.internal;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.model.Address;
@@ -11,7 +13,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A client's connections, opened on first use and closed when idle, and its memory of nodes that failed recently. */
 final class ConnectionPool {
@@ -26,6 +30,8 @@ final class ConnectionPool {
   private final Map<Address, NodeConnection> bulkConnections = new LinkedHashMap<>();
   private final Map<Address, Long> failureNanos = new HashMap<>();
   private final Alarm idleCheck;
+  /** By node, why it refused the last handshake. */
+  private final Map<Address, Failure> refusals = new HashMap<>();
   private long frameCount;
 
   ConnectionPool(Network network, EventLoop loop) {
@@ -41,6 +47,7 @@ final class ConnectionPool {
     Map<Address, NodeConnection> connections = isBulk ? bulkConnections : requestConnections;
     NodeConnection connection = connections.get(address);
     if (connection == null || connection.isClosed()) {
+      refusals.remove(address);
       connection = new NodeConnection(this, network, loop, address);
       connections.put(address, connection);
       idleCheck.scheduleIfIdle(IDLE_CHECK_INTERVAL_NANOS);
@@ -64,6 +71,24 @@ final class ConnectionPool {
     if (!failureNanos.isEmpty()) {
       failureNanos.remove(address);
     }
+  }
+
+  /**
+   * After a connection failed, returns why most of {@code candidates} refuse this client, if they do. A minority that
+   * refuses may be misconfigured or in the middle of an upgrade, so the caller tries the others.
+   */
+  @Nullable
+  Failure findMajorityRefusal(Failure failure, Supplier<List<Address>> candidates) {
+    if (refusals.isEmpty() || failure.code() != ErrorCode.UNREACHABLE) {
+      return null;
+    }
+    List<Address> addresses = candidates.get();
+    List<Failure> found = addresses.stream().filter(refusals::containsKey).map(refusals::get).toList();
+    return found.size() > addresses.size() / 2 ? found.get(0) : null;
+  }
+
+  void recordRefusal(Address address, Failure failure) {
+    refusals.put(address, Failure.of(failure.code(), "node at " + address + ": " + failure.message()));
   }
 
   void recordFailure(Address address) {

@@ -122,6 +122,9 @@ final class NodeConnection implements ConnectionListener {
     if (exchange != null && message instanceof Response response) {
       exchange.deliverResponse(response, payload);
     } else if (requestId == 0 && message instanceof Failure failure) {
+      if (!connected && !Failures.isTransient(failure)) {
+        pool.recordRefusal(address, failure);
+      }
       close(failure.message());
     }
   }

@@ -40,6 +40,10 @@ final class NodeRotation {
     untriedNodes.clear();
   }
 
+  List<Address> listNodes() {
+    return ranking.get();
+  }
+
   long nextDelayNanos() {
     if (!untriedNodes.isEmpty()) {
       return 0;

@@ -3,6 +3,7 @@ package io.tidemark.client.internal;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.AccessRequest;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -74,7 +75,7 @@ abstract class RetryingCall implements Operation {
 
   @Override
   public final void abort() {
-    giveUp(Failures.createClosedFailure());
+    abandonCall(Failures.createClosedFailure());
   }
 
   final Exchange sendTo(Address address) {
@@ -120,16 +121,19 @@ abstract class RetryingCall implements Operation {
         lastProblem = failure.message();
       }
       handleTransientFailure(failure);
+    } else if (response instanceof Failure failure && Failures.isDenial(failure)) {
+      abandonCall(failure);
     } else {
       finish(response, true);
     }
   }
 
   private void handleTimeout() {
-    giveUp(context.createTimeoutFailure(subject, timeout, startFrameCount, getLastProblem()));
+    abandonCall(context.createTimeoutFailure(subject, timeout, startFrameCount, getLastProblem()));
   }
 
-  private void giveUp(Failure failure) {
+  /** Ends the call with a failure that says nothing about earlier attempts. */
+  final void abandonCall(Failure failure) {
     cancelAttempt();
     finish(mayHaveArrived && hasEffect()
         ? Failure.of(ErrorCode.OUTCOME_UNKNOWN, "the command may still take effect: " + failure.message())
@@ -145,6 +149,6 @@ abstract class RetryingCall implements Operation {
     return inner instanceof NodeRequest.CreateLog || inner instanceof NodeRequest.SetNodeState
         || inner instanceof NodeRequest.ChangeReplicas || request instanceof NodeRequest.DeleteLog
         || request instanceof LogRequest.FinishSnapshot || request instanceof LogRequest.TransferLeadership
-        || request instanceof LogRequest.TrustDisk;
+        || request instanceof AccessRequest.ChangeAccess || request instanceof LogRequest.TrustDisk;
   }
 }

@@ -1,22 +1,38 @@
 package io.tidemark.server.security;
 
-import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
-import io.tidemark.protocol.message.NodeRequest;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
 
-/** Puts the authenticated identity into the requests that name an actor for the decision records. */
+/**
+ * Puts the authenticated identity into a request's component {@code actor}. The component is found by its name, so no
+ * request type can be overlooked and keep the actor that a client claims.
+ */
 final class Actors {
+  private static final ClassValue<Integer> ACTOR_INDEXES = new ClassValue<>() {
+    @Override
+    protected Integer computeValue(Class<?> type) {
+      return Arrays.stream(type.getRecordComponents()).map(RecordComponent::getName).toList().indexOf("actor");
+    }
+  };
+
   private Actors() {}
 
   static Message replaceActor(Message message, String actor) {
-    return switch (message) {
-      case LogRequest.Control control ->
-          new LogRequest.Control(control.logId(), control.token(), actor, control.command());
-      case LogRequest.TrustDisk trust -> new LogRequest.TrustDisk(trust.logId(), actor, trust.reason());
-      case NodeRequest.CreateLog create ->
-          new NodeRequest.CreateLog(create.name(), create.settings(), create.token(), actor);
-      case NodeRequest.DeleteLog delete -> new NodeRequest.DeleteLog(delete.logId(), actor);
-      default -> message;
-    };
+    int actorIndex = ACTOR_INDEXES.get(message.getClass());
+    if (actorIndex < 0) {
+      return message;
+    }
+    RecordComponent[] components = message.getClass().getRecordComponents();
+    Class<?>[] types = Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+    Object[] values = new Object[components.length];
+    try {
+      for (int index = 0; index < values.length; index++) {
+        values[index] = index == actorIndex ? actor : components[index].getAccessor().invoke(message);
+      }
+      return message.getClass().getConstructor(types).newInstance(values);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot replace the actor of a " + message.getClass().getSimpleName(), e);
+    }
   }
 }

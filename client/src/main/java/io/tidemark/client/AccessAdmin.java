@@ -1,0 +1,73 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Tokens;
+import io.tidemark.protocol.message.AccessChange;
+import io.tidemark.protocol.message.AccessList;
+import io.tidemark.protocol.message.AccessRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Grant;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * Operations on grants and tokens. Each blocks until it is committed in the metadata log or answered. A change that
+ * fails with the code OUTCOME_UNKNOWN may still take effect. Thread-safe.
+ */
+public final class AccessAdmin {
+  private final BlockingClient client;
+
+  /** A token that was just created. The cluster keeps only its hash, so {@code token} cannot be shown again. */
+  public record NewToken(String tokenId, String token) {
+    /** Omits the token. */
+    @Override
+    public String toString() {
+      return "token " + tokenId;
+    }
+  }
+
+  AccessAdmin(BlockingClient client) {
+    this.client = client;
+  }
+
+  /** Adds a grant, unless it exists. Needs the right {@code admin} on every log that the grant matches. */
+  public void addGrant(Grant grant) {
+    commitChange(new AccessChange.AddGrant(grant.requireValid()));
+  }
+
+  /** Removes exactly this grant; fails with INVALID_ARGUMENT if it does not exist. */
+  public void removeGrant(Grant grant) {
+    commitChange(new AccessChange.RemoveGrant(grant.requireValid()));
+  }
+
+  /**
+   * Creates a token that identifies {@code user}. Needs the right {@code admin} on {@code *}.
+   *
+   * @param validity empty for a token that is valid until it is revoked
+   */
+  public NewToken createToken(String user, Optional<Duration> validity) {
+    if (validity.isPresent() && validity.get().toMillis() <= 0) {
+      throw new IllegalArgumentException("validity=" + validity.get() + " must be at least 1 ms");
+    }
+    String token = Tokens.generateToken();
+    String hash = Tokens.computeHash(token);
+    commitChange(new AccessChange.AddToken(Names.requireValidName("user name", user), hash,
+        validity.map(Duration::toMillis).orElse(0L)));
+    return new NewToken(Tokens.getTokenId(hash), token);
+  }
+
+  /** Revokes a token, also for the connections that it has opened. */
+  public void revokeToken(String tokenId) {
+    commitChange(new AccessChange.RemoveToken(tokenId));
+  }
+
+  /** Returns this client's identity, its own grants and tokens, and those that it may manage. */
+  public AccessList listAccess() {
+    return client.callAnyNode(new AccessRequest.ListAccess(), AccessList.class);
+  }
+
+  private void commitChange(AccessChange change) {
+    client.callAnyNode(new AccessRequest.ChangeAccess(new SecureRandom().nextLong() | 1, change), Response.Done.class);
+  }
+}
