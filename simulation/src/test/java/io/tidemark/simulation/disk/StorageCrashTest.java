@@ -12,9 +12,10 @@ import io.tidemark.storage.DataDirectory;
 import io.tidemark.storage.fs.DiskFullException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
-import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -59,10 +60,25 @@ class StorageCrashTest {
     }
   }
 
-  /** With this seed a power loss interrupts a truncation, and one of the entries that it removes survives. */
-  @Example
-  void survivesTornTruncation() throws IOException {
-    survivesRepeatedCrashesIncludingDuringRecovery(832_297, false);
+  @Test
+  void powerLossDuringTruncationLeavesPrefixWithEveryKeptEntry() throws IOException {
+    Set<Long> recoveredIndexes = new TreeSet<>();
+    for (int run = 0; run < 200; run++) {
+      StorageFixture fixture = new StorageFixture(run);
+      List<Entry> entries = fixture.appendSegments(LogTail.START, 1, 8, 200);
+      fixture.disk.crashAfterOperations(run % 5);
+      fixture.store.truncateAfter(entries.get(1).header().getTailAfter());
+      fixture.store.flush(() -> {});
+      fixture.runAllTasks();
+      boolean completed = !fixture.disk.hasCrashed();
+
+      long lastIndex = fixture.restartHost().tail().getIndex();
+      assertThat(lastIndex).isBetween(2L, completed ? 2L : 8L);
+      assertThat(fixture.readRange(1, lastIndex))
+          .isEqualTo(StorageFixture.describeEntries(entries.subList(0, (int) lastIndex)));
+      recoveredIndexes.add(lastIndex);
+    }
+    assertThat(recoveredIndexes).as("completed, undone and torn truncations").contains(2L, 8L).hasSizeGreaterThan(2);
   }
 
   @Property(tries = 150, shrinking = ShrinkingMode.OFF, seed = "1")
@@ -115,6 +131,8 @@ class StorageCrashTest {
   @Test
   void createsAndDeletesReplicasAtomically() throws IOException {
     LogDescriptor created = new LogDescriptor(8, "payments", List.of(1), LogSettings.DEFAULTS, 1);
+    Set<Integer> listedCounts = new TreeSet<>();
+    int completedCount = 0;
     for (int run = 0; run < 400; run++) {
       StorageFixture fixture = new StorageFixture(run);
       List<Entry> entries = fixture.appendSegments(LogTail.START, 2, 2, 100);
@@ -139,7 +157,11 @@ class StorageCrashTest {
       boolean kept = listed.contains(StorageFixture.DESCRIPTOR);
       assertThat(older.tail().getIndex()).isEqualTo(kept ? entries.size() : 0);
       assertThat(older.hardState().lost()).isEqualTo(!kept);
+      listedCounts.add(listed.size());
+      completedCount += completed ? 1 : 0;
     }
+    assertThat(listedCounts).as("a deletion never precedes the earlier creation").containsOnly(1, 2);
+    assertThat(completedCount).as("runs without a crash").isPositive();
   }
 
   private static StorageFixture createFixture(long seed, boolean sharesFlushes) throws IOException {

@@ -123,8 +123,10 @@ final class StorageWorkload {
   private void truncateLog() {
     State state = states.getLast();
     long lastIndex = random.nextLong(commitIndex, state.getTail().getIndex() + 1);
-    // Until its flush, a truncation may have removed any number of its entries, from the end.
-    for (long index = Math.max(lastIndex, state.getTail().getIndex() - 1); index >= lastIndex; index--) {
+    // Until its flush, a truncation may leave some entries of the segment that it shortens, but none of a later one.
+    long sameSegmentCount = state.getEntries(lastIndex, state.getTail().getIndex()).stream()
+        .takeWhile(entry -> !entry.header().startsSegment()).count();
+    for (long index = lastIndex + Math.max(0, sameSegmentCount - 1); index >= lastIndex; index--) {
       states.add(new State(state.hardState, state.base, state.getEntries(state.base.getIndex(), index)));
     }
     fixture.store.truncateAfter(states.getLast().getTail());
