@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +65,9 @@ public final class SimulatedNode implements NodeDisk {
   private @Nullable Throwable fatalError;
   private List<SimulatedEventLoop> eventLoops = List.of();
   private boolean stopping;
-  private boolean corrupted;
+  /** The damaged files that no recovery has read since, each with the process that ran when it was damaged. */
+  private final Map<Path, Optional<SimulatedProcess>> unrecoveredFiles = new TreeMap<>();
+  private final Map<Long, Long> recoveryNanosByLogId = new TreeMap<>();
   private boolean crashLosesPower;
   private long lastDamageNanos = -1;
 
@@ -105,6 +108,11 @@ public final class SimulatedNode implements NodeDisk {
   @Override
   public long getLastDamageNanos() {
     return lastDamageNanos;
+  }
+
+  @Override
+  public long getLastEntryLossNanos(long logId) {
+    return Math.max(lastDamageNanos, recoveryNanosByLogId.getOrDefault(logId, -1L));
   }
 
   /** Returns whether the process exists. It ends by itself after a failed flush. */
@@ -255,7 +263,7 @@ public final class SimulatedNode implements NodeDisk {
 
   public void flipBit(Path file, long position) {
     recordDamage("has a flipped bit in " + file + " at " + position);
-    corrupted = true;
+    unrecoveredFiles.put(file, Optional.ofNullable(process));
     fileSystem.flipBit(file, position);
   }
 
@@ -266,7 +274,7 @@ public final class SimulatedNode implements NodeDisk {
     int sizeBytes = (int) fileSystem.getFileSize(file);
     int position = random.nextInt(sizeBytes + 1) >> random.nextInt(4);
     recordDamage("has a damaged file " + file + ": " + damage + " at " + position);
-    corrupted = true;
+    unrecoveredFiles.put(file, Optional.ofNullable(process));
     try (FileHandle handle = fileSystem.openFile(file, FileSystem.OpenOption.WRITE)) {
       switch (damage) {
         case DELETED -> fileSystem.delete(file);
@@ -347,11 +355,28 @@ public final class SimulatedNode implements NodeDisk {
     LogReplica replica = checkedReplicas.computeIfAbsent(logId,
         _ -> node == null ? null : node.getReplica(logId).orElse(null));
     Replica running = replica == null ? null : replica.getRunningReplica().orElse(null);
-    if (corrupted && running == null && findStatus(logId).isPresent()) {
-      // Recovery cuts the log at a damaged entry, which also loses the entries that were flushed after the damage.
-      lastDamageNanos = world.scheduler().getNowNanos();
+    if (!unrecoveredFiles.isEmpty()) {
+      trackRecovery(logId, running != null);
     }
     return running;
+  }
+
+  /** The first recovery after damage cuts the log there, which also loses the entries that were flushed since. */
+  private void trackRecovery(long logId, boolean isRunning) {
+    Path replicaPath = getReplicaPath(logId);
+    if (isRunning) {
+      unrecoveredFiles.entrySet()
+          .removeIf(
+              file -> file.getKey().startsWith(replicaPath) && !file.getValue().equals(Optional.ofNullable(process)));
+    } else if (findStatus(logId).isPresent()
+        && unrecoveredFiles.keySet().stream().anyMatch(file -> file.startsWith(replicaPath) || isWriteAheadLog(file))) {
+      recoveryNanosByLogId.put(logId, world.scheduler().getNowNanos());
+    }
+  }
+
+  /** A file of the write-ahead log holds entries of every log, and can affect recoveries until it is deleted. */
+  private boolean isWriteAheadLog(Path file) {
+    return file.toString().endsWith(".wal") && fileSystem.listFiles().contains(file);
   }
 
   private static boolean isInjected(Throwable error) {

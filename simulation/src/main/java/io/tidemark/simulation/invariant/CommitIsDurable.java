@@ -38,9 +38,10 @@ final class CommitIsDurable extends Invariant {
     long filePosition = SEGMENT_HEADER_BYTES + entry.header().bytePosition()
         - log.getSegmentStart(entry.getIndex()).bytePosition();
     ByteBuffer content = entry.frame().nioBuffer(SALTED_BYTES, entry.getSize() - SALTED_BYTES);
-    requireMajority(log, entry.header(), disk -> disk.getLastDamageNanos() >= log.getAppendNanos(entry) || disk
-        .getFileSystem().containsDurably(disk.getReplicaPath(log.getLogId()), filePosition + SALTED_BYTES, content)
-        || isInWriteAheadLog(disk, log.getLogId(), entry));
+    requireMajority(log, entry.header(),
+        disk -> disk.getLastEntryLossNanos(log.getLogId()) >= log.getAppendNanos(entry) || disk
+            .getFileSystem().containsDurably(disk.getReplicaPath(log.getLogId()), filePosition + SALTED_BYTES, content)
+            || isInWriteAheadLog(disk, log.getLogId(), entry));
   }
 
   private static boolean isInWriteAheadLog(NodeDisk disk, long logId, Entry entry) {
