@@ -126,7 +126,8 @@ public final class ConsumerCommands {
       getOutput().printResult(result, title + "\n" + new Table()
           .addRow("checkpoint", eviction.consumer().checkpointOffset())
           .addRow("safe limit", eviction.safeLimitOffset())
-          .addRow("released", Units.formatSize(eviction.releasedBytes()))
+          .addRow("released", Units.formatSize(eviction.releasedBytes()) + (eviction.releasedBytes() > 0 ? ""
+              : "; it does not hold the floor alone, see 'tidemark retention explain " + logName + "'"))
           .addRow("restores from", describeRestore(eviction)).formatRows());
     }
 

@@ -67,6 +67,7 @@ final class LogState implements StateMachine {
     Response response = switch (entry.header().type()) {
       case DATA -> {
         DataEntries.recordBatches(entry, sessions);
+        retention.applyData(entry.header());
         yield Response.DONE;
       }
       case CLIENT_COMMAND -> applyClientCommand(entry.header(), CONTROL_CODEC.decode(entry.slicePayload()));

@@ -67,11 +67,12 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
 
   private Failure createDiskFull(String consequence) {
     String logName = data.getLogName();
-    String release = data.listLimits().stream().findFirst()
+    String release = data.findRefusalHolder()
         .map(limit -> "release it with '" + limit.listReleaseCommands(logName).getFirst() + "', or ").orElse("");
     return Failure.of(ErrorCode.DISK_FULL, "log '" + logName + "' " + consequence + ": it needs "
         + Units.formatSize(data.getUsedBytes(segments, data.floorOffset, endBytePosition)) + " of its budget of "
-        + Units.formatSize(data.budget.totalBytes()) + ", and its floor is held by " + data.describeHolder() + "; "
+        + Units.formatSize(data.budget.totalBytes()) + ", and its floor is held by " + data.describeRefusalHolder()
+        + "; "
         + release + "raise max-bytes");
   }
 }

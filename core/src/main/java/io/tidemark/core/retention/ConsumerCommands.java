@@ -102,9 +102,12 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
 
   static Response.Eviction previewEviction(RetentionData data, ConsumerRecord consumer, LogExtent extent) {
     long limit = Math.min(extent.getEndOffset(), data.computeSafeLimit(other -> other.name().equals(consumer.name())));
+    // Under pressure, the next cut also evicts the evictable consumers that this one has shielded.
+    long cutLimit = Math.min(extent.getEndOffset(),
+        data.computeSafeLimit(other -> other.evictable() || other.name().equals(consumer.name())));
     return new Response.Eviction(consumer.toInfo(extent, data.originTimeMillis), 0, limit,
         extent.estimateBytesFrom(data.getSafeLimit()) - extent.estimateBytesFrom(limit),
-        data.snapshots.findRestorable(consumer.snapshotKind(), snapshot -> snapshot.offset() >= limit
+        data.snapshots.findRestorable(consumer.snapshotKind(), snapshot -> snapshot.offset() >= cutLimit
             || snapshot.kind().equals(consumer.snapshotKind()) && canRetainFrom(data, extent, snapshot.offset())));
   }
 

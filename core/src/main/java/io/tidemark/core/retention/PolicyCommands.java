@@ -75,10 +75,10 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
 
   Response startRefusal(LeaderCommand.StartRefusal command) {
     if (data.refusal.isEmpty()) {
-      String subject = data.listLimits().stream().findFirst().filter(limit -> !limit.isSnapshot())
+      String subject = data.findRefusalHolder().filter(limit -> !limit.isSnapshot())
           .map(FloorLimit::name).orElse(data.getLogName());
       long decisionId = addDecision(Decision.Type.REFUSAL_START, subject,
-          command.reason() + "; the floor is held by " + data.describeHolder());
+          command.reason() + "; the floor is held by " + data.describeRefusalHolder());
       data.refusal = Optional.of(
           new RetentionData.Refusal(decisionId, command.headroomBytes(), entry.bytePosition(), entry.firstOffset()));
     }

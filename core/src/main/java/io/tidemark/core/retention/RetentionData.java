@@ -35,7 +35,7 @@ final class RetentionData {
   long fencingToken;
   boolean canGrow;
   boolean deleted;
-  /** The time of the first retention entry, or 0. */
+  /** The time of the first record; until there is one, that of the first retention entry, or 0. */
   long originTimeMillis;
   Optional<Refusal> refusal;
 
@@ -130,7 +130,25 @@ final class RetentionData {
 
   /** Describes the lowest limit on the floor, with its owner if it has one. */
   String describeHolder() {
-    return listLimits().stream().findFirst().map(limit -> {
+    return describeHolder(listLimits().stream().findFirst());
+  }
+
+  /**
+   * Returns the limit that an operator must release to end a refusal. The log evicts evictable consumers by itself, so
+   * one that is still registered is shielded by the lowest other limit.
+   */
+  Optional<FloorLimit> findRefusalHolder() {
+    List<FloorLimit> limits = listLimits();
+    return limits.stream().filter(limit -> limit.type() != RetentionExplanation.Type.EVICTABLE_CONSUMER).findFirst()
+        .or(() -> limits.stream().findFirst());
+  }
+
+  String describeRefusalHolder() {
+    return describeHolder(findRefusalHolder());
+  }
+
+  private String describeHolder(Optional<FloorLimit> holder) {
+    return holder.map(limit -> {
       String owner = findOwner(limit);
       return limit.formatDescription() + (owner.isEmpty() ? "" : " (owner: " + owner + ")");
     }).orElse("the end of the log");

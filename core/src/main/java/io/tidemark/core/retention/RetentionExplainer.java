@@ -1,5 +1,6 @@
 package io.tidemark.core.retention;
 
+import io.tidemark.core.log.LogTail;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
@@ -55,7 +56,7 @@ public final class RetentionExplainer {
     long limitAfterEvictions = data.computeSafeLimit(ConsumerRecord::evictable);
     Optional<Long> millisUntilCut = estimateMillis(retainBytes - extent.getStoredBytesFrom(data.floorOffset), 1);
     Optional<Long> millisUntilEviction = estimateMillisUntil(budget.getEvictionBytes(), limits.stream()
-        .filter(limit -> isEvictable(limit) && limit.offset() < limitAfterEvictions));
+        .filter(limit -> isEvictable(limit) && isSegmentFreed(limit.offset(), limitAfterEvictions)));
     Optional<Long> millisUntilRefusal = data.refusal.map(_ -> 0L).or(
         () -> estimateMillisUntil(budget.getRefusalBytes(), limits.stream().filter(limit -> !isEvictable(limit))));
     return new RetentionExplanation(budget.totalBytes(), getUsedBytes(data.floorOffset), retainBytes,
@@ -120,7 +121,7 @@ public final class RetentionExplainer {
 
   private String describeNextAction(List<FloorLimit> limits, long retainBytes, long limitAfterEvictions) {
     if (data.refusal.isPresent()) {
-      return "Appends are refused until the floor is released by " + data.describeHolder() + ".";
+      return "Appends are refused until the floor is released by " + data.describeRefusalHolder() + ".";
     }
     Optional<FloorLimit> missingSnapshot = limits.stream().filter(limit -> !limit.exists()).findFirst();
     if (missingSnapshot.isPresent() && limitAfterEvictions <= data.floorOffset) {
@@ -132,10 +133,17 @@ public final class RetentionExplainer {
     if (limits.isEmpty() || !isHolderLagging && extent.getStoredBytesFrom(data.getSafeLimit()) <= retainBytes) {
       return "The log is cut to " + Units.formatSize(retainBytes) + " whenever it exceeds that size.";
     }
-    boolean evictionFreesSpace = limitAfterEvictions > data.getSafeLimit();
+    boolean evictionFreesSpace = isSegmentFreed(data.getSafeLimit(), limitAfterEvictions);
     return "The floor is held by " + data.describeHolder() + "; if that lasts, " + (evictionFreesSpace
         ? "evictable consumers are evicted at " + Units.formatSize(data.budget.getEvictionBytes())
         : "appends are refused at " + Units.formatSize(data.budget.getRefusalBytes())) + ".";
+  }
+
+  /** Returns whether raising a limit frees a segment. A limit in the last segment may yet move on with the appends. */
+  private boolean isSegmentFreed(long fromOffset, long toOffset) {
+    LogTail toSegment = extent.findSegmentStart(toOffset);
+    return fromOffset < toOffset
+        && (fromOffset < toSegment.getEndOffset() || toSegment.equals(extent.segments().getLastStart()));
   }
 
   private Optional<ConsumerRecord> findConsumer(FloorLimit limit) {

@@ -85,6 +85,13 @@ public final class RetentionState {
     });
   }
 
+  /** Applies a committed entry of records. The first one dates the lag of holders in the first segment. */
+  public void applyData(EntryHeader entry) {
+    if (entry.firstOffset() == 0) {
+      data.originTimeMillis = entry.timeMillis();
+    }
+  }
+
   /** Applies a committed {@link LeaderCommand}, without moving the indexes of {@code payload}. */
   public Response applyLeaderCommand(EntryHeader entry, ByteBuf payload) {
     LeaderCommand command = LEADER_COMMAND_CODEC.decode(payload.duplicate());

@@ -129,6 +129,20 @@ class RetentionPlannerTest {
   }
 
   @Test
+  void refusalNamesTheProtectedConsumerThatShieldsAnEvictableOne() {
+    log.appendRecords(8);
+    log.registerConsumer("indexer", 0, true, "");
+    log.registerConsumer("audit", 5, false, "");
+
+    assertThat(log.appendRecords(100 * PERCENT).orElseThrow().message())
+        .contains("team-audit", "consumer evict orders audit").doesNotContain("indexer");
+    assertThat(log.listDecisions(Decision.Type.REFUSAL_START)).extracting(Decision::subject).containsExactly("audit");
+    RetentionExplanation explanation = log.createExplainer(1024).explainRetention();
+    assertThat(explanation.nextAction()).contains("'audit'");
+    assertThat(explanation.millisUntilEviction()).isEmpty();
+  }
+
+  @Test
   void sharingLogWaitsForBudgetButNotForever() {
     log.applyCommand(new Command.SetBudget(BUDGET_BYTES, 1, true));
     log.registerConsumer("indexer", 0, true, "");

@@ -21,7 +21,19 @@ class RetentionPropertyTest {
   /** The second log is decoded from its checkpoint before every step, as a replica that keeps restarting would be. */
   @Property(tries = 100, seed = "1")
   void randomHistoriesKeepEveryRetentionPromiseOnEveryReplica(@ForAll long seed, @ForAll boolean positionPolicy) {
-    Map<String, String> settings = Map.of("snapshot-policy", positionPolicy ? "position" : "required");
+    checkHistory(seed, Map.of("snapshot-policy", positionPolicy ? "position" : "required"));
+  }
+
+  /**
+   * With segments of 64 KiB, the decision that ends a refusal fills an archive, whose bytes take the room of the
+   * waiting batch. Its first retry is therefore answered with OVERLOADED, and its second with DISK_FULL.
+   */
+  @Example
+  void refusesAgainWhenArchiveTakesTheFreedSpace() {
+    checkHistory(-9123976716809444800L, Map.of("snapshot-policy", "position", "segment-bytes", "64KiB"));
+  }
+
+  private static void checkHistory(long seed, Map<String, String> settings) {
     RetentionFixture log = new RetentionFixture(settings);
     RetentionFixture restarted = new RetentionFixture(settings);
     SplittableRandom random = new SplittableRandom(seed);
@@ -43,12 +55,6 @@ class RetentionPropertyTest {
       coveredOffset = cut.floorOffset();
     }
     assertThat(coveredOffset).isEqualTo(log.getFloorOffset());
-  }
-
-  /** The planner's own entries used up the room of the blocked batch, which then needed a second retry. */
-  @Example
-  void refusesAppendWhoseRoomThePlannersEntriesHaveTaken() {
-    randomHistoriesKeepEveryRetentionPromiseOnEveryReplica(-9123976716809444800L, true);
   }
 
   private static void checkPromises(RetentionFixture log) {

@@ -27,6 +27,10 @@ class RetentionCommandsTest {
   void readBelowTheFloorNamesASnapshotThatCanBeFetched() throws IOException {
     cluster.createLog("ledger", 100);
     assertThat(trimLog("ledger")).isZero();
+    assertThat(cluster.runCommand("retention explain ledger").expectSuccess())
+        .contains("(none published)", "To allow cuts at all, publish a snapshot").doesNotContain("To release");
+    assertThat(cluster.getClient().getAdmin().explainRetention("ledger").holders().getFirst().lagMillis())
+        .as("the age of the first record").isLessThan(600_000);
     byte[] state = new byte[3_000_000];
     new SplittableRandom(1).nextBytes(state);
     Path stateFile = Files.write(directory.resolve("state"), state);
