@@ -34,3 +34,5 @@ other work on the machine. Median of the p99 of each second:
 **The factor of 2 is not shown.** The log's first cuts begin at about the same time as the download, the client writes
 the file to the nodes' disk, and the latency stayed high for 2 s after it, so the cause is open. The rate of 32 MiB/s is a
 guess that has not been compared with others.
+
+The cause was found later: see [36](36-paced-deletion.md).

@@ -43,3 +43,5 @@ they were not measured separately. The waits and refusals are **not solved**, an
 better than the first. The space holds 17 s of appends, the load generator published only 767 of 2,100 snapshots, and a
 transfer of space needs a poll, a decrease, a cut and an increase. The next step is to repeat this on an idle machine and
 to record whether the refused logs had been told that no space was left.
+
+The cause was in storage, not in the division: see [35](35-maintenance-backlog.md).
