@@ -48,8 +48,8 @@ final class RestartGuard {
     } else {
       witnessStore.clearWitness();
       host.reportEvent(ReplicaEvent.RECOVERING, log.getHardState().lost()
-          ? "the replica started without its state"
-          : "no witness of this boot matches the disk");
+          ? "the replica started without its state; it copies the log from its peers before it counts toward quorums"
+          : "no witness of this boot matches the disk; the replica counts toward quorums once a leader confirms it");
     }
   }
 
@@ -114,7 +114,8 @@ final class RestartGuard {
       log.saveHardState(new HardState(state.term(), state.voted(), false));
     }
     writeWitness();
-    host.reportEvent(event, "the disk holds entries up to " + log.getWatermarks().getDurable().getIndex());
+    host.reportEvent(event, "the replica counts toward quorums; it is durable to offset "
+        + log.getWatermarks().getDurable().position().endOffset());
     host.requestDrain();
   }
 

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * The connection on which one event loop sends to another node. It connects on demand, and drops what it cannot send.
@@ -89,7 +90,8 @@ public final class PeerLink implements ConnectionListener {
       awaitingReceipt = false;
       if (failureReported) {
         failureReported = false;
-        LOGGER.info("connected to node {} at {}", hello.receiverId(), describeAddress());
+        LOGGER.atLevel(selectLevel(Level.INFO)).log("connected to node {} at {}", hello.receiverId(),
+            describeAddress());
       }
     }
   }
@@ -115,6 +117,11 @@ public final class PeerLink implements ConnectionListener {
     }
   }
 
+  /** Every event loop has a link to the node, and they fail together. The first also carries the heartbeats. */
+  private Level selectLevel(Level level) {
+    return hello.lane() == 0 ? level : Level.DEBUG;
+  }
+
   private String describeAddress() {
     return addressLookup.get().map(Address::toString).orElse("an unknown address");
   }
@@ -122,7 +129,9 @@ public final class PeerLink implements ConnectionListener {
   private void reportFailure(String reason) {
     if (!failureReported) {
       failureReported = true;
-      LOGGER.warn("cannot reach node {} at {}, retrying: {}", hello.receiverId(), describeAddress(), reason);
+      LOGGER.atLevel(selectLevel(Level.WARN)).log(
+          "cannot reach node {} at {}, retrying: {}. Check its process and the network", hello.receiverId(),
+          describeAddress(), reason);
     }
   }
 }
