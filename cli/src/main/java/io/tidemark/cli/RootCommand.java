@@ -7,6 +7,7 @@ import io.tidemark.cli.admin.SnapshotCommands;
 import io.tidemark.cli.bench.BenchCommand;
 import io.tidemark.cli.bench.DemoCommand;
 import io.tidemark.cli.bench.RetentionDayCommand;
+import io.tidemark.cli.bench.ScaleCommands;
 import io.tidemark.cli.cluster.ClusterCommands;
 import io.tidemark.cli.cluster.FormatCommand;
 import io.tidemark.cli.cluster.ServerCommand;
@@ -42,6 +43,7 @@ final class RootCommand {
       RetentionCommands.class,
       CertificateCommands.class,
       BenchCommand.class,
+      ScaleCommands.class,
       RetentionDayCommand.class,
       DemoCommand.class);
 

@@ -9,40 +9,45 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
- * A run of {@code tidemark format} or {@code tidemark server} for a local node.
+ * A run of {@code tidemark server} for a local node.
  *
  * @param logPosition where this run's output begins in the node's log file
  */
-record LaunchedCommand(LocalNode node, String subcommand, Process process, long logPosition) {
+record LaunchedCommand(LocalNode node, Process process, long logPosition) {
   private static final int MAX_OUTPUT_BYTES = 1 << 20;
   private static final int REPORTED_LINE_COUNT = 5;
 
   /** Starts the command in its own session, without any of this process's standard streams. */
-  static LaunchedCommand launch(LocalNode node, String subcommand, Map<String, String> environment)
+  static LaunchedCommand launch(LocalNode node, Map<String, String> environment)
       throws IOException {
-    String homeDirectory = System.getProperty("tidemark.home");
-    if (homeDirectory == null) {
-      throw new IOException("set the system property tidemark.home to the directory that contains bin/tidemark");
-    }
     // Both programs replace themselves with the command, so the pid is that of the JVM. macOS has no setsid.
     String detachProgram = System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup";
     File logFile = node.getLogFile().toFile();
-    var builder = new ProcessBuilder(detachProgram, Path.of(homeDirectory, "bin", "tidemark").toString(), subcommand,
+    var builder = new ProcessBuilder(detachProgram, getHome().resolve("bin", "tidemark").toString(), "server",
         "--config", node.getConfigFile().toString())
         .redirectInput(new File("/dev/null")).redirectOutput(Redirect.appendTo(logFile)).redirectErrorStream(true);
     builder.environment().put("TIDEMARK_AUTO_BUILD", "false");
     builder.environment().putAll(environment);
+    if (Files.exists(node.getJvmOptionsFile())) {
+      // The launcher splits the variable at spaces, which the file's path may contain.
+      String options = Files.readAllLines(node.getJvmOptionsFile()).stream().map(String::strip)
+          .filter(line -> !line.startsWith("#")).collect(Collectors.joining(" "));
+      builder.environment().merge("TIDEMARK_JAVA_OPTIONS", options, (inherited, own) -> own + " " + inherited);
+    }
     long logPosition = logFile.length();
-    return new LaunchedCommand(node, subcommand, builder.start(), logPosition);
+    return new LaunchedCommand(node, builder.start(), logPosition);
   }
 
-  /** Waits for the command to exit, and throws unless its status is 0. */
-  void awaitSuccess() throws IOException {
-    if (process.onExit().join().exitValue() != 0) {
-      throw createExitException();
+  /** Returns the directory of the checkout or distribution. */
+  static Path getHome() throws IOException {
+    String homeDirectory = System.getProperty("tidemark.home");
+    if (homeDirectory == null) {
+      throw new IOException("set the system property tidemark.home to the directory that contains bin/tidemark");
     }
+    return Path.of(homeDirectory);
   }
 
   /** Returns an exception with the exit status and the last lines that the command printed. */
@@ -50,7 +55,7 @@ record LaunchedCommand(LocalNode node, String subcommand, Process process, long 
     try (InputStream log = Files.newInputStream(node.getLogFile())) {
       log.skipNBytes(logPosition);
       List<String> lines = new String(log.readNBytes(MAX_OUTPUT_BYTES), StandardCharsets.UTF_8).lines().toList();
-      return new IOException("'tidemark " + subcommand + "' for node " + node.getNodeId() + " exited with status "
+      return new IOException("'tidemark server' for node " + node.getNodeId() + " exited with status "
           + process.exitValue() + "; the end of " + node.getLogFile() + ":\n"
           + String.join("\n", lines.subList(Math.max(0, lines.size() - REPORTED_LINE_COUNT), lines.size())));
     }

@@ -39,7 +39,7 @@ public final class LocalCluster {
   private static final String CLUSTER_FILE = "cluster.properties";
   private static final String NODE_COUNT_KEY = "node-count";
   private static final String DATA_DIRECTORY = "data";
-  private static final double DEFAULT_FREE_SPACE_FRACTION = 0.8;
+  static final double DEFAULT_FREE_SPACE_FRACTION = 0.8;
 
   private final Path directory;
   private final List<LocalNode> nodes;
@@ -57,6 +57,11 @@ public final class LocalCluster {
 
   /** Writes the configuration of a new cluster and formats its nodes, without starting them. */
   public static LocalCluster create(Path directory, ClusterOptions options) throws IOException {
+    return create(directory, options, Footprint.chooseDefault(options.nodeCount()));
+  }
+
+  /** Like the other {@code create}, with a given footprint. */
+  public static LocalCluster create(Path directory, ClusterOptions options, Footprint footprint) throws IOException {
     List<Map<String, String>> settingsByNode = generateSettings(options);
     for (NodeInfo node : options.listNodes()) {
       Path nodeDirectory = getNodeDirectory(directory, node.nodeId());
@@ -73,12 +78,9 @@ public final class LocalCluster {
     if (options.tls()) {
       LocalCertificates.createCertificates(directory, settingsByNode);
     }
-    List<LaunchedCommand> formatCommands = new ArrayList<>();
     for (LocalNode node : cluster.nodes) {
-      formatCommands.add(node.launchFormat(settingsByNode.get(node.getNodeId() - 1)));
-    }
-    for (LaunchedCommand command : formatCommands) {
-      command.awaitSuccess();
+      footprint.configureNode(node, settingsByNode.get(node.getNodeId() - 1));
+      NodeProcess.format(node.loadConfig());
     }
     Files.writeString(directory.resolve(CLUSTER_FILE), NODE_COUNT_KEY + "=" + options.nodeCount() + "\n");
     return cluster;

@@ -109,12 +109,6 @@ public final class LocalNode {
         .filter(process -> process.info().commandLine().orElse("").endsWith(arguments));
   }
 
-  LaunchedCommand launchFormat(Map<String, String> settings) throws IOException {
-    Files.createDirectories(directory);
-    ConfigFile.writeSettings(getConfigFile(), settings);
-    return LaunchedCommand.launch(this, "format", environment);
-  }
-
   /** Launches the server unless it runs. The lock keeps concurrent commands from overwriting a live pid. */
   synchronized Optional<LaunchedCommand> launchServer() throws IOException {
     try (FileChannel channel = FileChannel.open(directory.resolve("launch.lock"), StandardOpenOption.CREATE,
@@ -128,10 +122,15 @@ public final class LocalNode {
             + "cluster directory, so restoring an old copy of that would restore the witness too; choose another");
       }
       NodeProbe.requireFreePort(nodeId, config.listenAddress());
-      LaunchedCommand command = LaunchedCommand.launch(this, "server", environment);
+      LaunchedCommand command = LaunchedCommand.launch(this, environment);
       Files.writeString(getPidFile(), command.process().pid() + "\n");
       return Optional.of(command);
     }
+  }
+
+  /** Returns the file with further options of the server's JVM, one on each line. It need not exist. */
+  Path getJvmOptionsFile() {
+    return directory.resolve("jvm.options");
   }
 
   private Path getPidFile() {

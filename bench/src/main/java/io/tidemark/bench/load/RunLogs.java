@@ -77,8 +77,8 @@ final class RunLogs {
 
   void deleteLogs() {
     lock.writeLock().lock();
-    deleted = true;
     try {
+      deleted = true;
       for (; !createdNames.isEmpty(); createdNames.removeFirst()) {
         String name = createdNames.getFirst();
         admin.listConsumers(name).forEach(consumer -> admin.unregisterConsumer(name, consumer.name()));

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -49,7 +50,7 @@ public final class BenchCommand extends TemporaryClusterCommand {
 
   @Override
   protected void run() throws IOException, InterruptedException {
-    Workload workload = readWorkload();
+    Workload workload = readWorkload(workloadFile, this::printNotice);
     Map<String, String> logSettings = parseAssignments(logAssignments);
     Benchmark.checkLogSettings(workload, logSettings);
     ObjectNode result;
@@ -60,6 +61,10 @@ public final class BenchCommand extends TemporaryClusterCommand {
       result = bootstrap.isPresent() ? runOnExistingCluster(benchmark, bootstrap.get()) : runOnNewCluster(benchmark);
     }
     getOutput().printLine(result.toString());
+    requireVerified(result);
+  }
+
+  static void requireVerified(ObjectNode result) {
     switch (result.path("result").asString()) {
       case "verified" -> {
       }
@@ -69,12 +74,12 @@ public final class BenchCommand extends TemporaryClusterCommand {
     }
   }
 
-  private Workload readWorkload() throws IOException {
+  static Workload readWorkload(Path workloadFile, Consumer<String> notices) throws IOException {
     if (Files.isDirectory(workloadFile)) {
-      throw createUsageError("--workload " + workloadFile + " is a directory; name a JSON file");
+      throw new IllegalArgumentException("--workload " + workloadFile + " is a directory; name a JSON file");
     }
     try {
-      return WorkloadParser.parse(Files.readAllBytes(workloadFile), warning -> printNotice("warning: " + warning));
+      return WorkloadParser.parse(Files.readAllBytes(workloadFile), warning -> notices.accept("warning: " + warning));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("workload " + workloadFile + ": " + e.getMessage(), e);
     }

@@ -1,6 +1,7 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.bench.cluster.ClusterOptions;
+import io.tidemark.bench.cluster.Footprint;
 import io.tidemark.bench.cluster.LocalCluster;
 import io.tidemark.bench.cluster.LocalNode;
 import io.tidemark.protocol.model.NodeInfo;
@@ -37,6 +38,10 @@ final class ClusterStartCommand extends ClusterCommands.DirectoryCommand {
       + "Commands with --cluster act as the user admin.")
   private boolean tls;
 
+  @Option(names = "--footprint", paramLabel = "standard|small", description = "The memory and threads of a new "
+      + "cluster's nodes. Default: small above " + Footprint.MAX_STANDARD_NODE_COUNT + " nodes.")
+  private @Nullable Footprint footprint;
+
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A node setting for all nodes. Repeatable.")
   private List<String> assignments = new ArrayList<>();
 
@@ -44,13 +49,18 @@ final class ClusterStartCommand extends ClusterCommands.DirectoryCommand {
   protected void run() throws IOException {
     LocalCluster cluster = LocalCluster.exists(getDirectory())
         ? reconfigureCluster(openCluster())
-        : LocalCluster.create(getDirectory(), buildOptions(ClusterOptions.DEFAULTS));
-    cluster.start(getTimeout(DEFAULT_START_TIMEOUT));
+        : createCluster(buildOptions(ClusterOptions.DEFAULTS));
+    cluster.start(getTimeout(DEFAULT_START_TIMEOUT.plusSeconds(cluster.getNodes().size())));
     printStatus(cluster.getStatus());
     if (!getOutput().isJson()) {
       getOutput().printLine("\nThe cluster is ready. To select it for other commands:\n  export TIDEMARK_CLUSTER='"
           + cluster.getDirectory().toString().replace("'", "'\\''") + "'");
     }
+  }
+
+  private LocalCluster createCluster(ClusterOptions options) throws IOException {
+    return LocalCluster.create(getDirectory(), options,
+        Objects.requireNonNullElse(footprint, Footprint.chooseDefault(options.nodeCount())));
   }
 
   private ClusterOptions buildOptions(ClusterOptions defaults) {
@@ -74,6 +84,10 @@ final class ClusterStartCommand extends ClusterCommands.DirectoryCommand {
       throw createUsageError("the cluster in " + cluster.getDirectory() + " was created with --nodes "
           + current.nodeCount() + " --racks " + current.rackCount() + " --base-port " + current.basePort()
           + (current.tls() ? " --tls" : " and without --tls") + "; omit these options or choose another directory");
+    }
+    if (footprint != null && footprint != Footprint.detect(cluster.getNode(1))) {
+      throw createUsageError("the cluster in " + cluster.getDirectory() + " was created with another --footprint; "
+          + "omit the option or choose another directory");
     }
     List<LocalNode> changedNodes = new ArrayList<>();
     for (LocalNode node : cluster.getNodes()) {

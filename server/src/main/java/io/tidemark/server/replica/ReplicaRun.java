@@ -244,6 +244,8 @@ final class ReplicaRun implements ReplicaHost {
       scheduleTimer(Math.min(delayNanos, nextTickNanos - eventLoop.getNanoTime()));
     } else if (!isTick || needsTicks()) {
       scheduleTimer(nextTickNanos - eventLoop.getNanoTime());
+    } else {
+      setup.store().startWriteBack();
     }
   }
 

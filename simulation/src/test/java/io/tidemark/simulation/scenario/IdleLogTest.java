@@ -23,11 +23,8 @@ class IdleLogTest extends Scenario {
   @BeforeEach
   void appendAndFallAsleep() {
     cluster.getNetwork().addObserver(frame -> {
-      // Queries, such as the controller's, need a round of heartbeats. The tests show that no timer starts one.
       if (frame.findConsensusBody(logId, ConsensusMessage.class).isPresent()) {
         consensusMessageCount++;
-      } else if (frame.message() instanceof LogRequest.Inspect inspect && inspect.logId() == logId) {
-        consensusMessageCount -= 10;
       }
     });
     producer.appendRecord();
@@ -150,6 +147,6 @@ class IdleLogTest extends Scenario {
     cluster.runFor(ofSeconds(2));
     consensusMessageCount = 0;
     cluster.runFor(ofSeconds(2));
-    assertThat(consensusMessageCount).as("messages of the idle log").isLessThanOrEqualTo(10);
+    assertThat(consensusMessageCount).as("messages of the idle log").isZero();
   }
 }
