@@ -2,6 +2,7 @@ package io.tidemark.bench.cluster;
 
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSetting;
@@ -70,8 +71,11 @@ public final class LocalCluster {
             + "earlier cluster; delete it if its data is not needed, or choose another directory");
       }
       // Invalid settings and occupied ports must leave nothing behind, so that the corrected command succeeds.
-      NodeConfig.parse(settingsByNode.get(node.nodeId() - 1));
+      NodeConfig config = NodeConfig.parse(settingsByNode.get(node.nodeId() - 1));
       NodeProbe.requireFreePort(node.nodeId(), node.address());
+      if (config.httpListenAddress().isPresent()) {
+        NodeProbe.requireFreePort(node.nodeId(), config.httpListenAddress().get());
+      }
     }
     var cluster = new LocalCluster(Files.createDirectories(directory), options.nodeCount());
     cluster.divideFreeSpace(settingsByNode);
@@ -210,6 +214,8 @@ public final class LocalCluster {
       settings.put(NodeSetting.CLUSTER_ID.getKey(), clusterId);
       settings.put(NodeSetting.NODE_ID.getKey(), Integer.toString(node.nodeId()));
       settings.put(NodeSetting.NODES.getKey(), memberList);
+      settings.putIfAbsent(NodeSetting.HTTP_ADDRESS.getKey(),
+          new Address(node.address().host(), node.address().port() + ClusterOptions.PORTS_PER_NODE - 1).toString());
       settings.put(NodeSetting.DATA_DIRECTORY.getKey(), DATA_DIRECTORY);
       return settings;
     }).toList();

@@ -52,7 +52,8 @@ public final class LocalNode {
     NodeConfig config = loadConfig();
     OptionalLong pid = findProcess().stream().mapToLong(ProcessHandle::pid).findAny();
     return new NodeStatus(nodeId, config.getOwnNode().rack(), pid, config.dataDirectory(),
-        config.getOwnNode().address(), config.getOwnNode().kafkaAddress(), getLogFile());
+        config.getOwnNode().address(), config.getOwnNode().kafkaAddress(), config.getOwnNode().httpAddress(),
+        getLogFile());
   }
 
   /** Sets variables that later starts through this object add to the inherited environment. */

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class TargetSelectorTest {
   private static final List<NodeStatus> NODES = IntStream.rangeClosed(1, 5)
       .mapToObj(nodeId -> new NodeStatus(nodeId, "rack-" + nodeId % 3, OptionalLong.empty(), Path.of("data"),
-          new Address("127.0.0.1", nodeId), Optional.empty(), Path.of("node.log")))
+          new Address("127.0.0.1", nodeId), Optional.empty(), Optional.empty(), Path.of("node.log")))
       .toList();
 
   private final TargetSelector selector = new TargetSelector(NODES, () -> 2);

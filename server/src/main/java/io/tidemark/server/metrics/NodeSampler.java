@@ -1,9 +1,12 @@
 package io.tidemark.server.metrics;
 
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.shard.Shard;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
- * Reads a node's replicas and meters on the event loops that own them. It sends no message and wakes no idle log. Its
+ * Reads a node's replicas and meters on the event loops that own them. Sampling sends no message and wakes no idle log. Its
  * methods block, so never call them on an event loop.
  */
 public final class NodeSampler {
@@ -27,6 +30,12 @@ public final class NodeSampler {
   public NodeSampler(ReplicaManager replicas, List<Shard> shards) {
     this.replicas = replicas;
     this.shards = shards;
+  }
+
+  /** Brings the node's list of logs up to date, and returns false if the metadata log does not answer. */
+  public boolean readCatalog() {
+    return awaitResult(shards.getFirst().client().callNode(replicas.getConfig().getOwnNode(),
+        new NodeRequest.ListLogs(0, 1, 0), Duration.ofSeconds(1))) instanceof Response.LogList;
   }
 
   public Meters sumMeters() {

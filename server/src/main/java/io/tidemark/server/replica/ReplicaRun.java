@@ -80,7 +80,7 @@ final class ReplicaRun implements ReplicaHost {
     RetentionService retention = new RetentionService(context);
     sampler = new LeaderSampler(descriptor.logId(), replica.getRaft(), retention, setup.shard().peerMonitor());
     services = List.of(retention, repairService, new GapService(context, owner::discardFiles),
-        new TrustService(context));
+        new TrustService(context), new OutageReporter(context));
     fanOut = new FanOut(context, setup.shard().catchUpBudget());
     requests = new ReplicaRequests(context, services);
     nextTickNanos = eventLoop.getNanoTime();
