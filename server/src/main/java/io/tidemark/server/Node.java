@@ -83,6 +83,11 @@ public final class Node {
     return Optional.ofNullable(replicas.findReplica(logId));
   }
 
+  /** Returns how much of the metadata log this node's catalog covers. Only for use on that log's event loop. */
+  public long getCatalogOffset() {
+    return metadata.getCatalogOffset();
+  }
+
   public NodeDirectory getNodeDirectory() {
     return replicas.getNodeDirectory();
   }

@@ -90,6 +90,11 @@ public final class MetadataService {
     metadataPort = new SecurityPort(this, metadataLog, replicas);
   }
 
+  /** Only for use on the metadata log's event loop. */
+  public long getCatalogOffset() {
+    return metadataLog.getCatalog().getNextOffset();
+  }
+
   public AccessStore getAccessStore() {
     return accessStore;
   }

@@ -36,9 +36,9 @@ final class RecoveryCheck {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private final SimulatedCluster cluster;
-  private final Response.LogLocation log;
   private final CommittedLog committed;
   private final SimulatedClient client;
+  private Response.LogLocation log;
 
   RecoveryCheck(SimulatedCluster cluster, Response.LogLocation log) {
     this.cluster = cluster;
@@ -61,9 +61,16 @@ final class RecoveryCheck {
 
   void checkRecovery() {
     cluster.awaitConvergence(LogDescriptor.METADATA_LOG_ID);
-    cluster.awaitConvergence(log.logId());
     // Commands of the workload that are still being retried would race with the checks below.
     cluster.getClients().stream().filter(other -> other != client).forEach(other -> other.getAsyncClient().close());
+    if (cluster.getNodes().size() > committed.getMembership().voters().size()
+        || committed.getMembership().index() > 0) {
+      // A request for a move that is still on its way must reach the controller first.
+      cluster.runFor(Duration.ofSeconds(2));
+      cluster.awaitMoves(client);
+      log = cluster.awaitResult(client.getAsyncClient().resolveLog(log.name(), TIMEOUT));
+    }
+    cluster.awaitConvergence(log.logId());
     checkReplicasServeAllRecords();
     checkSnapshots();
     checkDecisions();
@@ -74,7 +81,7 @@ final class RecoveryCheck {
   /** The invariants compare what is read with the committed records. */
   private void checkReplicasServeAllRecords() {
     List<CompletableFuture<?>> reads = new ArrayList<>();
-    for (SimulatedNode node : cluster.getNodes()) {
+    for (SimulatedNode node : cluster.getMembers(log.logId())) {
       reads.add(client.readRecords(log, new SubscriptionSpec(LogRequest.FROM_FLOOR, false, false, node.getNodeId(), "",
           TIMEOUT)));
     }
@@ -83,14 +90,14 @@ final class RecoveryCheck {
 
   private void checkSnapshots() {
     cluster.runUntil("every replica to hold every snapshot and decision archive",
-        () -> cluster.getNodes().stream().allMatch(node -> node.holdsBlobs(committed)), TIMEOUT);
+        () -> cluster.getMembers(log.logId()).stream().allMatch(node -> node.holdsBlobs(committed)), TIMEOUT);
     List<CompletableFuture<?>> downloads = new ArrayList<>();
     for (SnapshotInfo snapshot : committed.getRetention().snapshots()) {
       if (snapshot.form() == SnapshotInfo.Form.STORED) {
         downloads.add(client.downloadSnapshot(log, snapshot).exceptionallyCompose(error -> isRetained(snapshot)
             ? CompletableFuture.failedFuture(error)
             : CompletableFuture.completedFuture(new byte[0])));
-        cluster.getNodes().stream().filter(node -> node.getLastDamageNanos() >= 0)
+        cluster.getMembers(log.logId()).stream().filter(node -> node.getLastDamageNanos() >= 0)
             .forEach(node -> awaitRepair(node, snapshot));
       }
     }
@@ -131,8 +138,7 @@ final class RecoveryCheck {
             node -> node.getFileSystem().readDurable(node.getReplicaPath(logId).resolve("hard-state")).isEmpty()),
             TIMEOUT);
       } else {
-        BooleanSupplier hasRecovered = () -> other.isDeleted()
-            || cluster.getNodes().stream().allMatch(node -> node.isActive(logId));
+        BooleanSupplier hasRecovered = () -> other.isDeleted() || cluster.isStable(logId);
         String goal = "the replicas of log " + logId + " to become active";
         cluster.runUntil(goal, () -> hasRecovered.getAsBoolean() || needsOperator(other), TIMEOUT);
         if (needsOperator(other)) {
@@ -150,11 +156,10 @@ final class RecoveryCheck {
    */
   private boolean needsOperator(CommittedLog other) {
     long logId = other.getLogId();
-    return other.getCommitIndex() == 0
-        && cluster.getNodes().stream().allMatch(node -> node.findReplica(logId).isPresent())
-        && cluster.getNodes().stream().filter(node -> node.getLastDamageNanos() >= 0
-            && node.findStatus(logId).orElseThrow().state() == ReplicaStatus.State.LOST)
-            .count() > cluster.getNodes().size() / 2;
+    List<SimulatedNode> voters = cluster.getMembers(logId);
+    return other.getCommitIndex() == 0 && voters.stream().allMatch(node -> node.findReplica(logId).isPresent())
+        && voters.stream().filter(node -> node.getLastDamageNanos() >= 0
+            && node.findStatus(logId).orElseThrow().state() == ReplicaStatus.State.LOST).count() > voters.size() / 2;
   }
 
   private void checkDecisions() {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One run: the seed chooses a cluster, a workload and faults; then the faults end and the cluster must recover. */
 public final class SimulationRun {
+  /** A cluster with more than five nodes moves its replicas. */
+  private static final List<Integer> NODE_COUNTS = List.of(3, 3, 3, 5, 5, 5, 6, 7, 8, 9);
+
   private SimulationRun() {}
 
   /** Runs a seed. Unless {@code traceOutput} is null, it gets a line for every frame, fault and log message. */
@@ -40,7 +43,7 @@ public final class SimulationRun {
           Duration.ofNanos(random.drawChance(0.03) ? random.drawNanos(6000, 20_000) : random.drawNanos(1000, 5000)));
       workload.stop();
       RecoveryCheck recovery = new RecoveryCheck(cluster, log);
-      if (random.drawChance(0.4)) {
+      if (cluster.getNodes().size() == log.replicas().size() && random.drawChance(0.4)) {
         List<SimulatedNode> majority = random.drawElements(cluster.getNodes(), cluster.getNodes().size() / 2 + 1);
         faults.healNodes(majority);
         if (majority.stream().noneMatch(faults::isCorrupted)) {
@@ -62,7 +65,7 @@ public final class SimulationRun {
   private static ClusterBuilder drawCluster(FaultParameters faults, SeededRandom random) {
     // One cluster in ten has disks or links that take a large part of the election timeout.
     double latencyScale = random.drawChance(0.1) ? 5 : 1;
-    return SimulatedCluster.builder().seed(random.nextLong()).nodeCount(random.nextBoolean() ? 3 : 5)
+    return SimulatedCluster.builder().seed(random.nextLong()).nodeCount(random.drawElement(NODE_COUNTS))
         .nodeSetting("event-loops", Integer.toString(random.nextInt(1, 4)))
         .nodeSetting("election-timeout", random.drawElement(List.of("150ms", "300ms")))
         .nodeSetting("leader-stall-timeout", random.drawElement(List.of("400ms", "2s")))

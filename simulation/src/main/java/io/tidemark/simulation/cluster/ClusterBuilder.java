@@ -26,10 +26,10 @@ public final class ClusterBuilder {
     return this;
   }
 
-  /** Sets the number of nodes, from 2 to 5. Each has a replica of every log. */
+  /** Sets the number of nodes, from 2 to 9. A new log has a voter on five of them, or on all. */
   public ClusterBuilder nodeCount(int value) {
-    if (value < 2 || value > 5) {
-      throw new IllegalArgumentException("nodeCount=" + value + " is outside [2, 5]");
+    if (value < 2 || value > 9) {
+      throw new IllegalArgumentException("nodeCount=" + value + " is outside [2, 9]");
     }
     nodeCount = value;
     return this;

@@ -4,6 +4,7 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.protocol.Units;
+import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.simulation.invariant.CommittedLog;
@@ -140,14 +141,45 @@ public final class SimulatedCluster {
     return findLeader(logId).orElseThrow();
   }
 
-  /** Runs until every node's replica is active, and has flushed and applied all committed entries. */
+  /** Returns the nodes of the log's last committed membership; none until one of its replicas has run. */
+  public List<SimulatedNode> getMembers(long logId) {
+    CommittedLog log = getCommittedLog(logId);
+    return log.hasMembership() ? log.getMembership().listMembers().stream().map(this::getNode).toList() : List.of();
+  }
+
+  /** Returns whether the voters are not changing, and every member is active or runs as a read replica. */
+  public boolean isStable(long logId) {
+    CommittedLog log = getCommittedLog(logId);
+    return log.hasMembership() && !log.getMembership().isChanging() && getMembers(logId).stream()
+        .allMatch(node -> log.getMembership().voters().contains(node.getNodeId())
+            ? node.isActive(logId)
+            : node.isReadReplica(logId));
+  }
+
+  /** Runs until the log is stable, and every member has flushed and applied all committed entries. */
   public void awaitConvergence(long logId) {
     CommittedLog log = getCommittedLog(logId);
-    runUntil("the convergence of log " + logId, () -> nodes.stream().allMatch(node -> node.isActive(logId)
-        && node.findReplica(logId).map(replica -> replica.getRaft().getWatermarks())
-            .filter(watermarks -> watermarks.getVisible().getIndex() == log.getCommitIndex()
-                && watermarks.getDurable().getIndex() >= log.getCommitIndex())
-            .isPresent()),
+    runUntil("the convergence of log " + logId, () -> isStable(logId) && getMembers(logId).stream()
+        .map(node -> node.findReplica(logId).orElseThrow().getRaft().getWatermarks())
+        .allMatch(watermarks -> watermarks.getVisible().getIndex() == log.getCommitIndex()
+            && watermarks.getDurable().getIndex() >= log.getCommitIndex()),
+        DEFAULT_TIMEOUT);
+  }
+
+  /** Runs until the catalog lists no move, and only the members of each log run a replica of it. */
+  public void awaitMoves(SimulatedClient client) {
+    long deadlineNanos = world.scheduler().getNowNanos() + DEFAULT_TIMEOUT.toNanos();
+    while (awaitResult(client.getAsyncClient().callAnyNode(new NodeRequest.ListMoves(),
+        DEFAULT_TIMEOUT)) instanceof Response.MoveList list && !list.moves().isEmpty()) {
+      if (world.scheduler().getNowNanos() > deadlineNanos) {
+        throw new InvariantViolation("Progress", "the moves " + list.moves() + " do not end" + describeReplicas(),
+            null);
+      }
+      runFor(Duration.ofMillis(100));
+    }
+    runUntil("the retirement of removed replicas", () -> getCommittedLogs().stream()
+        .filter(log -> log.hasMembership() && !log.isDeleted()).allMatch(log -> nodes.stream()
+            .allMatch(node -> getMembers(log.getLogId()).contains(node) || !node.storesReplica(log.getLogId()))),
         DEFAULT_TIMEOUT);
   }
 

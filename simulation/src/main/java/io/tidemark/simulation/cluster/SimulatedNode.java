@@ -143,6 +143,22 @@ public final class SimulatedNode implements NodeDisk {
     return findReplica(logId).filter(replica -> replica.getRaft().getState() == ReplicaStatus.State.ACTIVE).isPresent();
   }
 
+  public boolean isReadReplica(long logId) {
+    return findReplica(logId).filter(replica -> replica.getRaft().getState() == ReplicaStatus.State.READ_REPLICA)
+        .isPresent();
+  }
+
+  /** Returns whether the node runs a replica of the log, or its disk has the files of one. */
+  public boolean storesReplica(long logId) {
+    return findStatus(logId).isPresent()
+        || fileSystem.readDurable(getReplicaPath(logId).resolve("hard-state")).isPresent();
+  }
+
+  /** Returns how much of the metadata log the node's catalog covers; 0 if the node is stopped. */
+  public long getCatalogOffset() {
+    return node == null ? 0 : node.getCatalogOffset();
+  }
+
   /** Returns whether the disk has a durable file for each stored snapshot and decision archive of the log. */
   public boolean holdsBlobs(CommittedLog log) {
     return log.getRetention().listBlobFiles().stream()
@@ -352,8 +368,10 @@ public final class SimulatedNode implements NodeDisk {
 
   /** The replica of a deleted log runs for a few tasks after the node has ceased to list it. */
   private @Nullable Replica findCheckedReplica(long logId) {
-    LogReplica replica = checkedReplicas.computeIfAbsent(logId,
-        _ -> node == null ? null : node.getReplica(logId).orElse(null));
+    if (node != null) {
+      node.getReplica(logId).ifPresent(listed -> checkedReplicas.put(logId, listed));
+    }
+    LogReplica replica = checkedReplicas.get(logId);
     Replica running = replica == null ? null : replica.getRunningReplica().orElse(null);
     if (!unrecoveredFiles.isEmpty()) {
       trackRecovery(logId, running != null);

@@ -19,11 +19,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Empties, rolls back and corrupts disks, so that at most a minority of the nodes is faulty at any time. A node with an
- * emptied or old disk is faulty until it has rejoined every log; one with a damaged file stays faulty.
+ * Empties, rolls back and corrupts disks, so that at most a minority of any set of voters is faulty at any time. A
+ * node with an emptied or old disk is faulty until it has rejoined or left every log; one with a damaged file stays faulty.
  */
 final class DiskDamage {
   private static final int MAX_POSITION_DRAWS = 20;
+  /** In a cluster of at least this size. */
+  private static final int MIN_VOTER_COUNT = 5;
 
   private final SimulatedCluster cluster;
   private final SeededRandom random;
@@ -53,7 +55,7 @@ final class DiskDamage {
     rejoiningNodeIds.removeIf(nodeId -> hasRejoined(cluster.getNode(nodeId)));
     Set<Integer> faultyNodeIds = new TreeSet<>(rejoiningNodeIds);
     faultyNodeIds.addAll(corruptedNodeIds);
-    int spareCount = (cluster.getNodes().size() - 1) / 2 - faultyNodeIds.size();
+    int spareCount = (Math.min(cluster.getNodes().size(), MIN_VOTER_COUNT) - 1) / 2 - faultyNodeIds.size();
     if (spareCount < 0) {
       return Optional.empty();
     }
@@ -111,7 +113,18 @@ final class DiskDamage {
   /** An idle write queue shows that the replica's flag for lost state has been cleared on the disk too. */
   private boolean hasRejoined(SimulatedNode node) {
     return node.isWriteQueueIdle() && cluster.getCommittedLogs().stream().filter(log -> !isRemoved(log))
-        .allMatch(log -> node.isActive(log.getLogId()) && node.holdsBlobs(log));
+        .allMatch(log -> node.isActive(log.getLogId()) && node.holdsBlobs(log) || hasLeft(node, log));
+  }
+
+  /** Returns whether the node is no voter, and can no longer take itself for one of an outdated membership. */
+  private boolean hasLeft(SimulatedNode node, CommittedLog log) {
+    int nodeId = node.getNodeId();
+    if (!log.hasMembership() || log.getMembership().voters().contains(nodeId)
+        || log.getMembership().targetVoters().contains(nodeId)) {
+      return false;
+    }
+    return !log.wasVoterOrLearner(nodeId) || !node.storesReplica(log.getLogId())
+        && node.getCatalogOffset() >= cluster.getCommittedLog(LogDescriptor.METADATA_LOG_ID).getCommitOffset();
   }
 
   /** A log that is marked as deleted needs a leader, to complete the deletion, until the catalog has removed it. */

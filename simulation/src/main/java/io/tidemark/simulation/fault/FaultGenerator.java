@@ -108,7 +108,8 @@ public final class FaultGenerator {
   private static double getHazard(Envelope envelope) {
     return switch (envelope.message()) {
       case PeerMessage.Consensus consensus -> switch (consensus.body()) {
-        case ConsensusMessage.InstallCheckpoint _ -> 3;
+        case ConsensusMessage.InstallCheckpoint _,ConsensusMessage.FeedCheckpoint _ -> 3;
+        case ConsensusMessage.ChangeProgress progress -> progress.holdsSnapshots() ? 0.2 : 0.05;
         case ConsensusMessage.Vote _,ConsensusMessage.TimeoutNow _ -> 1;
         case ConsensusMessage.AppendRejected _,ConsensusMessage.VoteRequest _ -> 0.3;
         case ConsensusMessage.AppendEntries _ -> 0.02;

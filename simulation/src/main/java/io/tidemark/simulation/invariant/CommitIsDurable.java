@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.retention.BlobNames;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * When an entry or a stored snapshot commits, a power loss on every node would leave it on a majority of the disks. A
+ * When an entry or a stored snapshot commits, a power loss on every node would leave it on a majority of the voters' disks. A
  * disk that was damaged after it could have received the data counts as holding it.
  */
 final class CommitIsDurable extends Invariant {
@@ -38,7 +39,12 @@ final class CommitIsDurable extends Invariant {
     long filePosition = SEGMENT_HEADER_BYTES + entry.header().bytePosition()
         - log.getSegmentStart(entry.getIndex()).bytePosition();
     ByteBuffer content = entry.frame().nioBuffer(SALTED_BYTES, entry.getSize() - SALTED_BYTES);
-    requireMajority(log, entry.header(),
+    Membership membership = log.getMembershipAt(entry.getIndex());
+    // The entries after a joint membership may commit together with the entry that ends it.
+    List<List<Integer>> voterSets = membership.joint() && membership.index() < entry.getIndex()
+        ? List.of(membership.targetVoters())
+        : membership.getVoterSets();
+    requireMajority(log, voterSets, entry.header(),
         disk -> disk.getLastEntryLossNanos(log.getLogId()) >= log.getAppendNanos(entry) || disk
             .getFileSystem().containsDurably(disk.getReplicaPath(log.getLogId()), filePosition + SALTED_BYTES, content)
             || isInWriteAheadLog(disk, log.getLogId(), entry));
@@ -61,16 +67,21 @@ final class CommitIsDurable extends Invariant {
         Path file = RetentionView.getBlobFile(BlobNames.formatSnapshotName(snapshot.snapshotId()));
         // A snapshot's id is the index of the entry that began its upload.
         long uploadNanos = log.getAppendNanos(log.getEntry(snapshot.snapshotId()));
-        requireMajority(log, snapshot, disk -> disk.getLastDamageNanos() >= uploadNanos
-            || disk.getFileSystem().readDurable(disk.getReplicaPath(log.getLogId()).resolve(file)).isPresent());
+        requireMajority(log, log.getMembership().getVoterSets(), snapshot,
+            disk -> disk.getLastDamageNanos() >= uploadNanos
+                || disk.getFileSystem().readDurable(disk.getReplicaPath(log.getLogId()).resolve(file)).isPresent());
       }
     }
   }
 
-  private void requireMajority(CommittedLog log, Object subject, Predicate<NodeDisk> holdsSubject) {
-    int majority = disks.size() / 2 + 1;
-    long holderCount = disks.stream().filter(holdsSubject).limit(majority).count();
-    require(holderCount == majority, "%s of log %s is committed, but durable on %s of %s disks", subject,
-        log.getLogId(), holderCount, disks.size());
+  private void requireMajority(CommittedLog log, List<List<Integer>> voterSets, Object subject,
+      Predicate<NodeDisk> holdsSubject) {
+    for (List<Integer> voters : voterSets) {
+      int majority = voters.size() / 2 + 1;
+      long holderCount = voters.stream().map(nodeId -> disks.get(nodeId - 1)).filter(holdsSubject).limit(majority)
+          .count();
+      require(holderCount == majority, "%s of log %s is committed, but durable on %s of the voters %s", subject,
+          log.getLogId(), holderCount, voters);
+    }
   }
 }

@@ -7,6 +7,7 @@ import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.protocol.record.RecordCursor;
@@ -45,6 +46,7 @@ public final class CommittedLog {
   private final TreeSet<Long> commandIndexes = new TreeSet<>(Set.of(0L));
   private final List<Decision> decisions = new ArrayList<>();
   private final Map<Long, SnapshotInfo> publishedSnapshots = new HashMap<>();
+  private final NavigableMap<Long, Membership> membershipsByIndex = new TreeMap<>();
   private boolean deleted;
 
   CommittedLog(long logId) {
@@ -87,6 +89,22 @@ public final class CommittedLog {
     return Collections.unmodifiableList(decisions);
   }
 
+  /** Returns whether a replica of the log has run, so that its membership is known. */
+  public boolean hasMembership() {
+    return !membershipsByIndex.isEmpty();
+  }
+
+  /** Returns the last committed membership. */
+  public Membership getMembership() {
+    return getMembershipAt(getCommitIndex());
+  }
+
+  /** Returns whether the node was a voter or learner in any committed membership. */
+  public boolean wasVoterOrLearner(int nodeId) {
+    return membershipsByIndex.values().stream()
+        .anyMatch(membership -> membership.voters().contains(nodeId) || membership.targetVoters().contains(nodeId));
+  }
+
   public boolean isDeleted() {
     return deleted;
   }
@@ -99,6 +117,16 @@ public final class CommittedLog {
   @Nullable
   Entry findSentEntry(long index, long term) {
     return sentEntries.get(new EntryId(index, term));
+  }
+
+  /** Returns the last committed membership at or before {@code index}. */
+  Membership getMembershipAt(long index) {
+    return Objects.requireNonNull(membershipsByIndex.floorEntry(index)).getValue();
+  }
+
+  /** The first replica that runs has the membership with which the log was created. */
+  void addInitialMembership(Membership membership) {
+    membershipsByIndex.putIfAbsent(0L, membership);
   }
 
   void addLeaderTail(LogPosition tail, long nowNanos) {
@@ -118,6 +146,9 @@ public final class CommittedLog {
     }
     if (header.type() == EntryType.CLIENT_COMMAND || header.type() == EntryType.LEADER_COMMAND) {
       commandIndexes.add(header.index());
+    }
+    if (header.type() == EntryType.MEMBERSHIP) {
+      membershipsByIndex.put(header.index(), Membership.CODEC.decode(entry.slicePayload()));
     }
     int start = EntryHeader.BYTES;
     for (long offset = header.firstOffset(); offset < header.getEndOffset();) {

@@ -1,12 +1,16 @@
 package io.tidemark.simulation.invariant;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryType;
 import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +34,22 @@ final class CoverageRecorder extends Invariant {
   void onReplicaChanged(CommittedLog log, @Nullable ReplicaView previous, ReplicaView current) {
     recordIf(current.leader() && current.commit().getIndex() > current.durable().getIndex(),
         RarePath.COMMIT_WITHOUT_LEADER_DISK);
+    recordIf(current.leader() && current.membership().getRole(current.nodeId()) != Membership.Role.VOTER,
+        RarePath.LEADER_REMOVED);
+    recordIf(previous != null && current.visible().getOffset() > previous.visible().getOffset()
+        && current.replica().getRaft().getState() == ReplicaStatus.State.READ_REPLICA, RarePath.READ_REPLICA_FED);
+  }
+
+  @Override
+  void onEntryCommitted(CommittedLog log, Entry entry) {
+    if (entry.header().type() == EntryType.MEMBERSHIP) {
+      Membership previous = log.getMembershipAt(entry.getIndex() - 1);
+      Membership next = log.getMembershipAt(entry.getIndex());
+      recordIf(previous.joint(), RarePath.VOTERS_CHANGED);
+      recordIf(previous.joint() && previous.term() < next.term(), RarePath.JOINT_MEMBERSHIP_INHERITED);
+      recordIf(next.joint() && log.getMembershipAt(0).voters().stream()
+          .anyMatch(nodeId -> previous.getRole(nodeId) == Membership.Role.LEARNER), RarePath.VOTER_ADDED_AGAIN);
+    }
   }
 
   @Override

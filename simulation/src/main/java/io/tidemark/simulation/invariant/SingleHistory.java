@@ -29,6 +29,7 @@ final class SingleHistory extends Invariant {
 
   @Override
   void onReplicaChanged(CommittedLog log, @Nullable ReplicaView previous, ReplicaView current) {
+    log.addInitialMembership(current.membership());
     if (current.commit().getIndex() > log.getCommitIndex()) {
       extendChain(log, current);
     }

@@ -28,7 +28,8 @@ final class Operator extends Actor {
     addAction(1, () -> commitCommand(new Command.UnregisterConsumer(drawConsumerName())));
     addAction(1, this::changeSettings);
     addAction(2, () -> client.getAsyncClient().callLeader(context.log(),
-        new LogRequest.TransferLeadership(context.log().logId(), random.nextInt(context.log().replicas().size() + 1)),
+        new LogRequest.TransferLeadership(context.log().logId(),
+            random.nextInt(context.cluster().getNodes().size() + 1)),
         Duration.ofSeconds(1)));
     addAction(2, () -> client.queryLog(context.log(), drawQuery()));
   }

@@ -17,7 +17,7 @@ final class Reader extends Actor {
   void start() {
     if (random.nextBoolean()) {
       // A client would avoid the replicas that are cut off, which are the ones that could give a stale answer.
-      NodeInfo node = random.drawElement(context.log().replicas());
+      NodeInfo node = random.drawElement(context.cluster().getNodes()).getInfo();
       client.getAsyncClient().callNode(node, new LogRequest.Inspect(context.log().logId(), new Query.GetOffsets()),
           Duration.ofSeconds(1));
       scheduleStep(this::start);
@@ -25,7 +25,7 @@ final class Reader extends Actor {
     }
     long fromOffset = random.drawElement(List.of(context.drawOffset(), context.drawOffset(), LogRequest.FROM_FLOOR,
         LogRequest.FROM_END));
-    int nodeId = random.nextBoolean() ? 0 : random.drawElement(context.log().replicas()).nodeId();
+    int nodeId = random.nextBoolean() ? 0 : random.drawElement(context.cluster().getNodes()).getNodeId();
     SubscriptionSpec spec = new SubscriptionSpec(fromOffset, random.nextBoolean(), random.drawChance(0.2), nodeId, "",
         Duration.ofSeconds(1));
     CheckedSubscription subscription = new CheckedSubscription(this, spec);

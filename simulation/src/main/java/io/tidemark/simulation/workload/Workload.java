@@ -32,6 +32,9 @@ public final class Workload {
     if (parameters.createsLogs()) {
       actors.add(new LogAdministrator(context));
     }
+    if (cluster.getNodes().size() > log.replicas().size()) {
+      actors.add(new Mover(context));
+    }
     actors.forEach(actor -> actor.scheduleStep(actor::start));
   }
 

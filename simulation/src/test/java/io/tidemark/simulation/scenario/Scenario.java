@@ -29,8 +29,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 
 /**
- * A cluster of five nodes with one log, which {@code nodeA} leads. The simulator checks its invariants at every step.
- * After the test, all faults are removed, and every node must return every acknowledged record and leak nothing.
+ * A cluster with one log of five voters, which {@code nodeA} leads. The simulator checks its invariants at every step.
+ * After the test, all faults are removed, and every member must return every acknowledged record and leak nothing.
  */
 abstract class Scenario {
   static final Duration TIMEOUT = ofSeconds(20);
@@ -64,7 +64,7 @@ abstract class Scenario {
     log = cluster.createLog("orders", Map.of("max-bytes", "64MiB", "segment-bytes", Integer.toString(SEGMENT_BYTES)));
     logId = log.logId();
     nodeA = cluster.awaitLeader(logId);
-    List<SimulatedNode> followers = cluster.getNodes().stream().filter(node -> node != nodeA).toList();
+    List<SimulatedNode> followers = cluster.getMembers(logId).stream().filter(node -> node != nodeA).toList();
     nodeB = followers.get(0);
     nodeC = followers.get(1);
     nodeD = followers.get(2);
@@ -80,13 +80,17 @@ abstract class Scenario {
     removeFaults();
     cluster.awaitLeader(logId);
     producer.awaitOutcomes();
+    awaitPlacement();
     cluster.awaitConvergence(logId);
-    for (SimulatedNode node : cluster.getNodes()) {
+    for (SimulatedNode node : cluster.getMembers(logId)) {
       List<CommittedLog.StoredRecord> records = readRecords(node, LogRequest.FROM_FLOOR);
       producer.verifyAcknowledgedRecords(records, getStatus(node).floorOffset());
     }
     cluster.stopAndCheckLeaks();
   }
+
+  /** Runs until the replicas are where the test has moved them. */
+  void awaitPlacement() {}
 
   /** Restores the network and the disks, and starts or resumes every node. */
   final void removeFaults() {

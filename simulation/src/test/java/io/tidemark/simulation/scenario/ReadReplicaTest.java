@@ -1,0 +1,146 @@
+package io.tidemark.simulation.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.core.consensus.ReplicaEvent;
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ReplicaStatus;
+import io.tidemark.simulation.cluster.SimulatedNode;
+import io.tidemark.simulation.network.MessageRule;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A read replica copies committed entries from a follower, serves current reads, and is part of no quorum. */
+class ReadReplicaTest extends MoveScenario {
+  private final SimulatedNode readReplica = findSpareBeside(nodeB);
+  /** The nodes that have sent entries to the read replica. */
+  private final Set<SimulatedNode> sources = new LinkedHashSet<>();
+
+  ReadReplicaTest() {
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.receiverId() == readReplica.getNodeId() && frame.payload().isReadable()
+          && frame.findConsensusBody(logId, ConsensusMessage.class).isPresent()) {
+        sources.add(cluster.getNode(frame.senderId()));
+      }
+    });
+    producer.appendSegments(2);
+    startMove(List.of(), List.of(readReplica), List.of());
+    awaitPlacement();
+    cluster.awaitConvergence(logId);
+  }
+
+  @Test
+  void takesEntriesFromFollowerOfItsRackWithoutDelay() {
+    long offset = producer.appendRecord();
+    cluster.runFor(NORMAL_LATENCY);
+
+    assertThat(getStatus(readReplica).visibleOffset()).isEqualTo(offset + 1);
+    assertThat(sources).singleElement().isNotSameAs(nodeA).matches(source -> shareRack(source, readReplica));
+  }
+
+  @Test
+  void fallsBackToLeaderOnlyWhileNoFollowerDelivers() {
+    MessageRule heldEntries = filter.holdMessages(ConsensusMessage.FeedEntries.class,
+        frame -> frame.senderId() != nodeA.getNodeId());
+    long offset = producer.appendRecord();
+    runUntil("the record on the read replica", () -> getStatus(readReplica).visibleOffset() > offset);
+    assertThat(sources).contains(nodeA);
+
+    heldEntries.remove();
+    cluster.runFor(ofSeconds(6));
+    sources.clear();
+    producer.appendFor(ofMillis(200));
+
+    assertThat(sources).isNotEmpty().doesNotContain(nodeA);
+  }
+
+  @Test
+  void reportsNoShorterLogWhileItIsBehind() {
+    MessageRule heldEntries = filter.holdMessagesTo(readReplica, ConsensusMessage.FeedEntries.class);
+    long offset = producer.appendRecord();
+    LogRequest query = new LogRequest.Inspect(logId, new Query.GetOffsets());
+
+    assertThat(callNode(readReplica, query)).isInstanceOf(Failure.class);
+    heldEntries.remove();
+    cluster.awaitConvergence(logId);
+    assertThat(callNode(readReplica, query)).isEqualTo(new Response.Offsets(0, offset + 1));
+  }
+
+  @Test
+  void countsTowardNoQuorumAndGetsNoUncommittedEntry() {
+    long lastIndex = getRaft(readReplica).getTail().getIndex();
+    filter.isolateNodes(nodeA, nodeB, readReplica);
+    filter.allowCampaignsOnlyBy(readReplica);
+
+    CompletableFuture<Long> append = producer.startAppend();
+    assertNoneIsElected(readReplica);
+
+    assertThat(append).isNotDone();
+    assertThat(getRaft(nodeB).getTail().getIndex()).isGreaterThan(lastIndex);
+    assertThat(getRaft(readReplica).getTail().getIndex()).isEqualTo(lastIndex);
+  }
+
+  @Test
+  void deletesBelowFloorAndInstallsCheckpointAfterItsDiskIsEmptied() {
+    deleteExistingEntries();
+    runUntil("the deletion of segments", () -> getStatus(readReplica).firstStoredOffset() > 0);
+    assertThat(countEvents(ReplicaEvent.CHECKPOINT_INSTALLED)).isZero();
+
+    readReplica.eraseDisk();
+    readReplica.start();
+    cluster.awaitConvergence(logId);
+
+    assertThat(countEvents(ReplicaEvent.CHECKPOINT_INSTALLED)).isOne();
+    assertThat(getStatus(readReplica).floorOffset()).isEqualTo(getStatus(nodeA).floorOffset());
+    assertThat(sources).doesNotContain(nodeA);
+  }
+
+  @Test
+  void isPreferredByReadersOfItsRackOnly() {
+    List<SimulatedNode> servers = new ArrayList<>();
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.message() instanceof LogRequest.Subscribe subscribe && subscribe.logId() == logId) {
+        servers.add(cluster.getNode(frame.receiverId()));
+      }
+    });
+    SimulatedNode otherFollower = Stream.of(nodeC, nodeD, nodeE).filter(node -> !shareRack(node, readReplica))
+        .findFirst().orElseThrow();
+    Response.LogLocation location = resolveLog();
+    for (SimulatedNode neighbor : List.of(readReplica, readReplica, readReplica, otherFollower)) {
+      cluster.awaitResult(cluster.createClient(ClientOptions.builder().rack(neighbor.getInfo().rack()))
+          .readRecords(location, new SubscriptionSpec(LogRequest.FROM_FLOOR, false, false, 0, "", TIMEOUT)));
+    }
+
+    assertThat(servers).hasSize(4).startsWith(readReplica, readReplica, readReplica).last()
+        .matches(node -> shareRack(node, otherFollower));
+  }
+
+  @Test
+  void swapsRolesWithVoterWhoseReplicaIsThenRemoved() {
+    startMove(replaceVoters(nodeB), List.of(nodeB), List.of());
+    awaitPlacement();
+    long offset = producer.appendRecord();
+    cluster.awaitConvergence(logId);
+
+    assertThat(getStatus(readReplica).state()).isEqualTo(ReplicaStatus.State.ACTIVE);
+    assertThat(getStatus(nodeB).state()).isEqualTo(ReplicaStatus.State.READ_REPLICA);
+    assertThat(getStatus(nodeB).visibleOffset()).isEqualTo(offset + 1);
+
+    startMove(List.of(), List.of(), List.of(nodeB));
+    awaitPlacement();
+    assertThat(nodeB.storesReplica(logId)).isFalse();
+  }
+}
