@@ -33,3 +33,5 @@ the first commit.
 | [35 Maintenance backlog](35-maintenance-backlog.md) | Why 60 small logs stalled and refused appends |
 | [36 Paced deletion](36-paced-deletion.md) | Deletion and snapshot downloads that stalled the disk |
 | [37 Retention review](37-retention-review.md) | What `explain` got wrong, and a review of changed tests |
+| [46 Membership changes](46-membership-changes.md) | Joint consensus with emptied and old disks |
+| [47 Read replicas](47-read-replicas.md) | Feeding read replicas without load on the leader |

@@ -3,6 +3,8 @@ package io.tidemark.api;
 import io.tidemark.client.LogStatus;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.util.Comparator;
 import java.util.Optional;
@@ -54,8 +56,9 @@ public final class Results {
     return convertLogResult(status.name(), status)
         .put("leader_id", status.leaderId() == 0 ? null : status.leaderId())
         .put("commit_offset", status.confirmed() ? status.commitOffset() : null)
+        .put("membership", status.findMembership().map(Results::convertMembership))
         .put("replicas", status.replicas().stream().sorted(Comparator.comparingInt(replica -> replica.node().nodeId()))
-            .map(Results::convertReplica).toList());
+            .map(replica -> convertReplica(replica, status.findRole(replica.node().nodeId()))).toList());
   }
 
   public static JsonObject convertCheckpoint(String logName, String consumerName, long offset) {
@@ -73,9 +76,14 @@ public final class Results {
     return createLogResult(logName).put("name", consumerName).put("unregistered", true);
   }
 
-  private static JsonObject convertReplica(LogStatus.Replica replica) {
+  private static JsonObject convertMembership(MembershipStatus status) {
+    return JsonObject.fromRecord(status.membership()).put("remaining_bytes", status.remainingBytes())
+        .put("waiting_for", Optional.of(status.waitingFor()).filter(text -> !text.isEmpty()));
+  }
+
+  private static JsonObject convertReplica(LogStatus.Replica replica, Optional<Membership.Role> role) {
     Optional<ReplicaStatus> status = replica.status();
-    return JsonObject.fromRecord(replica.node())
+    return JsonObject.fromRecord(replica.node()).put("role", role.map(JsonObject::formatEnum))
         .put("state", status.map(report -> JsonObject.formatEnum(report.state())).orElse(UNREACHABLE))
         .put("term", status.map(ReplicaStatus::term))
         .put("durable_offset", status.map(ReplicaStatus::durableOffset))

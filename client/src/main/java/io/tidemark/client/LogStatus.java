@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
@@ -30,5 +31,10 @@ public record LogStatus(long logId, String name, boolean confirmed, int leaderId
         .max(Comparator.<ReplicaStatus>comparingLong(status -> status.membership().membership().index())
             .thenComparing(status -> status.nodeId() == leaderId))
         .map(ReplicaStatus::membership);
+  }
+
+  /** Returns the node's role in that membership; empty if no replica has answered. */
+  public Optional<Membership.Role> findRole(int nodeId) {
+    return findMembership().map(status -> status.membership().getRole(nodeId));
   }
 }

@@ -6,6 +6,8 @@ import io.tidemark.cli.Table;
 import io.tidemark.client.LogStatus;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.Units;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.util.Comparator;
@@ -24,24 +26,33 @@ final class LogStatusCommand extends LogCommand {
     Optional<Long> commitOffset = Optional.of(status.commitOffset()).filter(_ -> status.confirmed());
     List<LogStatus.Replica> replicas = status.replicas().stream()
         .sorted(Comparator.comparingInt(replica -> replica.node().nodeId())).toList();
-    String summary = new Table().addRow("log", logName)
+    Table summary = new Table().addRow("log", logName)
         .addRow("leader", leaderId.map(nodeId -> "node " + nodeId).orElse("none"))
         .addRow("term", status.term())
         .addRow("commit offset", commitOffset.map(String::valueOf).orElse("unknown: no majority answered"))
         .addRow("visible offset", status.visibleOffset())
-        .addRow("floor offset", status.floorOffset()).formatRows();
-    getOutput().printResult(Results.convertLogStatus(status), summary + "\n\n" + formatReplicas(replicas));
+        .addRow("floor offset", status.floorOffset());
+    status.findMembership().filter(membership -> membership.membership().isChanging())
+        .ifPresent(membership -> summary.addRow("moving to", describeChange(membership)));
+    getOutput().printResult(Results.convertLogStatus(status),
+        summary.formatRows() + "\n\n" + formatReplicas(status, replicas));
   }
 
-  private static String formatReplicas(List<LogStatus.Replica> replicas) {
-    var table = new Table("NODE", "RACK", "STATE", "DURABLE", "VISIBLE", "FLOOR", "SIZE");
+  private static String describeChange(MembershipStatus status) {
+    return "voters " + status.membership().targetVoters() + ", " + Units.formatSize(status.remainingBytes())
+        + " left to copy" + (status.waitingFor().isEmpty() ? "" : "; " + status.waitingFor());
+  }
+
+  private static String formatReplicas(LogStatus status, List<LogStatus.Replica> replicas) {
+    var table = new Table("NODE", "RACK", "ROLE", "STATE", "DURABLE", "VISIBLE", "FLOOR", "SIZE");
     var notes = new StringBuilder();
     for (LogStatus.Replica replica : replicas) {
       NodeInfo node = replica.node();
+      Membership.Role role = status.findRole(node.nodeId()).orElse(null);
       replica.status().ifPresentOrElse(
-          report -> table.addRow(node.nodeId(), node.rack(), report.state(), report.durableOffset(),
+          report -> table.addRow(node.nodeId(), node.rack(), role, report.state(), report.durableOffset(),
               report.visibleOffset(), report.floorOffset(), Units.formatSize(report.usedBytes())),
-          () -> table.addRow(node.nodeId(), node.rack(), Results.UNREACHABLE, null, null, null, null));
+          () -> table.addRow(node.nodeId(), node.rack(), role, Results.UNREACHABLE, null, null, null, null));
       String note = replica.status().map(ReplicaStatus::waitingFor).orElse(replica.problem());
       if (!note.isEmpty()) {
         notes.append("\nnode ").append(node.nodeId()).append(": ").append(note);
