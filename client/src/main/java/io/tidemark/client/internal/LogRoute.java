@@ -134,7 +134,7 @@ final class LogRoute {
     lastProblem = failure.message();
     boolean isLeaderLost = failure.code() != ErrorCode.OVERLOADED && failure.code() != ErrorCode.SEQUENCE_GAP;
     if (isLeaderLost && node.equals(leader)) {
-      probeAlarm.reschedule(failure.leaderId() != 0 ? 0 : backoff.nextDelayNanos());
+      probeAlarm.reschedule(0);
       changeLeader(null);
     }
   }
@@ -188,7 +188,7 @@ final class LogRoute {
     if (!probedNodeIds.add(node.nodeId())) {
       return;
     }
-    context.connections.send(node.address(), new LogRequest.DescribeReplica(location.logId()), List.of(),
+    context.connections.send(node.address(), new LogRequest.DescribeReplica(location.logId(), term), List.of(),
         (response, unused) -> {
           probedNodeIds.remove(node.nodeId());
           if (response instanceof Response.ReplicaReport report) {

@@ -31,10 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sequencer {
   /**
-   * Proposals that arrive while this many rounds are uncommitted share the next round. More rounds shorten the wait
-   * and cost more system calls; see journal/09.
+   * Proposals that arrive while this many rounds are uncommitted share the next round. More rounds only queue behind
+   * the replicas' flushes, and cost more system calls; see journal/25.
    */
-  private static final int MAX_ROUNDS_IN_FLIGHT = 4;
+  private static final int MAX_ROUNDS_IN_FLIGHT = 2;
   /** A round of this size starts without waiting, so that a long round trip does not limit throughput. */
   private static final int FULL_ROUND_BYTES = 512 << 10;
   private static final int MAX_ENTRY_BYTES = 1 << 20;

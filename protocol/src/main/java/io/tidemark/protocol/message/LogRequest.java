@@ -62,9 +62,18 @@ public sealed interface LogRequest extends Message {
       implements
         LogRequest {}
 
-  /** Answered at once, from the replica's own knowledge, with {@link Response.ReplicaReport}. */
+  /**
+   * Answered from the replica's own knowledge, with {@link Response.ReplicaReport}.
+   *
+   * @param knownTerm unless 0, a follower waits for up to 100 ms until it knows the leader of a later term
+   */
   @WireTag(24)
-  record DescribeReplica(long logId) implements LogRequest {}
+  record DescribeReplica(long logId, long knownTerm) implements LogRequest {
+    /** Asks for an immediate answer. */
+    public DescribeReplica(long logId) {
+      this(logId, 0);
+    }
+  }
 
   /**
    * Makes a recovering replica active without proof, and has it commit a decision record. Answered with

@@ -137,7 +137,7 @@ public final class LogReplica {
   public void submitPeerMessage(int senderId, PeerMessage.Consensus envelope, List<Entry> entries, ByteBuf frames) {
     submit(current -> {
       try {
-        current.getReplica().getRaft().onMessage(senderId, envelope, entries);
+        current.handlePeerMessage(senderId, envelope, entries);
       } finally {
         frames.release();
       }

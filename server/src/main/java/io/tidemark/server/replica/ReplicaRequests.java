@@ -71,7 +71,6 @@ final class ReplicaRequests {
     OpenRequest responder = new OpenRequest(target);
     openRequests.add(responder);
     switch (request) {
-      case LogRequest.DescribeReplica _ -> responder.respond(new Response.ReplicaReport(replica.getStatus()));
       case LogRequest.Control control -> handleControl(control, responder);
       case LogRequest.TransferLeadership transfer -> responder.respond(transferLeadership(transfer.nodeId()));
       case LogRequest.ChangeMembership change -> responder.respond(replica.changeMembership(change));

@@ -17,7 +17,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.read.FanOut;
 import io.tidemark.server.read.Subscription;
 import io.tidemark.server.retention.RetentionService;
-import io.tidemark.server.shard.PeerLink;
+import io.tidemark.server.shard.RackRelay;
 import io.tidemark.server.shard.Shard;
 import io.tidemark.storage.ReplicaStore;
 import io.tidemark.transport.EventLoop;
@@ -49,6 +49,7 @@ final class ReplicaRun implements ReplicaHost {
   private final LeaderSampler sampler;
   private final FanOut fanOut;
   private final ReplicaRequests requests;
+  private final @Nullable RackRelay relay;
 
   private final SleepController sleep;
   private final Runnable scrubTurn;
@@ -66,6 +67,10 @@ final class ReplicaRun implements ReplicaHost {
     this.setup = setup;
     eventLoop = setup.shard().eventLoop();
     NodeConfig config = setup.config();
+    relay = config.rackRelay()
+        ? new RackRelay(eventLoop, setup.shard()::sendToPeer, setup.shard().nodeDirectory()::findNode,
+            3 * config.heartbeatInterval().toNanos())
+        : null;
     LogDescriptor descriptor = setup.descriptor();
     ConsensusConfig consensusConfig = new ConsensusConfig(descriptor.logId(), config.nodeId(), descriptor.membership(),
         setup.shard().random().nextLong() | 1, config.heartbeatInterval().toNanos(), config.electionTimeout().toNanos(),
@@ -80,7 +85,7 @@ final class ReplicaRun implements ReplicaHost {
     RetentionService retention = new RetentionService(context);
     sampler = new LeaderSampler(descriptor.logId(), replica.getRaft(), retention, setup.shard().peerMonitor());
     services = List.of(retention, repairService, new GapService(context, owner::discardFiles),
-        new TrustService(context), new OutageReporter(context));
+        new TrustService(context), new StatusService(context), new OutageReporter(context));
     fanOut = new FanOut(context, setup.shard().catchUpBudget());
     requests = new ReplicaRequests(context, services);
     nextTickNanos = eventLoop.getNanoTime();
@@ -111,6 +116,13 @@ final class ReplicaRun implements ReplicaHost {
 
   void handleRequest(LogRequest request, ByteBuf payload, Responder responder) {
     requests.handleRequest(request, payload, responder);
+  }
+
+  void handlePeerMessage(int senderId, PeerMessage.Consensus envelope, List<Entry> entries) {
+    if (relay != null) {
+      relay.onMessage(senderId, envelope.body());
+    }
+    replica.getRaft().onMessage(senderId, envelope, entries);
   }
 
   void openSubscription(Subscription subscription) {
@@ -174,11 +186,10 @@ final class ReplicaRun implements ReplicaHost {
 
   @Override
   public void sendMessage(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload) {
-    PeerLink link = setup.shard().findLink(nodeId);
-    if (link == null) {
-      payload.forEach(ByteBuf::release);
+    if (relay == null) {
+      setup.shard().sendToPeer(nodeId, message, payload);
     } else {
-      link.send(message, payload);
+      relay.send(nodeId, message, payload);
     }
   }
 
