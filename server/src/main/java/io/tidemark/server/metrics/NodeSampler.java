@@ -16,8 +16,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
- * Reads a node's replicas and meters on the event loops that own them. Sampling sends no message and wakes no idle log. Its
- * methods block, so never call them on an event loop.
+ * Reads a node's replicas and meters on the event loops that own them. Sampling sends no message and wakes no idle log.
+ * The methods block, so never call them on an event loop.
  */
 public final class NodeSampler {
   /** So many samples delay the appends on one loop by a fraction of a millisecond. */
