@@ -1,17 +1,22 @@
 package io.tidemark.server;
 
+import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metadata.MetadataLocator;
 import io.tidemark.server.metadata.MetadataService;
+import io.tidemark.server.metrics.NodeSampler;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
+import io.tidemark.server.security.NodeSecurity;
 import io.tidemark.server.shard.NodeDirectory;
 import io.tidemark.server.shard.Shard;
 import io.tidemark.storage.DataDirectory;
 import io.tidemark.storage.StorageContext;
+import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -29,6 +34,8 @@ public final class Node {
   private final List<Shard> shards = new ArrayList<>();
   private final ReplicaManager replicas;
   private final MetadataService metadata;
+  private final Network network;
+  private final NodeSecurity security;
 
   private Node(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory) throws IOException {
     this.dataDirectory = dataDirectory;
@@ -39,8 +46,11 @@ public final class Node {
     List<LogDescriptor> storedLogs = dataDirectory.listReplicas();
     replicas = new ReplicaManager(config, environment, dataDirectory, shards);
     metadata = new MetadataService(replicas, environment, dataDirectory, storedLogs);
+    network = environment.network();
+    security = new NodeSecurity(config, network, metadata.getAccessStore(), metadata.getMetadataPort());
     RequestRouter router = new RequestRouter(config, replicas, metadata);
-    environment.network().listen(config.listenAddress(), router::acceptConnection);
+    network.listen(config.listenAddress(),
+        connection -> security.guardConnection(connection, router.acceptConnection(connection)));
     storedLogs.forEach(descriptor -> replicas.startReplica(descriptor, false));
     metadata.start();
   }
@@ -86,6 +96,29 @@ public final class Node {
   /** Returns how much of the metadata log this node's catalog covers. Only for use on that log's event loop. */
   public long getCatalogOffset() {
     return metadata.getCatalogOffset();
+  }
+
+  public NodeSecurity getSecurity() {
+    return security;
+  }
+
+  /** Returns the network, whose connections carry the node's own identity and so have every right. */
+  public Network getNetwork() {
+    return network;
+  }
+
+  /** Returns a client with the node's own identity, on the event loop of the metadata log. */
+  public AsyncClient getClient() {
+    return replicas.getShard(LogDescriptor.METADATA_LOG_ID).client();
+  }
+
+  /** Returns a handler for one client's requests. It checks no rights: wrap it in {@link NodeSecurity#guardRequests}. */
+  public ConnectionListener createClientListener() {
+    return new ClientConnection(replicas, metadata);
+  }
+
+  public NodeSampler getSampler() {
+    return new NodeSampler(replicas, shards);
   }
 
   public NodeDirectory getNodeDirectory() {

@@ -4,7 +4,9 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tidemark.server.Node;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.security.NodeTls;
 import io.tidemark.storage.MappedWitnessStore;
+import io.tidemark.transport.Credentials;
 import io.tidemark.transport.Network;
 import io.tidemark.transport.netty.NettyNetwork;
 import java.io.IOException;
@@ -50,7 +52,8 @@ public final class NodeProcess implements AutoCloseable {
   public static NodeProcess start(NodeConfig config) throws IOException {
     String threadNamePrefix = "node-" + config.nodeId();
     Consumer<Throwable> onFatalError = failure -> haltProcess(config, failure);
-    Network network = NettyNetwork.create(threadNamePrefix, config.eventLoopCount());
+    Credentials credentials = NodeTls.loadCredentials(config);
+    Network network = NettyNetwork.create(threadNamePrefix, config.eventLoopCount()).withCredentials(credentials);
     var pools = new StoragePools(threadNamePrefix, onFatalError);
     try {
       var environment = new NodeEnvironment(network,

@@ -17,7 +17,7 @@ public final class Permissions {
   /** Returns what {@code request} needs, given the name of its log. */
   public static Permission forRequest(LogRequest request, String logName) {
     if (request.logId() == LogDescriptor.METADATA_LOG_ID) {
-      return forMetadataLog(forOrdinaryLog(request, logName));
+      return request instanceof LogRequest.Control ? Permission.NODE : forMetadataLog(forOrdinaryLog(request, logName));
     }
     return forOrdinaryLog(request, logName);
   }

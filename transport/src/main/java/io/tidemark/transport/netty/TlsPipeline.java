@@ -8,6 +8,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.codec.FrameCodec;
 import io.tidemark.protocol.message.Failure;
@@ -79,19 +81,32 @@ final class TlsPipeline {
       context.fireChannelRead(input);
     }
 
+    /** The event precedes the failure of the queued writes, whose exception would hide the cause. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof SslHandshakeCompletionEvent completion && completion.cause() instanceof SSLException cause
+          && !(cause instanceof SslHandshakeTimeoutException)) {
+        reportFailure(context, cause);
+      }
+    }
+
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-      if (!(error instanceof DecoderException && error.getCause() instanceof SSLException)) {
+      if (error instanceof DecoderException && error.getCause() instanceof SSLException cause) {
+        reportFailure(context, cause);
+      } else {
         context.fireExceptionCaught(error);
-        return;
       }
-      String description = "TLS failed: " + TlsErrors.describeCause(error);
+    }
+
+    private void reportFailure(ChannelHandlerContext context, SSLException cause) {
+      String description = "TLS failed: " + TlsErrors.describeCause(cause);
       LOGGER.debug("Closing the connection with {}: {}", context.channel().remoteAddress(), description);
       // In TLS 1.3 a client learns that its certificate was refused after its own handshake has completed.
       if (outgoing && !hasData) {
-        context.fireChannelRead(encodeRefusal(context, description + "; check the CA file and the certificates"));
+        channelRead(context, encodeRefusal(context, description + "; check the CA file and the certificates"));
       }
-      context.fireExceptionCaught(new IOException(description, error));
+      context.fireExceptionCaught(new IOException(description, cause));
     }
   }
 }

@@ -1,0 +1,280 @@
+package io.tidemark.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.AccessAdmin;
+import io.tidemark.client.AppendException;
+import io.tidemark.client.AppendSession;
+import io.tidemark.client.ConsumerRegistration;
+import io.tidemark.client.LogReader;
+import io.tidemark.client.ReadOptions;
+import io.tidemark.client.TidemarkAdmin;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Tokens;
+import io.tidemark.protocol.codec.MessageGenerator;
+import io.tidemark.protocol.message.AccessChange;
+import io.tidemark.protocol.message.AccessRequest;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Grant;
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.NodeState;
+import io.tidemark.protocol.model.Right;
+import io.tidemark.transport.Credentials;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class AccessControlTest {
+  private static final String LOG = "orders";
+  private static final String SHA_256 = "0".repeat(64);
+  private static final byte[] VALUE = {1};
+
+  private static SecureCluster cluster;
+  private static long logId;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new SecureCluster(directory, 3, Map.of());
+    logId = cluster.admin.getAdmin().createLog(LOG).logId();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void deniesEachRightToUserWithAllOthersUntilItIsGranted(Right right) throws Exception {
+    String user = "lacks-" + right.getKey();
+    Arrays.stream(Right.values()).filter(other -> other != right).forEach(other -> addGrant(user, other, LOG));
+    addGrant(user, right, LOG + ".other");
+    Credentials credentials = cluster.createUserCredentials(user);
+    try (RawConnection connection = cluster.openConnection(1, credentials)) {
+      for (Message request : listRequests(right)) {
+        assertThat(connection.sendRequest(request)).as("%s", request).isInstanceOfSatisfying(Failure.class, failure -> {
+          assertThat(failure.code()).isEqualTo(ErrorCode.ACCESS_DENIED);
+          assertThat(failure.message()).contains(user, "'" + right.getKey() + "'");
+        });
+      }
+    }
+    TidemarkClient client = cluster.connectClient(credentials);
+    assertFailure(ErrorCode.ACCESS_DENIED, () -> useRight(client, right));
+    addGrant(user, right, LOG);
+    useRight(client, right);
+  }
+
+  @Test
+  void hidesLogsFromUserWithoutGrants() throws IOException {
+    TidemarkAdmin stranger = cluster.connectUser("stranger").getAdmin();
+    assertThat(stranger.listLogs()).isEmpty();
+    assertFailure(ErrorCode.ACCESS_DENIED, () -> stranger.getLogStatus(LOG));
+    assertFailure(ErrorCode.ACCESS_DENIED, () -> stranger.getLogStatus("does-not-exist"));
+    addGrant("stranger", Right.APPEND, "ord*");
+    assertThat(stranger.listLogs()).extracting(Response.LogLocation::name).containsExactly(LOG);
+  }
+
+  @Test
+  void limitsCheckpointRightToNamedConsumers() throws IOException {
+    cluster.admin.getAccess().addGrant(new Grant("indexer", Right.CHECKPOINT, LOG, "search-*"));
+    registerConsumer(cluster.admin, "ledger");
+    TidemarkClient indexer = cluster.connectUser("indexer");
+    registerConsumer(indexer, "search-1");
+    assertFailure(ErrorCode.ACCESS_DENIED, () -> indexer.getAdmin().checkpointConsumer(LOG, "ledger", 0));
+    assertFailure(ErrorCode.ACCESS_DENIED, () -> indexer.getAdmin().unregisterConsumer(LOG, "ledger"));
+  }
+
+  @Test
+  void recordsAuthenticatedActorInsteadOfClaimedOne() throws IOException {
+    addGrant("alice", Right.ADMIN, LOG);
+    AccessAdmin.NewToken token = cluster.admin.getAccess().createToken("alice", Optional.empty());
+    Map<String, TidemarkClient> clientsByActor = Map.of("alice", cluster.connectUser("alice"),
+        "alice (token " + token.tokenId() + ")", cluster.connectClient(cluster.createTokenCredentials(token.token())));
+    clientsByActor.forEach((actor, client) -> assertThat(evictConsumer(client)).isEqualTo(actor));
+  }
+
+  @Test
+  void appliesUsersRightsToRequestsThatNodeMakesOnItsBehalf() {
+    TidemarkClient proxy = cluster.connectClient(cluster.getNode(2).getSecurity().getNetwork(Identity.ofUser("bob")));
+    assertFailure(ErrorCode.ACCESS_DENIED, () -> evictConsumer(proxy));
+    addGrant("bob", Right.ADMIN, LOG);
+    assertThat(evictConsumer(proxy)).isEqualTo("bob");
+  }
+
+  @Test
+  void refusesInternalRequestsEvenToAdmin() throws IOException {
+    List<Message> requests = List.of(new PeerMessage.Hello(SecureCluster.CLUSTER_ID, 2, 1, 0),
+        (Message) new MessageGenerator(1).generateValue(PeerMessage.Consensus.class),
+        new LogRequest.FetchEntries(logId, 1, new LogPosition(1, 1, 0)), new LogRequest.FetchCheckpoint(logId, 1),
+        new LogRequest.CopySnapshotChunk(logId, 1, 0), new LogRequest.FlushSnapshotCopy(logId, 1, SHA_256),
+        new LogRequest.ReadBlobChunk(logId, "blob", 0), createControl(new Command.SetBudget(1)),
+        createControl(new Command.MarkDeleted()), createControl(new Command.RecordTrustedDisk(1, "forged")),
+        new LogRequest.Append(LogDescriptor.METADATA_LOG_ID, 1, 0, -1, -1),
+        new LogRequest.Control(LogDescriptor.METADATA_LOG_ID, 1, "node:1", new Command.OpenSession("")),
+        new LogRequest.Control(LogDescriptor.METADATA_LOG_ID, 1, "node:1", new Command.Trim(1)));
+    try (RawConnection connection = cluster.openConnection(1, cluster.createUserCredentials("admin"))) {
+      for (Message request : requests) {
+        assertThat(connection.sendRequest(request)).as("%s", request).isEqualTo(
+            Failure.of(ErrorCode.ACCESS_DENIED, "only nodes may send this request, not user admin"));
+      }
+    }
+  }
+
+  @Test
+  void limitsAdminOfPrefixToGrantsWithinThatPrefix() throws IOException {
+    addGrant("team-lead", Right.ADMIN, "team.*");
+    AccessAdmin access = cluster.connectUser("team-lead").getAccess();
+    Grant allowed = new Grant("member", Right.READ, "team.events*");
+    access.addGrant(allowed);
+    for (String pattern : List.of("*", "team*", LOG)) {
+      assertFailure(ErrorCode.ACCESS_DENIED, () -> access.addGrant(new Grant("team-lead", Right.READ, pattern)));
+    }
+    assertFailure(ErrorCode.ACCESS_DENIED, () -> access.createToken("admin", Optional.empty()));
+    assertFailure(ErrorCode.INVALID_ARGUMENT, () -> access.removeGrant(new Grant("member", Right.READ, "team.events")));
+    assertThat(access.listAccess().grants()).containsExactly(allowed, new Grant("team-lead", Right.ADMIN, "team.*"));
+  }
+
+  @Test
+  void endsOpenSessionsAndSubscriptionsOfRevokedToken() throws Exception {
+    addGrant("service", Right.APPEND, LOG);
+    addGrant("service", Right.READ, LOG);
+    AccessAdmin.NewToken token = cluster.admin.getAccess().createToken("service", Optional.empty());
+    TidemarkClient client = cluster.connectClient(cluster.createTokenCredentials(token.token()));
+    AppendSession session = client.openSession(LOG);
+    // Several TLS records per frame, on a connection that moves to the log's event loop.
+    byte[] value = new byte[700_000];
+    new SplittableRandom(1).nextBytes(value);
+    session.append(null, VALUE).join();
+    LogReader reader = client.openReader(LOG, ReadOptions.fromOffset(session.append(null, value).join()).follow(true));
+    assertThat(reader.poll(SecureCluster.TIMEOUT).iterator().next().value()).isEqualTo(value);
+
+    cluster.admin.getAccess().revokeToken(token.tokenId());
+    assertFailure(ErrorCode.UNAUTHENTICATED, () -> reader.poll(SecureCluster.TIMEOUT));
+    assertThatThrownBy(session.append(null, VALUE)::join).cause().isInstanceOfSatisfying(AppendException.class,
+        exception -> assertThat(exception.getCode()).isEqualTo(ErrorCode.UNAUTHENTICATED));
+    assertFailure(ErrorCode.UNAUTHENTICATED, () -> client.getAdmin().listLogs());
+  }
+
+  @Test
+  void refusesUnknownAndExpiredTokens() throws Exception {
+    String expired = cluster.admin.getAccess().createToken("admin", Optional.of(Duration.ofMillis(1))).token();
+    for (String token : List.of(Tokens.generateToken(), expired)) {
+      TidemarkClient client = cluster.connectClient(cluster.createTokenCredentials(token));
+      assertThatThrownBy(client.getAdmin()::listLogs).hasMessageContaining("unknown, expired or revoked")
+          .hasMessageNotContaining(token);
+    }
+  }
+
+  @Test
+  void enforcesRightsAfterRestartWithoutMajority() throws Exception {
+    addGrant("auditor", Right.READ, LOG);
+    addGrant("auditor", Right.APPEND, LOG);
+    cluster.admin.getAccess().removeGrant(new Grant("auditor", Right.APPEND, LOG));
+    String token = cluster.admin.getAccess().createToken("auditor", Optional.empty()).token();
+    Path accessFile = cluster.getConfig(1).dataDirectory().resolve("access");
+    SecureCluster.waitUntil("node 1 has stored the token's hash", () -> Files.exists(accessFile)
+        && Files.readString(accessFile, StandardCharsets.ISO_8859_1).contains(Tokens.computeHash(token)));
+    assertThat(Files.readString(accessFile, StandardCharsets.ISO_8859_1)).doesNotContain(token);
+
+    IntStream.of(2, 3, 1).forEach(cluster::stopNode);
+    cluster.startNode(1);
+    try (RawConnection connection = cluster.openConnection(1, cluster.createTokenCredentials(token))) {
+      assertThat(RawConnection.awaitResult(connection.handshake)).isEmpty();
+      assertThat(connection.sendRequest(createControl(new Command.OpenSession("")))).isInstanceOfSatisfying(
+          Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.ACCESS_DENIED));
+      SecureCluster.waitUntil("a local read is served", () -> connection
+          .sendRequest(
+              new LogRequest.Subscribe(logId, LogRequest.FROM_FLOOR, true, "", 1)) instanceof Response.Subscribed);
+    } finally {
+      cluster.startNode(2);
+      cluster.startNode(3);
+    }
+  }
+
+  private static List<Message> listRequests(Right right) {
+    return switch (right) {
+      case APPEND -> List.of(new LogRequest.Append(logId, 1, 0, -1, -1), new LogRequest.Produce(logId),
+          createControl(new Command.OpenSession("name")), createControl(new Command.CloseSession(1)));
+      case READ ->
+          List.of(new LogRequest.Subscribe(logId, 0, true, "", 1), new LogRequest.ReadSnapshotChunk(logId, 1, 0, 1));
+      case CHECKPOINT -> List.of(createControl(new Command.RegisterConsumer("reader", 0, false, "", "")),
+          createControl(new Command.OpenConsumer("reader")), createControl(new Command.Checkpoint("reader", -1, 0)),
+          createControl(new Command.RewindConsumer("reader", 0)));
+      case SNAPSHOT -> List.of(createControl(new Command.BeginSnapshot(0, "kind", 1)),
+          createControl(new Command.AbortSnapshot(1)), new LogRequest.WriteSnapshotChunk(logId, 1, 0),
+          createControl(new Command.PublishExternalSnapshot(0, "kind", "file:/snapshot", 1, "")),
+          new LogRequest.FinishSnapshot(logId, 1, SHA_256));
+      case ADMIN -> List.of(createControl(new Command.Trim(1)), createControl(new Command.UpdateSettings(Map.of())),
+          createControl(new Command.EvictConsumer("reader", "why")), new LogRequest.TrustDisk(logId, "actor", "why"),
+          new LogRequest.TransferLeadership(logId, 0), new NodeRequest.DeleteLog(logId, "actor"),
+          new NodeRequest.CreateLog("new", Map.of(), 1, "actor"),
+          new NodeRequest.SetNodeState(1, NodeState.values()[0], "actor"),
+          new NodeRequest.ChangeReplicas(logId, List.of(), List.of(), List.of(), "actor"),
+          new AccessRequest.ChangeAccess(1, new AccessChange.AddGrant(new Grant("user", Right.READ, LOG))),
+          new AccessRequest.ChangeAccess(1, new AccessChange.AddToken("admin", SHA_256, 0)),
+          new LogRequest.Subscribe(LogDescriptor.METADATA_LOG_ID, 0, true, "", 1));
+    };
+  }
+
+  private static void useRight(TidemarkClient client, Right right) {
+    switch (right) {
+      case APPEND -> client.openSession(LOG).append(null, VALUE).join();
+      case READ -> client.openReader(LOG, ReadOptions.fromFloor()).close();
+      case CHECKPOINT -> registerConsumer(client, "reader");
+      case SNAPSHOT -> client.getSnapshots().publishExternalSnapshot(LOG, 0, "kind", "file:/snapshot", 1, "");
+      case ADMIN -> client.getAdmin().updateSettings(LOG, Map.of("max-record-bytes", "2MiB"));
+    }
+  }
+
+  /** Returns the actor of the decision. */
+  private static String evictConsumer(TidemarkClient client) {
+    String name = "evicted-" + cluster.admin.getAdmin().listConsumers(LOG).size();
+    registerConsumer(cluster.admin, name);
+    client.getAdmin().evictConsumer(LOG, name, "a test");
+    return cluster.admin.getAdmin().listDecisions(LOG).stream().filter(decision -> decision.subject().equals(name))
+        .findFirst().orElseThrow().actor();
+  }
+
+  private static void registerConsumer(TidemarkClient client, String name) {
+    client.getAdmin().registerConsumer(LOG, new ConsumerRegistration(name, LogRequest.FROM_FLOOR, false, "", ""));
+  }
+
+  private static void addGrant(String user, Right right, String logPattern) {
+    cluster.admin.getAccess().addGrant(new Grant(user, right, logPattern, right == Right.CHECKPOINT ? "*" : ""));
+  }
+
+  private static LogRequest.Control createControl(Command command) {
+    return new LogRequest.Control(logId, 0, "actor", command);
+  }
+
+  private static void assertFailure(ErrorCode expectedCode, ThrowingCallable operation) {
+    assertThatThrownBy(operation).isInstanceOfSatisfying(TidemarkException.class,
+        exception -> assertThat(exception.getCode()).as(exception.getMessage()).isEqualTo(expectedCode));
+  }
+}
