@@ -1,0 +1,141 @@
+package io.tidemark.http.exchange;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import io.tidemark.protocol.Units;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the requests of one connection in order, on a virtual thread. The socket is read only when that thread has
+ * taken everything that was received, so a connection holds at most three reads of input.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
+
+  /** What the event loop passes to the connection's thread. */
+  sealed interface Input {
+    record Head(HttpRequest request) implements Input {}
+
+    record Content(byte[] bytes, boolean last) implements Input {}
+
+    record End() implements Input {}
+  }
+
+  private final Channel channel;
+  private final Consumer<Exchange> handler;
+  private final Duration idleTimeout;
+  private final BlockingQueue<Input> inputs = new LinkedBlockingQueue<>();
+  private @Nullable ChannelFuture lastWrite;
+
+  HttpConnection(Channel channel, Consumer<Exchange> handler, Duration idleTimeout) {
+    this.channel = channel;
+    this.handler = handler;
+    this.idleTimeout = idleTimeout;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    Thread.ofVirtual().name("http-connection").start(this::serveRequests);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    try {
+      if (message instanceof HttpRequest request) {
+        inputs.add(new Input.Head(request));
+      } else if (message instanceof HttpObject object && object.decoderResult().isFailure()) {
+        inputs.add(new Input.End());
+      } else if (message instanceof HttpContent content) {
+        inputs.add(new Input.Content(ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent));
+      }
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    inputs.add(new Input.End());
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOGGER.debug("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
+    context.close();
+  }
+
+  Channel getChannel() {
+    return channel;
+  }
+
+  /** Returns the next input, or throws if the connection ends or stays idle. */
+  Input takeInput() throws IOException {
+    requestInput();
+    try {
+      Input input = inputs.poll(idleTimeout.toNanos(), TimeUnit.NANOSECONDS);
+      if (input == null || input instanceof Input.End) {
+        channel.close();
+        throw new IOException(input == null
+            ? "the client sent nothing for " + Units.formatDuration(idleTimeout)
+            : "the request ended before its body did");
+      }
+      // The next read overlaps with the processing of this one.
+      requestInput();
+      return input;
+    } catch (InterruptedException e) {
+      throw new IOException("interrupted while reading a request", e);
+    }
+  }
+
+  /** A pending read is also what detects that the client has closed the connection. */
+  void requestInput() {
+    if (inputs.isEmpty()) {
+      channel.read();
+    }
+  }
+
+  /** Sends a message once the previous one has reached the socket, so encoding overlaps with sending. */
+  void sendMessage(HttpObject message) throws IOException {
+    awaitLastWrite();
+    lastWrite = channel.writeAndFlush(message);
+  }
+
+  private void awaitLastWrite() throws IOException {
+    if (lastWrite != null && !(lastWrite.awaitUninterruptibly(idleTimeout.toMillis()) && lastWrite.isSuccess())) {
+      channel.close();
+      throw new IOException("the client closed the connection or stopped reading", lastWrite.cause());
+    }
+  }
+
+  private void serveRequests() {
+    try {
+      boolean reusable = true;
+      while (reusable && takeInput() instanceof Input.Head(HttpRequest request)) {
+        var exchange = new Exchange(this, request);
+        handler.accept(exchange);
+        reusable = exchange.finish();
+      }
+      awaitLastWrite();
+    } catch (IOException e) {
+      LOGGER.debug("The HTTP connection from {} ended: {}", channel.remoteAddress(), e.getMessage());
+    } finally {
+      channel.close();
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.tidemark.http.metrics;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Exemplars;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.tidemark.api.JsonObject;
+import io.tidemark.core.consensus.ReplicaEvent;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.metrics.LatencyHistogram;
+import io.tidemark.server.metrics.Meters;
+import io.tidemark.server.metrics.ReplicaSample;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Writes all metrics of a node. The Prometheus library is loaded with this class, at the first scrape. */
+final class NodeMetrics {
+  static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+  /** These have a series from the start, so that a rate sees their first increase. */
+  private static final Set<ErrorCode> COMMON_REFUSALS = Set.of(ErrorCode.NOT_LEADER, ErrorCode.OVERLOADED,
+      ErrorCode.DISK_FULL);
+  private static final PrometheusRegistry PROCESS_REGISTRY = createProcessRegistry();
+
+  private NodeMetrics() {}
+
+  static void writeMetrics(OutputStream output, NodeConfig config, Meters meters, long refusalCount,
+      List<ReplicaSample> samples)
+      throws IOException {
+    List<MetricSnapshot> metrics = new ArrayList<>();
+    PROCESS_REGISTRY.scrape().forEach(metrics::add);
+    collectNode(config, metrics::add);
+    collectMeters(meters, metrics::add);
+    metrics.add(createCounter("tidemark_refused_requests", "The failed authentications and denied requests.",
+        Map.of(Labels.EMPTY, refusalCount)));
+    ReplicaMetrics.collectGauges(samples, metrics::add);
+    PrometheusTextFormatWriter.create().write(output, new MetricSnapshots(metrics));
+  }
+
+  private static void collectNode(NodeConfig config, Consumer<MetricSnapshot> sink) throws IOException {
+    new GaugeFamilies<>(List.of(config), _ -> Labels.of("cluster_id", config.clusterId(), "node_id",
+        Integer.toString(config.nodeId()), "rack", config.getOwnNode().rack()), sink)
+        .addGauge("tidemark_node_info", "1, with the node's identity as labels.", _ -> 1);
+    FileStore disk = Files.getFileStore(config.dataDirectory());
+    long sizeBytes = disk.getTotalSpace();
+    long freeBytes = disk.getUsableSpace();
+    new GaugeFamilies<>(List.of(disk), _ -> Labels.EMPTY, sink)
+        .addGauge("tidemark_disk_size_bytes", "The size of the data directory's file system.", _ -> sizeBytes)
+        .addGauge("tidemark_disk_free_bytes", "The free space of the data directory's file system.", _ -> freeBytes);
+  }
+
+  private static void collectMeters(Meters meters, Consumer<MetricSnapshot> sink) {
+    sink.accept(convertHistogram("tidemark_flush_latency_seconds",
+        "The time from a replica's request for a flush to its completion.", meters.getFlushLatency()));
+    sink.accept(convertHistogram("tidemark_commit_latency_seconds",
+        "The time from a batch's arrival at the leader to its acknowledgement.", meters.getCommitLatency()));
+    sink.accept(createCounter("tidemark_elections_started", "The campaigns that passed their pre-vote.",
+        Map.of(Labels.EMPTY, meters.getEventCount(ReplicaEvent.CAMPAIGN_STARTED))));
+    sink.accept(createCounter("tidemark_elections_won", "The campaigns that made a replica of this node the leader.",
+        Map.of(Labels.EMPTY, meters.getEventCount(ReplicaEvent.ELECTED))));
+    sink.accept(createCounter("tidemark_replica_events", "The changes of role and history that the node's log reports.",
+        Arrays.stream(ReplicaEvent.values()).collect(
+            Collectors.toMap(event -> Labels.of("event", JsonObject.formatEnum(event)), meters::getEventCount))));
+    sink.accept(createCounter("tidemark_refused_batches", "The batches that were answered with an error code.",
+        Arrays.stream(ErrorCode.values())
+            .filter(code -> COMMON_REFUSALS.contains(code) || meters.getRefusalCount(code) > 0)
+            .collect(Collectors.toMap(code -> Labels.of("code", code.name()), meters::getRefusalCount))));
+  }
+
+  private static MetricSnapshot createCounter(String name, String help, Map<Labels, Long> counts) {
+    CounterSnapshot.Builder counter = CounterSnapshot.builder().name(name).help(help);
+    counts.forEach((labels, count) -> counter
+        .dataPoint(CounterDataPointSnapshot.builder().labels(labels).value(count.doubleValue()).build()));
+    return counter.build();
+  }
+
+  private static MetricSnapshot convertHistogram(String name, String help, LatencyHistogram histogram) {
+    double[] bounds = IntStream.range(0, LatencyHistogram.BUCKET_COUNT)
+        .mapToDouble(LatencyHistogram::getUpperBoundSeconds).toArray();
+    return HistogramSnapshot.builder().name(name).help(help)
+        .dataPoint(new HistogramDataPointSnapshot(ClassicHistogramBuckets.of(bounds, histogram.copyCounts()),
+            histogram.getSumNanos() / 1e9, Labels.EMPTY, Exemplars.EMPTY, 0))
+        .build();
+  }
+
+  private static PrometheusRegistry createProcessRegistry() {
+    var registry = new PrometheusRegistry();
+    ProcessMetrics.builder().register(registry);
+    JvmMemoryMetrics.builder().register(registry);
+    JvmBufferPoolMetrics.builder().register(registry);
+    JvmGarbageCollectorMetrics.builder().register(registry);
+    return registry;
+  }
+}

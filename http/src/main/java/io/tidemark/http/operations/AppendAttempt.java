@@ -1,0 +1,106 @@
+package io.tidemark.http.operations;
+
+import io.tidemark.api.OperationFailure;
+import io.tidemark.api.RecordJson;
+import io.tidemark.client.AppendException;
+import io.tidemark.client.AppendSession;
+import io.tidemark.client.NewRecord;
+import io.tidemark.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import tools.jackson.core.JsonGenerator;
+
+/** The records of one request in one session, and what became of each. */
+final class AppendAttempt {
+  /** The failures of a pooled session that say nothing about a new one. */
+  private static final Set<ErrorCode> STALE_SESSION_CODES = Set.of(ErrorCode.SESSION_EXPIRED, ErrorCode.SESSION_FENCED,
+      ErrorCode.UNKNOWN_LOG, ErrorCode.RECORD_TOO_LARGE, ErrorCode.DISK_FULL, ErrorCode.CLOSED);
+
+  private final AppendSession session;
+  private final boolean reused;
+  private final long firstNumber;
+  private final int duplicateCount;
+  private final List<CompletableFuture<Long>> offsets = new ArrayList<>();
+
+  /**
+   * Submits the records that the session has not stored.
+   *
+   * @param reused whether an earlier request opened the session
+   * @param firstNumber the number of the first record, or {@link AppendSession#NO_NUMBER}
+   */
+  AppendAttempt(AppendSession session, boolean reused, List<NewRecord> records, long firstNumber) {
+    this.session = session;
+    this.reused = reused;
+    this.firstNumber = firstNumber;
+    duplicateCount = isNumbered() ? Math.clamp(session.getLastNumber() - firstNumber + 1, 0, records.size()) : 0;
+    for (int index = duplicateCount; index < records.size(); index++) {
+      NewRecord record = records.get(index);
+      offsets.add(isNumbered() ? session.append(firstNumber + index, record) : session.append(record));
+    }
+  }
+
+  AppendSession getSession() {
+    return session;
+  }
+
+  /** Waits for every record, and returns whether all are stored. */
+  boolean awaitAnswers() {
+    return countStored() == offsets.size();
+  }
+
+  /** Returns whether nothing was stored, for a reason that a new session may not have. */
+  boolean isRepeatable() {
+    return reused && !offsets.isEmpty() && countStored() == 0
+        && offsets.getFirst().exceptionNow() instanceof AppendException failure
+        && STALE_SESSION_CODES.contains(failure.getCode());
+  }
+
+  /** Writes the result of a successful attempt. */
+  void writeResult(JsonGenerator generator, String logName) {
+    generator.writeStartObject().writeStringProperty("log", logName);
+    if (isNumbered()) {
+      generator.writeName("last_number");
+      long lastNumber = offsets.isEmpty() ? session.getLastNumber() : firstNumber + duplicateCount + offsets.size() - 1;
+      if (lastNumber == AppendSession.NO_NUMBER) {
+        generator.writeNull();
+      } else {
+        generator.writeNumber(lastNumber);
+      }
+    }
+    generator.writeArrayPropertyStart("records");
+    for (int index = 0; index < duplicateCount + offsets.size(); index++) {
+      RecordJson.writeAcknowledgement(generator,
+          index < duplicateCount ? null : offsets.get(index - duplicateCount).join(),
+          isNumbered() ? firstNumber + index : null);
+    }
+    generator.writeEndArray().writeEndObject();
+  }
+
+  /** Describes the first record that failed. Those before it are stored. */
+  RuntimeException createFailure() {
+    int storedCount = countStored();
+    Throwable cause = offsets.get(storedCount).exceptionNow();
+    return cause instanceof AppendException failure
+        ? OperationFailure.fromFailedLine(failure, duplicateCount + storedCount + 1L)
+        : new CompletionException(cause);
+  }
+
+  private boolean isNumbered() {
+    return firstNumber != AppendSession.NO_NUMBER;
+  }
+
+  /** A session stores a prefix of its records, so success of the last one is success of all. */
+  private int countStored() {
+    if (offsets.isEmpty() || isStored(offsets.getLast())) {
+      return offsets.size();
+    }
+    return (int) offsets.stream().takeWhile(AppendAttempt::isStored).count();
+  }
+
+  private static boolean isStored(CompletableFuture<Long> offset) {
+    return offset.handle((_, error) -> error == null).join();
+  }
+}

@@ -1,0 +1,60 @@
+package io.tidemark.http.operations;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.tidemark.client.AppendSession;
+import io.tidemark.client.NewRecord;
+import io.tidemark.http.routing.Arguments;
+import io.tidemark.http.routing.Call;
+import io.tidemark.http.routing.IdlePool;
+import io.tidemark.http.routing.MediaTypes;
+import io.tidemark.http.routing.Route;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.model.Right;
+import io.tidemark.server.security.Permission;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** {@code tidemark append}: stores the records of a request in order, and answers once they are committed. */
+public final class AppendRoute {
+  private static final Duration SESSION_IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final MemoryBudget memory;
+  private final IdlePool<PooledSession.Key, PooledSession> sessions = new IdlePool<>(PooledSession::new,
+      PooledSession::discardSession, SESSION_IDLE_TIMEOUT);
+
+  public AppendRoute(MemoryBudget memory) {
+    this.memory = memory;
+  }
+
+  public Route getRoute() {
+    return Route.of("POST /api/v1/logs/{log}/records", this::appendRecords)
+        .withQuery("session", "first_number", "base64").withStream(MediaTypes.JSON, MediaTypes.JSON_LINES);
+  }
+
+  private void appendRecords(Call call) {
+    Arguments arguments = call.getArguments();
+    Optional<String> sessionName = arguments.findValue("session", name -> Names.requireValidName("name", name));
+    Optional<Long> firstNumber = arguments.findNumber("first_number");
+    if (sessionName.isPresent() != firstNumber.isPresent()) {
+      throw new IllegalArgumentException(
+          "session and first_number need each other: the session recognizes a repeated record by its number");
+    }
+    if (HttpUtil.getContentLength(call.getExchange().getRequest(), 0L) > RecordParser.MAX_BODY_BYTES) {
+      throw RecordParser.createTooLarge();
+    }
+    // The log checks this too, but only after the body has taken memory from other callers.
+    call.requirePermission(Permission.of(Right.APPEND, call.getLogName()));
+    var key = new PooledSession.Key(call.getClient(), call.getLogName(), sessionName.orElse(""));
+    try (MemoryBudget.Reservation reservation = memory.openReservation(); var lease = sessions.acquireLease(key)) {
+      List<NewRecord> records = RecordParser.parseRecords(call.getExchange().getRequestBody(), reservation,
+          arguments.isSet("base64"));
+      AppendAttempt attempt = lease.getValue().appendRecords(records, firstNumber.orElse(AppendSession.NO_NUMBER));
+      if (!attempt.awaitAnswers()) {
+        throw attempt.createFailure();
+      }
+      call.sendValue(HttpResponseStatus.OK, generator -> attempt.writeResult(generator, key.logName()));
+    }
+  }
+}

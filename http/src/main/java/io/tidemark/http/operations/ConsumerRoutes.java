@@ -1,0 +1,74 @@
+package io.tidemark.http.operations;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tidemark.api.JsonObject;
+import io.tidemark.api.Results;
+import io.tidemark.api.TextArguments;
+import io.tidemark.client.ConsumerRegistration;
+import io.tidemark.http.routing.Arguments;
+import io.tidemark.http.routing.Call;
+import io.tidemark.http.routing.Route;
+import io.tidemark.protocol.message.Response;
+import java.util.List;
+
+/** The operations of {@code tidemark consumer}. */
+public final class ConsumerRoutes {
+  private ConsumerRoutes() {}
+
+  public static List<Route> listRoutes() {
+    return List.of(
+        Route.of("GET /api/v1/logs/{log}/consumers", ConsumerRoutes::listConsumers),
+        Route.of("POST /api/v1/logs/{log}/consumers", ConsumerRoutes::registerConsumer)
+            .withFields("name", "from", "evictable", "snapshot_kind", "owner"),
+        Route.of("DELETE /api/v1/logs/{log}/consumers/{name}", ConsumerRoutes::unregisterConsumer),
+        Route.of("POST /api/v1/logs/{log}/consumers/{name}/checkpoint", ConsumerRoutes::moveCheckpoint)
+            .withFields("offset"),
+        Route.of("POST /api/v1/logs/{log}/consumers/{name}/rewind", ConsumerRoutes::rewindConsumer)
+            .withFields("offset"),
+        Route.of("POST /api/v1/logs/{log}/consumers/{name}/evict", ConsumerRoutes::evictConsumer)
+            .withFields("reason", "dry_run"));
+  }
+
+  private static void listConsumers(Call call) {
+    call.sendArray(call.getAdmin().listConsumers(call.getLogName()), JsonObject::fromRecord);
+  }
+
+  private static void registerConsumer(Call call) {
+    Arguments arguments = call.getArguments();
+    var registration = new ConsumerRegistration(getConsumerName(call),
+        arguments.requireValue("from", TextArguments::parseStartOffset), arguments.isSet("evictable"),
+        arguments.findText("snapshot_kind").orElse(""), arguments.findText("owner").orElse(""));
+    call.sendObject(HttpResponseStatus.CREATED,
+        Results.convertLogResult(call.getLogName(), call.getAdmin().registerConsumer(call.getLogName(), registration)));
+  }
+
+  private static void unregisterConsumer(Call call) {
+    call.getAdmin().unregisterConsumer(call.getLogName(), getConsumerName(call));
+    call.sendObject(Results.convertUnregistration(call.getLogName(), getConsumerName(call)));
+  }
+
+  private static void moveCheckpoint(Call call) {
+    long offset = call.getArguments().requireNumber("offset");
+    call.getAdmin().checkpointConsumer(call.getLogName(), getConsumerName(call), offset);
+    call.sendObject(Results.convertCheckpoint(call.getLogName(), getConsumerName(call), offset));
+  }
+
+  private static void rewindConsumer(Call call) {
+    long offset = call.getArguments().requireNumber("offset");
+    call.sendObject(Results.convertLogResult(call.getLogName(),
+        call.getAdmin().rewindConsumer(call.getLogName(), getConsumerName(call), offset)));
+  }
+
+  private static void evictConsumer(Call call) {
+    boolean dryRun = call.getArguments().isSet("dry_run");
+    Response.Eviction eviction = dryRun
+        ? call.getAdmin().previewEviction(call.getLogName(), getConsumerName(call))
+        : call.getAdmin().evictConsumer(call.getLogName(), getConsumerName(call),
+            call.getArguments().requireValue("reason", reason -> reason));
+    call.sendObject(Results.convertEviction(call.getLogName(), eviction, dryRun));
+  }
+
+  private static String getConsumerName(Call call) {
+    return call.getArguments().requireName("name");
+  }
+}

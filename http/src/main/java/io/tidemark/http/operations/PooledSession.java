@@ -1,0 +1,107 @@
+package io.tidemark.http.operations;
+
+import io.tidemark.api.OperationFailure;
+import io.tidemark.client.AppendSession;
+import io.tidemark.client.NewRecord;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.record.RecordBatchBuilder;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A session that stays open between requests, because opening and closing one costs two commits. Concurrent requests
+ * without a session name share one, and so its batches. Thread-safe.
+ */
+final class PooledSession {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PooledSession.class);
+
+  /** {@code sessionName} is empty for the shared anonymous session. */
+  record Key(TidemarkClient client, String logName, String sessionName) {}
+
+  private final Key key;
+  private @Nullable AppendSession session;
+
+  PooledSession(Key key) {
+    this.key = key;
+  }
+
+  /**
+   * Returns once every record is answered.
+   *
+   * @param firstNumber the number of the first record, or {@link AppendSession#NO_NUMBER}
+   */
+  AppendAttempt appendRecords(List<NewRecord> records, long firstNumber) {
+    AppendAttempt attempt = runAttempt(records, firstNumber);
+    return attempt.isRepeatable() ? runAttempt(records, firstNumber) : attempt;
+  }
+
+  /** Closes the session in the background, once its records are answered. */
+  synchronized void discardSession() {
+    AppendSession discarded = session;
+    session = null;
+    if (discarded != null) {
+      Thread.startVirtualThread(() -> {
+        try {
+          discarded.close();
+        } catch (TidemarkException e) {
+          LOGGER.debug("A session of log {} ended with a failure that its request reports", key.logName(), e);
+        }
+      });
+    }
+  }
+
+  private AppendAttempt runAttempt(List<NewRecord> records, long firstNumber) {
+    if (firstNumber == AppendSession.NO_NUMBER) {
+      return awaitAttempt(submitRecords(records, firstNumber));
+    }
+    // The next request of a named session needs the last committed number, so it waits for this one.
+    synchronized (this) {
+      return awaitAttempt(submitRecords(records, firstNumber));
+    }
+  }
+
+  private AppendAttempt awaitAttempt(AppendAttempt attempt) {
+    if (!attempt.awaitAnswers()) {
+      synchronized (this) {
+        if (session == attempt.getSession()) {
+          discardSession();
+        }
+      }
+    }
+    return attempt;
+  }
+
+  private synchronized AppendAttempt submitRecords(List<NewRecord> records, long firstNumber) {
+    // Only the log can say that a record is a duplicate: it may have been deleted and created again since.
+    if (session != null && !records.isEmpty() && findOversizedRecord(session, records) < 0
+        && (firstNumber == AppendSession.NO_NUMBER || firstNumber > session.getLastNumber())) {
+      return new AppendAttempt(session, true, records, firstNumber);
+    }
+    discardSession();
+    AppendSession opened = key.sessionName().isEmpty()
+        ? key.client().openSession(key.logName())
+        : key.client().openSession(key.logName(), key.sessionName());
+    session = opened;
+    int index = findOversizedRecord(opened, records);
+    if (index >= 0) {
+      // Submitting it would fail the session, and with it the requests that share it.
+      throw new OperationFailure(ErrorCode.RECORD_TOO_LARGE.name(), "record " + (index + 1) + " exceeds "
+          + "max-record-bytes=" + opened.getMaxRecordBytes() + ", so no record was stored; split it, or raise the "
+          + "log's setting");
+    }
+    return new AppendAttempt(opened, false, records, firstNumber);
+  }
+
+  private static int findOversizedRecord(AppendSession target, List<NewRecord> records) {
+    int maxRecordBytes = target.getMaxRecordBytes();
+    return IntStream.range(0, records.size()).filter(index -> {
+      NewRecord record = records.get(index);
+      return RecordBatchBuilder.computeContentBytes(record.key(), record.value(), record.headers()) > maxRecordBytes;
+    }).findFirst().orElse(-1);
+  }
+}

@@ -1,0 +1,73 @@
+package io.tidemark.http.operations;
+
+import io.tidemark.api.RecordJson;
+import io.tidemark.api.TextArguments;
+import io.tidemark.client.LogReader;
+import io.tidemark.client.LogRecord;
+import io.tidemark.client.ReadOptions;
+import io.tidemark.http.routing.Arguments;
+import io.tidemark.http.routing.Call;
+import io.tidemark.http.routing.JsonResponse;
+import io.tidemark.http.routing.Route;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** {@code tidemark read}: streams records at the pace at which the client takes them. */
+public final class ReadRoute {
+  /** What a reader receives ahead of its client. */
+  public static final int WINDOW_BYTES = 1 << 20;
+
+  /** Also how long a disconnected follower keeps its subscription. */
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
+  private final MemoryBudget memory;
+
+  public ReadRoute(MemoryBudget memory) {
+    this.memory = memory;
+  }
+
+  public Route getRoute() {
+    return Route.of("GET /api/v1/logs/{log}/records", this::streamRecords).withQuery("from", "from_time", "consumer",
+        "follow", "limit", "node", "local", "base64");
+  }
+
+  private void streamRecords(Call call) throws IOException {
+    Arguments arguments = call.getArguments();
+    boolean base64 = arguments.isSet("base64");
+    boolean follow = arguments.isSet("follow");
+    long remainingCount = arguments.findNumber("limit").orElse(Long.MAX_VALUE);
+    ReadOptions options = selectStart(arguments).follow(follow).local(arguments.isSet("local"))
+        .node(arguments.findValue("node", TextArguments::parseNodeId).orElse(0));
+    try (MemoryBudget.Reservation reservation = memory.openReservation()) {
+      reservation.addBytes(WINDOW_BYTES);
+      try (LogReader reader = call.getClient().openReader(call.getLogName(), options)) {
+        call.getExchange().getResponseHeaders().set("x-start-offset", reader.getNextOffset());
+        JsonResponse lines = call.startLines();
+        while (remainingCount > 0 && !reader.isAtEnd() && call.getExchange().isClientConnected()) {
+          if (follow) {
+            lines.flush();
+          }
+          Iterator<LogRecord> records = reader.poll(POLL_TIMEOUT).iterator();
+          for (; remainingCount > 0 && records.hasNext(); remainingCount--) {
+            LogRecord record = records.next();
+            lines.writeLine(generator -> RecordJson.writeRecord(generator, record, base64));
+          }
+        }
+      }
+    }
+  }
+
+  private static ReadOptions selectStart(Arguments arguments) {
+    Optional<Long> fromOffset = arguments.findValue("from", TextArguments::parseStartOffset);
+    Optional<Instant> fromTime = arguments.findValue("from_time", TextArguments::parseTime);
+    Optional<String> consumerName = arguments.findText("consumer");
+    if (Stream.of(fromOffset, fromTime, consumerName).filter(Optional::isPresent).count() > 1) {
+      throw new IllegalArgumentException("from, from_time and consumer exclude each other");
+    }
+    return TextArguments.selectReadStart(fromOffset.orElse(null), fromTime.orElse(null), consumerName.orElse(null));
+  }
+}

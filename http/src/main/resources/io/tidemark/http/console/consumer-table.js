@@ -1,0 +1,33 @@
+// A log's consumers, the furthest behind first.
+
+import { createBadge, createClippedText, createHtml, createNote, createTable } from './dom.js';
+import { formatDuration, formatEnum, formatInteger, formatSize } from './format.js';
+
+const MAX_ROW_COUNT = 200;
+const TREND_SEVERITIES = { stalled: 'warning', falling_behind: 'warning', current: 'good' };
+
+export function matchesFilter(consumer, filterText) {
+  return `${consumer.name}\n${consumer.owner}`.toLowerCase().includes(filterText.trim().toLowerCase());
+}
+
+export function createTrendBadge(trend) {
+  return trend && trend !== 'unknown' && createBadge(formatEnum(trend), TREND_SEVERITIES[trend]);
+}
+
+export function renderConsumers(consumers, holders, filterText) {
+  if (consumers.length === 0) return createNote('No consumer is registered, so none holds the floor.');
+  const trends = new Map(holders.filter((holder) => holder.type !== 'snapshot').map((holder) => [holder.name, holder.trend]));
+  // Consumers that keep up would change places at every poll, so they are ordered by name.
+  const getRank = (consumer) => (trends.get(consumer.name) === 'current' ? 0 : consumer.lag_records);
+  const matches = consumers.filter((consumer) => matchesFilter(consumer, filterText))
+    .sort((first, second) => getRank(second) - getRank(first) || first.name.localeCompare(second.name));
+  const rows = matches.slice(0, MAX_ROW_COUNT).map((consumer) => [
+    createClippedText(consumer.name),
+    consumer.state === 'evicted' ? createBadge('evicted', 'critical') : createTrendBadge(trends.get(consumer.name)),
+    formatInteger(consumer.checkpoint_offset), formatSize(consumer.lag_bytes), formatDuration(consumer.lag_millis),
+    consumer.evictable ? 'evictable' : 'protected', createClippedText(consumer.owner)]);
+  return [createHtml('div', { class: 'scroll', tabindex: 0 },
+    createTable(['Name', 'State', 'Checkpoint#', 'Lag#', 'Age#', 'Class', 'Owner'], rows)),
+  createNote(`${formatInteger(rows.length)} of ${formatInteger(consumers.length)} shown`,
+    matches.length > rows.length && '; filter to find the others')];
+}

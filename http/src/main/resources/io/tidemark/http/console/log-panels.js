@@ -1,0 +1,59 @@
+// The retention panels beside a log's bar.
+
+import { createTrendBadge } from './consumer-table.js';
+import { createBadge, createClippedText, createHtml, createNote, createSvg, createTable } from './dom.js';
+import { formatDuration, formatEnum, formatInteger, formatSize, formatTime, formatTimeUntil } from './format.js';
+
+const WARNING_MILLIS = 2 * 3_600_000;
+const MAX_HOLDER_COUNT = 4;
+const DECISION_SEVERITIES = { eviction: 'warning', refusal_start: 'critical', disk_trusted: 'critical', refusal_end: 'good' };
+
+export function getSeverity(retention) {
+  if (retention.refusing_appends) return 'critical';
+  const millis = Math.min(retention.millis_until_refusal ?? Infinity, retention.millis_until_eviction ?? Infinity);
+  return millis < WARNING_MILLIS ? 'warning' : 'good';
+}
+
+export function describeHolder(holder) {
+  return holder.type === 'snapshot' ? `${holder.exists ? 'newest' : 'missing'} snapshot ${holder.name}`.trim() : holder.name;
+}
+
+export function renderForecast(retention) {
+  const getPercentage = (bytes) => `${Math.min(100, 100 * bytes / retention.budget_bytes)}%`;
+  const thresholds = [
+    ['Cut', retention.retain_bytes, retention.millis_until_cut],
+    ['Evict consumers', retention.eviction_bytes, retention.millis_until_eviction],
+    ['Refuse appends', retention.refusal_bytes, retention.millis_until_refusal]];
+  return [
+    createHtml('p', { class: 'headline' }, createHtml('strong', {}, formatSize(retention.used_bytes)),
+      ` of ${formatSize(retention.budget_bytes)} (${Math.floor(100 * retention.used_bytes / retention.budget_bytes)}%)`),
+    createSvg('svg', { class: 'meter large', 'aria-hidden': 'true' },
+      createSvg('rect', { class: 'track', y: 3, width: '100%', height: 14, rx: 3 }),
+      createSvg('rect', { class: getSeverity(retention), y: 3, width: getPercentage(retention.used_bytes), height: 14, rx: 3 }),
+      thresholds.map(([, bytes]) => createSvg('line', { x1: getPercentage(bytes), x2: getPercentage(bytes), y2: 20 }))),
+    createTable(['Action', 'At#', 'When#'],
+      thresholds.map(([action, bytes, millis]) => [action, formatSize(bytes), formatTimeUntil(millis)])),
+    createNote(retention.next_action)];
+}
+
+export function renderHolders({ holders }) {
+  if (holders.length === 0) return createNote('Nothing holds the floor.');
+  const [first] = holders;
+  return [
+    createTable(['Holder', '', 'Pinned#'], holders.slice(0, MAX_HOLDER_COUNT).map((holder) => [
+      createClippedText(describeHolder(holder)), createTrendBadge(holder.trend), formatSize(holder.pinned_bytes)])),
+    createNote(`To release ${describeHolder(first)}`, first.owner && ` (owner: ${first.owner})`, ':'),
+    first.commands.map((command) => createHtml('code', { class: 'command' }, command))];
+}
+
+export function renderDecisions(decisions) {
+  if (decisions.length === 0) return createNote('No decision has been made: nothing was deleted or evicted.');
+  return createHtml('ol', { class: 'scroll', tabindex: 0 }, decisions.toReversed().map((decision) => createHtml('li', {},
+    createHtml('div', { class: 'decision-head' },
+      createBadge(formatEnum(decision.type), DECISION_SEVERITIES[decision.type]),
+      createClippedText(decision.type === 'floor_advance'
+        ? `to ${formatInteger(decision.floor_offset)}, freed ${formatSize(decision.freed_bytes)}` : decision.subject),
+      createHtml('time', { title: formatTime(decision.time_millis) },
+        `${formatDuration(Math.max(2000, Date.now() - decision.time_millis))} ago`)),
+    createNote(`${decision.decision_id} · ${decision.actor}: ${decision.reason}`))));
+}
