@@ -1,0 +1,120 @@
+# Each alert has a runbook in docs/monitoring.md. A job is one cluster, and TidemarkNodeDown expects it to be named
+# "tidemark". Alerts on a log drop the instance label, so they stay active when its leader changes.
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkNodeDown
+        expr: up{job="tidemark"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.instance }} does not answer
+          runbook: docs/monitoring.md#tidemarknodedown
+
+      - alert: TidemarkLogHasNoLeader
+        expr: max by (job, log) (tidemark_replica_leader_id) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Log {{ $labels.log }} has no leader and accepts no appends
+          runbook: docs/monitoring.md#tidemarkloghasnoleader
+
+      - alert: TidemarkLogHasNoSpareVoter
+        expr: |
+          max by (job, log) (
+            tidemark_log_healthy_voters < tidemark_log_voters
+            and tidemark_log_healthy_voters <= floor(tidemark_log_voters / 2) + 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Log {{ $labels.log }} stops if one more voter fails
+          runbook: docs/monitoring.md#tidemarkloghasnosparevoter
+
+      - alert: TidemarkLogUnderReplicated
+        expr: max by (job, log) (tidemark_log_voters - tidemark_log_healthy_voters) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Log {{ $labels.log }} has lacked a voter for 15 minutes
+          runbook: docs/monitoring.md#tidemarklogunderreplicated
+
+      - alert: TidemarkAppendsRefused
+        expr: max by (job, log) (tidemark_log_refusing_appends) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Log {{ $labels.log }} has used its budget and refuses appends
+          runbook: docs/monitoring.md#tidemarkappendsrefused
+
+      - alert: TidemarkRefusalExpected
+        expr: min by (job, log) (tidemark_log_time_until_refusal_seconds) < 2 * 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Log {{ $labels.log }} will refuse appends within 2 hours
+          runbook: docs/monitoring.md#tidemarkrefusalexpected
+
+      - alert: TidemarkEvictionExpected
+        expr: min by (job, log) (tidemark_log_time_until_eviction_seconds) < 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Log {{ $labels.log }} will evict a consumer within an hour
+          runbook: docs/monitoring.md#tidemarkevictionexpected
+
+      - alert: TidemarkConsumerEvicted
+        expr: max by (job, log, consumer) (tidemark_consumer_evicted) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Consumer {{ $labels.consumer }} of log {{ $labels.log }} was evicted
+          runbook: docs/monitoring.md#tidemarkconsumerevicted
+
+      - alert: TidemarkConsumerLagging
+        expr: |
+          max by (job, log, consumer) (
+            tidemark_consumer_lag_seconds > 3600 unless tidemark_consumer_evicted == 1)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Consumer {{ $labels.consumer }} is over an hour behind log {{ $labels.log }}
+          runbook: docs/monitoring.md#tidemarkconsumerlagging
+
+      - alert: TidemarkSlowFlushes
+        expr: histogram_quantile(0.99, rate(tidemark_flush_latency_seconds_bucket[5m])) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of the flushes on {{ $labels.instance }} take more than 500 ms
+          runbook: docs/monitoring.md#tidemarkslowflushes
+
+      - alert: TidemarkSlowCommits
+        expr: histogram_quantile(0.99, rate(tidemark_commit_latency_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of the commits on {{ $labels.instance }} take more than 100 ms
+          runbook: docs/monitoring.md#tidemarkslowcommits
+
+      - alert: TidemarkFrequentElections
+        expr: max by (job, log) (changes(tidemark_replica_term[10m])) > 4
+        labels: {severity: warning}
+        annotations:
+          summary: Log {{ $labels.log }} has had more than 4 elections in 10 minutes
+          runbook: docs/monitoring.md#tidemarkfrequentelections
+
+      - alert: TidemarkRecoveryStalled
+        expr: |
+          max by (job, instance, log) (tidemark_replica_state{state=~"recovering|lost|failed"})
+          and on (job, instance, log) changes(tidemark_replica_durable_offset[5m]) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The replica of log {{ $labels.log }} on {{ $labels.instance }} is not recovering
+          runbook: docs/monitoring.md#tidemarkrecoverystalled
+
+      - alert: TidemarkDiskAlmostFull
+        expr: tidemark_disk_free_bytes / tidemark_disk_size_bytes < 0.02
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The file system of {{ $labels.instance }} has less than 2% free
+          runbook: docs/monitoring.md#tidemarkdiskalmostfull

@@ -1,0 +1,137 @@
+package io.tidemark.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.http.routing.MediaTypes;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
+class AdministrationTest {
+  @RegisterExtension
+  static final SharedNode NODE = new SharedNode();
+
+  private final ApiClient api = NODE.getApi();
+  private final String logName = NODE.createLog();
+  private final String log = "logs/" + logName;
+
+  @Test
+  void cutsOnlyBelowCheckpointsAndSnapshotsAndExplainsIt() {
+    api.send("POST", log + "/records", "{}".repeat(10)).assertSuccess();
+    api.send("POST", log + "/consumers", "{'name':'indexer','from':'floor','owner':'search team'}").assertSuccess();
+    api.send("POST", log + "/consumers/indexer/checkpoint", "{'offset':6}").assertSuccess();
+    api.send("POST", log + "/consumers/indexer/rewind", "{'offset':4}").assertSuccess();
+    JsonNode snapshot = api.send("POST", log + "/external-snapshots", "{'offset':8,'uri':'file:/s'}").getJson();
+
+    assertThat(api.get(log + "/retention").getJson().at("/holders/0/owner").asString()).isEqualTo("search team");
+    assertThat(api.send("POST", log + "/retention/trim", "{}").getJson().get("floor_offset").asLong()).isEqualTo(4);
+    assertThat(api.get(log + "/records?from=3").assertFailure(410, "BELOW_FLOOR").get("snapshot_id"))
+        .isEqualTo(snapshot.get("snapshot_id"));
+    assertThat(api.get(log + "/retention/why?offset=3").getJson().at("/checkpoints/indexer").asLong()).isEqualTo(4);
+    api.get(log + "/retention/why?offset=4").assertFailure(404, "NOT_DELETED");
+    assertThat(api.get(log).getJson().at("/replicas/0/durable_offset").asLong()).isEqualTo(10);
+    api.send("DELETE", log, "").assertFailure(409, "LOG_IN_USE");
+  }
+
+  @Test
+  void evictsNeitherInADryRunNorWhenThatIsMisspelled() {
+    String evict = log + "/consumers/indexer/evict";
+    api.send("POST", log + "/consumers", "{'name':'indexer','from':0}").assertSuccess();
+
+    api.send("POST", evict, "{'reason':'test','dry_run':true}").assertSuccess();
+    api.send("POST", evict, "{'reason':'test','dryrun':true}").assertFailure(400, "INVALID_ARGUMENT");
+    api.send("POST", evict + "?dry_run=true", "{'reason':'test'}").assertFailure(400, "INVALID_ARGUMENT");
+    api.send("DELETE", log + "/consumers/indexer", "{'dry_run':true}").assertFailure(400, "INVALID_ARGUMENT");
+    assertThat(api.get(log + "/consumers").getJson().at("/0/state").asString()).isEqualTo("registered");
+
+    api.send("POST", evict, "{'reason':'test'}").assertSuccess();
+    api.get(log + "/records?consumer=indexer").assertFailure(410, "CONSUMER_EVICTED");
+    api.send("DELETE", log + "/consumers/indexer", "").assertSuccess();
+    assertThat(api.get(log + "/consumers").getJson()).isEmpty();
+  }
+
+  @Test
+  void streamsASnapshotBothWays() {
+    byte[] content = new byte[(1 << 20) + 300_001];
+    new SplittableRandom(1).nextBytes(content);
+
+    JsonNode snapshot = api.send("POST", log + "/snapshots?offset=0&kind=ledger", MediaTypes.BYTES, content)
+        .assertSuccess().getJson();
+
+    assertThat(api.get(log + "/snapshots").getJson()).containsExactly(snapshot);
+    assertThat(api.exchange("GET", log + "/snapshots/" + snapshot.get("snapshot_id") + "/content", "", new byte[0],
+        HttpResponse.BodyHandlers.ofByteArray()).body()).isEqualTo(content);
+    api.get(log + "/snapshots/999/content").assertFailure(404, "UNKNOWN_SNAPSHOT");
+  }
+
+  @Test
+  void publishesNoSnapshotOfUnknownLengthOrWithMissingBytes() throws IOException {
+    String head = "POST /api/v1/" + log + "/snapshots?offset=0 HTTP/1.1\nHost: localhost\nConnection: close\n"
+        + "Content-Type: application/octet-stream\n";
+    assertThat(NODE.getNode().exchangeRaw(head + "Transfer-Encoding: chunked\n\n1\na\n0\n\n"))
+        .startsWith("HTTP/1.1 411");
+    try (Socket socket = NODE.getNode().sendRaw(head + "Content-Length: 10\n\nshort")) {
+      socket.shutdownOutput();
+      socket.getInputStream().readAllBytes();
+    }
+    api.send("POST", log + "/snapshots?offset=0&kind=whole", MediaTypes.BYTES, new byte[1]).assertSuccess();
+
+    assertThat(api.get(log + "/snapshots").getJson().findValuesAsString("kind")).containsExactly("whole");
+  }
+
+  @Test
+  void returnsTheNewestDecisionsOfAChainWithArchives() {
+    try (TidemarkClient client = NODE.getNode().connectNativeClient()) {
+      IntStream.range(0, 150)
+          .forEach(index -> client.getAdmin().updateSettings(logName, Map.of("retain-bytes", 1000 + index + "KiB")));
+    }
+
+    List<JsonNode> all = api.get(log + "/decisions").getLines();
+
+    assertThat(all).hasSize(150);
+    assertThat(api.get(log + "/decisions?last=3").getLines()).isEqualTo(all.subList(147, 150));
+    assertThat(api.get(log + "/decisions?last=1000&from_id=149").getLines()).isEqualTo(all.subList(148, 150));
+  }
+
+  @Test
+  void pagesThroughTheLogsThatMatchASearch() {
+    List.of("paged-c", "paged-a", "paged-b").forEach(api::createLog);
+
+    assertThat(api.get("logs?search=PAGED&after=paged-a&limit=1").getJson().findValuesAsString("name"))
+        .containsExactly("paged-b");
+    assertThat(api.get("retention?search=paged").getLines()).extracting(line -> line.get("log").asString())
+        .containsExactlyInAnyOrder("paged-a", "paged-b", "paged-c");
+  }
+
+  @Test
+  void describesTheClusterAndChangesSettings() {
+    api.send("PATCH", log + "/settings", "{'settings':{'max-record-bytes':1024}}").assertSuccess();
+    api.send("POST", log + "/transfer-leadership", "{'node':1}").assertSuccess();
+
+    assertThat(api.get(log + "/settings").getJson().at("/settings/max_record_bytes").asInt()).isEqualTo(1024);
+    assertThat(api.get("cluster").getJson().get("cluster_id").asString()).isEqualTo("test");
+    assertThat(api.get("nodes").getJson().at("/0/up").asBoolean()).isTrue();
+    assertThat(api.get("moves").assertSuccess().getJson().get("moves")).isEmpty();
+  }
+
+  @Test
+  void answersBadRequestsWithAJsonErrorAndKeepsPipelinedOnesInOrder() throws IOException {
+    api.get("logs/missing").assertFailure(404, "UNKNOWN_LOG");
+    api.get("logs/a%2Fb").assertFailure(400, "INVALID_ARGUMENT");
+    api.get("/console/..%2Fopenapi.json").assertFailure(404, "UNKNOWN_PATH");
+    api.send("PUT", "logs", "{}").assertFailure(405, "METHOD_NOT_ALLOWED");
+    api.send("POST", "logs", "{'log':'a'} x").assertFailure(400, "MALFORMED_REQUEST");
+    api.send("POST", "logs", " ".repeat(70_000)).assertFailure(413, "LIMIT_EXCEEDED");
+
+    assertThat(NODE.getNode().exchangeRaw("GET /api/v1/logs/first HTTP/1.1\nHost: localhost\n\n"
+        + "GET /api/v1/logs/second HTTP/1.1\nHost: localhost\n\nnonsense\n\n"))
+        .containsSubsequence("'first'", "'second'", "MALFORMED_REQUEST");
+  }
+}

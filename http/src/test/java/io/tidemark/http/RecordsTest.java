@@ -1,0 +1,224 @@
+package io.tidemark.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.AppendSession;
+import io.tidemark.client.LogReader;
+import io.tidemark.client.LogRecord;
+import io.tidemark.client.NewRecord;
+import io.tidemark.client.ReadOptions;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.http.routing.MediaTypes;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+class RecordsTest {
+  @RegisterExtension
+  static final SharedNode NODE = new SharedNode();
+
+  private final ApiClient api = NODE.getApi();
+  private final String logName = NODE.createLog();
+  private final String records = "logs/" + logName + "/records";
+
+  @Test
+  void copiesEveryByteFromAReadToAnAppend() {
+    byte[] everyByte = new byte[256];
+    IntStream.range(0, 256).forEach(index -> everyByte[index] = (byte) index);
+    byte[] text = "\"é😀\n\u0000\uFFFD".getBytes(StandardCharsets.UTF_8);
+    try (TidemarkClient client = NODE.getNode().connectNativeClient()) {
+      try (AppendSession session = client.openSession(logName)) {
+        session.append(NewRecord.of(text, everyByte).withHeader("é", everyByte).withHeader("none", null));
+        session.append(new NewRecord(null, new byte[0], List.of(), 7));
+        session.append(everyByte, null);
+      }
+      for (String query : List.of("", "?base64")) {
+        String copyName = NODE.createLog();
+        api.send("POST", "logs/" + copyName + "/records" + query, MediaTypes.JSON_LINES,
+            api.get(records + query).text().getBytes(StandardCharsets.UTF_8)).assertSuccess();
+
+        assertThat(readRecords(client, copyName)).hasSize(3).usingRecursiveComparison()
+            .isEqualTo(readRecords(client, logName));
+      }
+    }
+  }
+
+  @Test
+  void storesEachNumberOfASessionOnce() {
+    api.send("POST", records + "?session=s&first_number=0", "[{'value':'a'},{'value':'b'}]").assertSuccess();
+
+    JsonNode retry = api.send("POST", records + "?session=s&first_number=1", "[{'value':'b'},{'value':'c'}]").getJson();
+
+    assertThat(retry.get("records").toString()).isEqualTo("""
+        [{"offset":null,"duplicate":true,"number":1},{"offset":2,"number":2}]""");
+    assertThat(api.send("POST", records + "?session=s&first_number=0", "[]").getJson().get("last_number").asLong())
+        .isEqualTo(2);
+    assertThat(readValues("")).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void recognizesARecordThatAnotherHolderOfTheSessionStored() {
+    api.send("POST", records + "?session=s&first_number=0", "{'value':'a'}").assertSuccess();
+    try (TidemarkClient client = NODE.getNode().connectNativeClient()) {
+      client.openSession(logName, "s").append(1, null, new byte[]{'b'}).join();
+    }
+
+    api.send("POST", records + "?session=s&first_number=1", "[{'value':'b'},{'value':'c'}]").assertSuccess();
+
+    assertThat(readValues("")).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void appendsToALogThatWasDeletedAndCreatedAgain() {
+    for (int round = 0; round < 2; round++) {
+      api.send("POST", records + "?session=s&first_number=0", "{'value':'named'}").assertSuccess();
+      api.send("POST", records, "{'value':'anonymous'}").assertSuccess();
+
+      assertThat(readValues("")).containsExactly("named", "anonymous");
+      api.send("DELETE", "logs/" + logName, "").assertSuccess();
+      api.createLog(logName);
+    }
+  }
+
+  @Test
+  void givesConcurrentRequestsTheOffsetsOfTheirOwnRecordsDespiteAnOversizedOne() {
+    Map<Integer, String> valuesByOffset = new ConcurrentHashMap<>();
+    String oversized = "[{'value':'absent'},{'value':'" + "x".repeat((1 << 20) + 1) + "'}]";
+    try (ExecutorService executor = Executors.newFixedThreadPool(8)) {
+      IntStream.range(0, 60).mapToObj(index -> CompletableFuture.runAsync(() -> {
+        if (index % 20 == 10) {
+          api.send("POST", records, oversized).assertFailure(413, "RECORD_TOO_LARGE");
+        }
+        JsonNode result = api.send("POST", records, "{'value':'v" + index + "'}").assertSuccess().getJson();
+        valuesByOffset.put(result.at("/records/0/offset").asInt(), "v" + index);
+      }, executor)).toList().forEach(CompletableFuture::join);
+    }
+
+    assertThat(readValues("")).hasSize(60).containsExactlyElementsOf(new TreeMap<>(valuesByOffset).values());
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+      {'vaule':'x'}                       | INVALID_ARGUMENT  | record 2: unknown field 'vaule'
+      {'value':{'a':1}}                   | INVALID_ARGUMENT  | expected a string in value
+      {'value':'\\ud800'}                 | INVALID_ARGUMENT  | surrogate
+      {'value':'a','value_base64':'YQ=='} | INVALID_ARGUMENT  | both
+      {'value_base64':'*'}                | INVALID_ARGUMENT  | base64
+      {'headers':[{'value':'a'}]}         | INVALID_ARGUMENT  | has no name
+      {'value':'a','value':'b'}           | MALFORMED_REQUEST | Duplicate
+      [{'value':'a'}                      | MALFORMED_REQUEST | end-of-input
+      """)
+  void storesNothingOfABodyWithAnInvalidRecord(String record, String code, String message) {
+    JsonNode failure = api.send("POST", records, "{'value':'valid'}\n" + record).assertFailure(400, code);
+
+    assertThat(failure.get("message").asString()).contains(message);
+    assertThat(readValues("")).isEmpty();
+  }
+
+  @Test
+  void storesNothingOfABodyThatIsCutOff() throws IOException {
+    try (Socket socket = NODE.getNode().sendRaw("POST /api/v1/" + records + " HTTP/1.1\nHost: localhost\n"
+        + "Content-Type: application/x-ndjson\nContent-Length: 100\n\n{\"value\":\"a\"}\n")) {
+      socket.shutdownOutput();
+      socket.getInputStream().readAllBytes();
+    }
+    api.send("POST", records, "{'value':'b'}").assertSuccess();
+
+    assertThat(readValues("")).containsExactly("b");
+  }
+
+  @Test
+  void refusesABodyAboveTheLimitsBeforeItIsSent() throws IOException {
+    assertThat(NODE.getNode().exchangeRaw("POST /api/v1/" + records + " HTTP/1.1\nHost: localhost\n"
+        + "Content-Type: application/json\nContent-Length: 40000000\nExpect: 100-continue\n\n"))
+        .startsWith("HTTP/1.1 413").contains("LIMIT_EXCEEDED");
+    api.send("POST", records, "{}".repeat(100_001)).assertFailure(413, "LIMIT_EXCEEDED");
+  }
+
+  @Test
+  void namesTheFirstRecordThatAFullLogRefused() {
+    api.send("PATCH", "logs/" + logName + "/settings", "{'settings':{'max-bytes':'2MiB'}}").assertSuccess();
+
+    JsonNode failure = api.send("POST", records, ("{'value':'" + "x".repeat(10_000) + "'}").repeat(300))
+        .assertFailure(507, "DISK_FULL");
+
+    assertThat(failure.get("definitely_absent").asBoolean()).isTrue();
+    assertThat(readValues("")).hasSize(failure.get("line").asInt() - 1);
+  }
+
+  @Test
+  void readsFromAnOffsetATimeOrACheckpoint() {
+    api.send("POST", records, "[{'value':'a'},{'value':'b'},{'value':'c'}]").assertSuccess();
+    api.send("POST", "logs/" + logName + "/consumers", "{'name':'c','from':2}").assertSuccess();
+
+    assertThat(readValues("?from=1&limit=1")).containsExactly("b");
+    assertThat(readValues("?from=end")).isEmpty();
+    assertThat(readValues("?from_time=1h&local&node=1")).containsExactly("a", "b", "c");
+    assertThat(readValues("?from_time=2999-01-01T00:00:00Z")).isEmpty();
+    assertThat(readValues("?consumer=c")).containsExactly("c");
+    api.get(records + "?from=1&consumer=c").assertFailure(400, "INVALID_ARGUMENT");
+    api.get(records + "?from=-1").assertFailure(400, "INVALID_ARGUMENT");
+  }
+
+  @Test
+  void followsTheLogAndEndsWithAnErrorLineAndAnIncompleteTransfer() throws IOException {
+    InputStream body = api
+        .exchange("GET", records + "?follow", "", new byte[0], HttpResponse.BodyHandlers.ofInputStream()).body();
+    try (var lines = new BufferedReader(new InputStreamReader(body, StandardCharsets.UTF_8))) {
+      api.send("POST", records, "{'value':'later'}").assertSuccess();
+      assertThat(lines.readLine()).contains("\"value\":\"later\"");
+    }
+    try (Socket socket = NODE.getNode().sendRaw("GET /api/v1/" + records + "?follow HTTP/1.1\nHost: localhost\n\n")) {
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+      api.send("DELETE", "logs/" + logName, "").assertSuccess();
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .contains("{\"error\":\"UNKNOWN_LOG\"").doesNotEndWith("0\r\n\r\n");
+    }
+  }
+
+  @Test
+  void keepsAliveAndStreamsWithoutChunksForAnHttp10Client() throws IOException {
+    api.send("POST", records, "{'value':'a'}").assertSuccess();
+    String version = " HTTP/1.0\nHost: localhost\nConnection: keep-alive\n\n";
+
+    String responses = NODE.getNode()
+        .exchangeRaw("GET /api/v1/cluster" + version + "GET /api/v1/" + records + "?follow&limit=1" + version);
+
+    assertThat(responses).containsSubsequence("connection: keep-alive", "cluster_id", "\r\n\r\n{\"offset\":0")
+        .doesNotContain("chunked");
+  }
+
+  private List<String> readValues(String query) {
+    return api.get(records + query).assertSuccess().getLines().stream().map(line -> line.get("value").asString())
+        .toList();
+  }
+
+  private static List<LogRecord> readRecords(TidemarkClient client, String name) {
+    List<LogRecord> result = new ArrayList<>();
+    try (LogReader reader = client.openReader(name, ReadOptions.fromFloor())) {
+      while (!reader.isAtEnd()) {
+        reader.poll(Duration.ofSeconds(1)).forEach(result::add);
+      }
+    }
+    return result;
+  }
+}

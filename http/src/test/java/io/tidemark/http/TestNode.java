@@ -1,0 +1,81 @@
+package io.tidemark.http;
+
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.model.Address;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.process.NodeProcess;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+/** The only node of a cluster and its HTTP listener, in this process. */
+final class TestNode implements AutoCloseable {
+  private final NodeConfig config;
+  private final NodeProcess process;
+  private final HttpListener listener;
+
+  /** {@code formatted} is false for a node that has lost its data, and so waits for peers that it does not have. */
+  TestNode(Path directory, Map<String, String> extraSettings, boolean formatted) throws IOException {
+    Map<String, String> settings = new HashMap<>(Map.of("cluster-id", "test", "node-id", "1", "data-directory",
+        directory.resolve("data").toString(), "witness-directory", directory.resolve("witness").toString(),
+        "disk-capacity", "8GiB", "event-loops", "2"));
+    try (var first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var second = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      settings.put("nodes", "1@a@127.0.0.1:" + first.getLocalPort());
+      settings.put("http-address", "127.0.0.1:" + second.getLocalPort());
+    }
+    settings.putAll(extraSettings);
+    config = NodeConfig.parse(settings);
+    if (formatted) {
+      NodeProcess.format(config);
+    }
+    process = NodeProcess.start(config);
+    listener = HttpListener.start(config, process.getNode()).orElseThrow();
+  }
+
+  NodeConfig getConfig() {
+    return config;
+  }
+
+  HttpListener getListener() {
+    return listener;
+  }
+
+  Address getHttpAddress() {
+    return config.getOwnNode().httpAddress().orElseThrow();
+  }
+
+  ApiClient createApiClient() {
+    return new ApiClient(HttpClient.newHttpClient(), "http://" + getHttpAddress(), "");
+  }
+
+  TidemarkClient connectNativeClient() {
+    return TidemarkClient.connect(config.listenAddress().toString());
+  }
+
+  /** Returns a connection that has sent {@code request}, whose lines end in line feeds. */
+  Socket sendRaw(String request) throws IOException {
+    var socket = new Socket(getHttpAddress().host(), getHttpAddress().port());
+    socket.setSoTimeout(30_000);
+    socket.getOutputStream().write(request.replace("\n", "\r\n").getBytes(StandardCharsets.UTF_8));
+    return socket;
+  }
+
+  /** Returns everything that the node sends until it closes the connection. */
+  String exchangeRaw(String request) throws IOException {
+    try (Socket socket = sendRaw(request)) {
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+    process.close();
+  }
+}
