@@ -62,7 +62,8 @@ final class LogDirectory {
   /** Returns the numbers of those names that consist of a formatted index and {@code suffix}. */
   static TreeSet<Long> parseIndexes(List<String> names, String suffix) {
     Pattern pattern = Pattern.compile("\\d{" + INDEX_DIGITS + "}" + Pattern.quote(suffix));
-    return names.stream().filter(pattern.asMatchPredicate()).map(name -> Long.parseLong(name, 0, INDEX_DIGITS, 10))
+    return names.stream().filter(name -> name.endsWith(suffix)).filter(pattern.asMatchPredicate())
+        .map(name -> Long.parseLong(name, 0, INDEX_DIGITS, 10))
         .collect(Collectors.toCollection(TreeSet::new));
   }
 

@@ -7,11 +7,11 @@ import io.tidemark.storage.fs.FileHandle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,11 +45,15 @@ final class Segment {
 
   /** Returns the start that a segment's file name encodes; empty for any other name. */
   static Optional<LogTail> parseFileName(String name) {
+    if (!name.endsWith(".segment")) {
+      return Optional.empty();
+    }
     Matcher matcher = FILE_NAME.matcher(name);
     if (!matcher.matches()) {
       return Optional.empty();
     }
-    long[] fields = IntStream.rangeClosed(1, 5).mapToLong(group -> Long.parseLong(matcher.group(group))).toArray();
+    long[] fields = new long[matcher.groupCount()];
+    Arrays.setAll(fields, index -> Long.parseLong(name, matcher.start(index + 1), matcher.end(index + 1), 10));
     return Optional.of(new LogTail(new LogPosition(fields[0], fields[1], fields[2]), fields[3], fields[4]));
   }
 

@@ -169,6 +169,11 @@ public final class RaftReplica {
     log.readEntries(target, getWatermarks().getVisible().getIndex(), maxBytes, onRead);
   }
 
+  /** Returns the size of the entries that wait for the disk. */
+  public long getUnflushedBytes() {
+    return log.getUnflushedBytes();
+  }
+
   /** Returns whether a read of {@code target} needs no disk. */
   public boolean isCached(ReadTarget target) {
     return log.isCached(target);

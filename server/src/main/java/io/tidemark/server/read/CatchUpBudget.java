@@ -1,43 +1,68 @@
 package io.tidemark.server.read;
 
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
- * A node's limit on the bytes that it reads from disk for readers and replicas that are behind. It applies only while
- * the node stores new records, since it exists to protect their flushes. Thread-safe.
+ * A node's limit on the bytes that it reads from disk for readers and replicas that are behind. It exists to protect
+ * the flushes of new records, so it applies only while the node stores some, and falls while they queue for the disk.
+ * It rises with the append rate, which a catch-up has to exceed. Thread-safe. See journal/41-catch-up.md.
  */
 public final class CatchUpBudget {
   private static final long ACTIVITY_NANOS = TimeUnit.SECONDS.toNanos(1);
   /** Unused budget accumulates for this long, which makes up for timers and reads that complete late. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int MIN_APPEND_RATE_MULTIPLE = 3;
+  private static final long CONGESTED_UNFLUSHED_BYTES = 4 << 20;
+  private static final long CONGESTION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int CONGESTION_DIVISOR = 4;
 
-  private final long bytesPerSecond;
+  private final long configuredBytesPerSecond;
+  private final LongAdder appendedBytes = new LongAdder();
   private volatile long activeUntilNanos;
+  private volatile long congestedUntilNanos;
+  private long sampleStartNanos;
+  private double appendBytesPerSecond;
   /** When the bytes charged so far will have been paid for. */
   private long paidNanos;
 
   /** {@code bytesPerSecond} is 0 for no limit. */
   public CatchUpBudget(long bytesPerSecond, long nowNanos) {
-    this.bytesPerSecond = bytesPerSecond;
+    configuredBytesPerSecond = bytesPerSecond;
     activeUntilNanos = nowNanos;
+    congestedUntilNanos = nowNanos;
+    sampleStartNanos = nowNanos;
     paidNanos = nowNanos;
   }
 
-  /** Notes that the node is storing records. Most calls only read, so event loops do not contend. */
-  void recordAppend(long nowNanos) {
+  /** Notes new records of a replica that has {@code unflushedBytes} waiting for the disk. Takes no lock. */
+  void recordAppend(long byteCount, long unflushedBytes, long nowNanos) {
+    appendedBytes.add(byteCount);
     if (activeUntilNanos - nowNanos < ACTIVITY_NANOS / 2) {
       activeUntilNanos = nowNanos + ACTIVITY_NANOS;
+    }
+    if (unflushedBytes > CONGESTED_UNFLUSHED_BYTES) {
+      congestedUntilNanos = nowNanos + CONGESTION_NANOS;
     }
   }
 
   /** Charges a completed read, and returns the nanoseconds that its caller must wait before its next one. */
   public synchronized long chargeRead(long byteCount, long nowNanos) {
-    if (bytesPerSecond == 0 || nowNanos - activeUntilNanos >= 0) {
+    if (configuredBytesPerSecond == 0 || nowNanos - activeUntilNanos >= 0) {
       return 0;
     }
     long delayNanos = Math.max(paidNanos - nowNanos, -BURST_NANOS)
-        + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
+        + Math.round(byteCount * 1e9 / computeBytesPerSecond(nowNanos));
     paidNanos = nowNanos + delayNanos;
     return Math.max(0, delayNanos);
+  }
+
+  private double computeBytesPerSecond(long nowNanos) {
+    if (nowNanos - sampleStartNanos >= ACTIVITY_NANOS) {
+      appendBytesPerSecond = appendedBytes.sumThenReset() * 1e9 / (nowNanos - sampleStartNanos);
+      sampleStartNanos = nowNanos;
+    }
+    double rate = Math.max((double) configuredBytesPerSecond, MIN_APPEND_RATE_MULTIPLE * appendBytesPerSecond);
+    return nowNanos - congestedUntilNanos < 0 ? rate / CONGESTION_DIVISOR : rate;
   }
 }

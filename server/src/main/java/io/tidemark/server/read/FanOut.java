@@ -67,7 +67,11 @@ public final class FanOut {
   }
 
   public void onEntryApplied(Entry entry) {
-    if (entry.header().type() == EntryType.DATA && !groups.isEmpty()) {
+    if (entry.header().type() != EntryType.DATA) {
+      return;
+    }
+    budget.recordAppend(entry.getSize(), raft.getUnflushedBytes(), context.eventLoop().getNanoTime());
+    if (!groups.isEmpty()) {
       unpublished.add(RecordChunk.retainFrom(entry, 0));
       unpublishedBytes += entry.getSize();
     }
@@ -80,7 +84,6 @@ public final class FanOut {
       return;
     }
     long now = context.eventLoop().getNanoTime();
-    budget.recordAppend(now);
     if (now - nextPublishNanos < 0 && unpublishedBytes < MAX_UNPUBLISHED_BYTES) {
       if (!publishScheduled) {
         publishScheduled = true;

@@ -14,7 +14,7 @@ class CatchUpBudgetTest {
   void limitsReadsOnlyWhileTheNodeStoresRecords() {
     assertThat(budget.chargeRead(5_000 * BYTES_PER_MILLISECOND, 0)).isZero();
 
-    budget.recordAppend(0);
+    budget.recordAppend(1, 0, 0);
 
     assertThat(budget.chargeRead(5_000 * BYTES_PER_MILLISECOND, 0)).isEqualTo(5_000 * MILLISECOND);
     assertThat(budget.chargeRead(5_000 * BYTES_PER_MILLISECOND, 1_000 * MILLISECOND)).isZero();
@@ -23,16 +23,31 @@ class CatchUpBudgetTest {
   @Test
   void callersShareOneRateAndSaveUpOnlyAShortBurst() {
     long nowNanos = 60_000 * MILLISECOND;
-    budget.recordAppend(nowNanos);
+    budget.recordAppend(1, 0, nowNanos);
 
     assertThat(budget.chargeRead(30 * BYTES_PER_MILLISECOND, nowNanos)).isEqualTo(20 * MILLISECOND);
     assertThat(budget.chargeRead(30 * BYTES_PER_MILLISECOND, nowNanos)).isEqualTo(50 * MILLISECOND);
   }
 
   @Test
+  void allowsThreeTimesTheAppendRateIfThatIsMore() {
+    budget.recordAppend(10_000 * BYTES_PER_MILLISECOND, 0, 900 * MILLISECOND);
+
+    assertThat(budget.chargeRead(3_000 * BYTES_PER_MILLISECOND, 1_000 * MILLISECOND)).isEqualTo(90 * MILLISECOND);
+  }
+
+  @Test
+  void allowsAQuarterWhileNewRecordsQueueForTheDisk() {
+    budget.recordAppend(1, 5 << 20, 0);
+
+    assertThat(budget.chargeRead(100 * BYTES_PER_MILLISECOND, 0)).isEqualTo(400 * MILLISECOND);
+    assertThat(budget.chargeRead(100 * BYTES_PER_MILLISECOND, 400 * MILLISECOND)).isEqualTo(100 * MILLISECOND);
+  }
+
+  @Test
   void aRateOfZeroIsNoLimit() {
     CatchUpBudget unlimited = new CatchUpBudget(0, 0);
-    unlimited.recordAppend(0);
+    unlimited.recordAppend(1, 0, 0);
 
     assertThat(unlimited.chargeRead(1 << 30, 0)).isZero();
   }
