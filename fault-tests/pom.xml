@@ -80,6 +80,7 @@
               <!-- Each takes more than a minute. The profile 'long' runs them. -->
               <excludes>
                 <exclude>**/BenchAndDemoIT.java</exclude>
+                <exclude>**/ClusterOperationsIT.java</exclude>
                 <exclude>**/ProcessFaultsIT.java</exclude>
               </excludes>
             </configuration>

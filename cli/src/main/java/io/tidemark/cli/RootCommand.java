@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import io.tidemark.cli.admin.ConsumerCommands;
 import io.tidemark.cli.admin.LogCommands;
+import io.tidemark.cli.admin.NodeCommands;
 import io.tidemark.cli.admin.RetentionCommands;
 import io.tidemark.cli.admin.SnapshotCommands;
 import io.tidemark.cli.bench.BenchCommand;
@@ -35,6 +36,7 @@ final class RootCommand {
       ClusterCommands.class,
       FormatCommand.class,
       ServerCommand.class,
+      NodeCommands.class,
       LogCommands.class,
       AppendCommand.class,
       ReadCommand.class,

@@ -26,13 +26,23 @@ final class LocalCertificates {
         Objects.requireNonNull(settingsByNode.getFirst().get(NodeSetting.CLUSTER_ID.getKey())));
     authority.issueUserCertificate(ADMIN_USER, CertificateAuthority.DEFAULT_VALIDITY);
     for (int nodeId = 1; nodeId <= settingsByNode.size(); nodeId++) {
-      authority.issueNodeCertificate(nodeId, List.of("localhost", "127.0.0.1"), CertificateAuthority.DEFAULT_VALIDITY);
-      TlsFiles files = CertificateAuthority.getFiles(Path.of("..", DIRECTORY_NAME), Identity.ofNode(nodeId));
       Map<String, String> settings = settingsByNode.get(nodeId - 1);
-      settings.put(NodeSetting.TLS_CA_FILE.getKey(), files.caFile().toString());
-      settings.put(NodeSetting.TLS_CERTIFICATE_FILE.getKey(), files.certificateFile().orElseThrow().toString());
-      settings.put(NodeSetting.TLS_KEY_FILE.getKey(), files.keyFile().orElseThrow().toString());
+      issueNodeCertificate(authority, nodeId, settings);
       settings.merge(NodeSetting.ADMIN_USERS.getKey(), ADMIN_USER, (given, admin) -> given + "," + admin);
     }
+  }
+
+  /** Issues the certificate of a node that joins later, and points its settings to it. */
+  static void addNodeCertificate(Path clusterDirectory, int nodeId, Map<String, String> settings) throws IOException {
+    issueNodeCertificate(CertificateAuthority.open(clusterDirectory.resolve(DIRECTORY_NAME)), nodeId, settings);
+  }
+
+  private static void issueNodeCertificate(CertificateAuthority authority, int nodeId, Map<String, String> settings)
+      throws IOException {
+    authority.issueNodeCertificate(nodeId, List.of("localhost", "127.0.0.1"), CertificateAuthority.DEFAULT_VALIDITY);
+    TlsFiles files = CertificateAuthority.getFiles(Path.of("..", DIRECTORY_NAME), Identity.ofNode(nodeId));
+    settings.put(NodeSetting.TLS_CA_FILE.getKey(), files.caFile().toString());
+    settings.put(NodeSetting.TLS_CERTIFICATE_FILE.getKey(), files.certificateFile().orElseThrow().toString());
+    settings.put(NodeSetting.TLS_KEY_FILE.getKey(), files.keyFile().orElseThrow().toString());
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSetting;
 import io.tidemark.server.process.NodeProcess;
@@ -126,8 +127,11 @@ public final class LocalCluster {
 
   /** Returns the nodes' addresses as {@code HOST:PORT,...}. */
   public String getBootstrap() throws IOException {
-    return getNode(1).loadConfig().nodes().stream().map(node -> node.address().toString())
-        .collect(Collectors.joining(","));
+    List<NodeInfo> members = new ArrayList<>(getNode(1).loadConfig().nodes());
+    while (members.size() < nodes.size()) {
+      members.add(getNode(members.size() + 1).loadConfig().getOwnNode());
+    }
+    return members.stream().map(node -> node.address().toString()).collect(Collectors.joining(","));
   }
 
   /** Returns the TLS files of the user who has every right; empty unless the cluster was created with TLS. */
@@ -159,7 +163,7 @@ public final class LocalCluster {
    * this call started.
    */
   public void start(Duration timeout) throws IOException {
-    NodeStartup.startNodes(nodes, new NodeRequest.ListLogs(), timeout);
+    NodeStartup.startNodes(nodes, new NodeRequest.ListLogs(0, 1, 0), timeout);
   }
 
   /** Stops all nodes, and returns once they have exited. */
@@ -186,6 +190,15 @@ public final class LocalCluster {
         Files.delete(directory);
       }
     }
+  }
+
+  /** Writes the configuration of one more node, and counts it in the cluster's file. */
+  LocalNode createNextNode(Map<String, String> settings) throws IOException {
+    int nodeId = nodes.size() + 1;
+    LocalNode node = new LocalNode(nodeId, Files.createDirectory(getNodeDirectory(directory, nodeId)));
+    ConfigFile.writeSettings(node.getConfigFile(), settings);
+    Files.writeString(directory.resolve(CLUSTER_FILE), NODE_COUNT_KEY + "=" + nodeId + "\n");
+    return node;
   }
 
   /** Without a capacity each node would plan with its whole file system, and together they would overfill it. */

@@ -3,8 +3,10 @@ package io.tidemark.cli.cluster;
 import io.tidemark.api.JsonObject;
 import io.tidemark.bench.cluster.LocalCluster;
 import io.tidemark.bench.cluster.LocalNode;
+import io.tidemark.bench.cluster.NodeAddition;
 import io.tidemark.bench.cluster.NodeStatus;
 import io.tidemark.cli.BaseCommand;
+import io.tidemark.cli.Converters;
 import io.tidemark.cli.Table;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +20,7 @@ import picocli.CommandLine.Option;
 /** {@code tidemark cluster}. */
 @Command(name = "cluster", description = "Run a cluster on this machine, one process per node.",
     subcommands = {ClusterStartCommand.class, ClusterCommands.Status.class, ClusterCommands.StartNode.class,
+        ClusterCommands.AddNode.class,
         ClusterCommands.StopNode.class, ClusterCommands.Stop.class, ClusterCommands.Destroy.class})
 public final class ClusterCommands {
   private ClusterCommands() {}
@@ -67,6 +70,21 @@ public final class ClusterCommands {
     protected void run() throws IOException {
       LocalNode node = openCluster().getNode(nodeId);
       node.start(getTimeout(DEFAULT_START_TIMEOUT));
+      printStatus(List.of(node.getStatus()));
+    }
+  }
+
+  @Command(name = "add-node", description = "Start one more node, and return once it has joined. The controller moves "
+      + "replicas to it after rebalance-delay.")
+  static final class AddNode extends DirectoryCommand {
+    @Option(names = "--rack", paramLabel = "NAME", converter = Converters.NameConverter.class,
+        description = "The node's rack. Default: the one with the fewest nodes.")
+    private @Nullable String rack;
+
+    @Override
+    protected void run() throws IOException {
+      LocalNode node =
+          NodeAddition.addNode(openCluster(), Optional.ofNullable(rack), getTimeout(DEFAULT_START_TIMEOUT));
       printStatus(List.of(node.getStatus()));
     }
   }

@@ -61,8 +61,11 @@ public final class RetentionState {
     if (data.deleted && !(command instanceof Command.MarkDeleted)) {
       return createDeletedFailure();
     }
-    if (data.isMetadataLog() && !(command instanceof Command.RecordTrustedDisk)) {
-      return Failure.of(ErrorCode.INVALID_ARGUMENT, "the metadata log is never cut and takes no retention commands");
+    if (data.isMetadataLog() && !(command instanceof Command.RecordTrustedDisk
+        || command instanceof Command.BeginSnapshot || command instanceof Command.AbortSnapshot
+        || command instanceof Command.Trim)) {
+      return Failure.of(ErrorCode.INVALID_ARGUMENT, "the metadata log has no consumers or settings, and only the "
+          + "controller snapshots and cuts it");
     }
     ConsumerCommands consumers = new ConsumerCommands(data, entry, actor);
     SnapshotCommands snapshots = new SnapshotCommands(data, entry, actor);

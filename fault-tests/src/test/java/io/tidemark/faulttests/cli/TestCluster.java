@@ -54,7 +54,12 @@ final class TestCluster implements AutoCloseable {
   }
 
   private TestCluster() throws IOException {
-    runCommand("cluster start --json --disk-capacity 512MiB --set event-loops=1 --base-port " + findBasePort(),
+    this("--base-port " + findBasePort());
+  }
+
+  /** Starts a cluster for one test class. {@code options} include the base port. */
+  TestCluster(String options) throws IOException {
+    runCommand("cluster start --json --disk-capacity 512MiB --set event-loops=1 " + options,
         "--directory", clusterDirectory).expectSuccess();
     cluster = LocalCluster.open(clusterDirectory);
     cluster.getNodes().forEach(node -> node.setEnvironment(JVM_ENVIRONMENT));

@@ -48,7 +48,8 @@ public final class Shard {
     random = new SplittableRandom(environment.random().nextLong());
     ClientOptions options = ClientOptions.builder().rack(config.getOwnNode().rack())
         .actor(NODE_ACTOR_PREFIX + config.nodeId()).build();
-    client = new AsyncClient(network, eventLoop, List.of(config.getOwnNode().address()), options, random.split());
+    client = new AsyncClient(network, eventLoop, List.of(config.getOwnNode().address()), options, random.split(),
+        config::getDialAddress);
     Duration peerTimeout = config.electionTimeout().multipliedBy(10).dividedBy(3);
     peerMonitor = lane == 0 ? new PeerMonitor(this, peerTimeout) : earlierShards.getFirst().peerMonitor;
     catchUpBudget = lane == 0

@@ -13,10 +13,20 @@ import io.tidemark.simulation.runtime.TraceLoggerProvider;
 import io.tidemark.simulation.runtime.TrackingAllocator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 
-/** What the nodes and clients of one simulation share. */
+/**
+ * What the nodes and clients of one simulation share.
+ *
+ * @param taskRunner gets the host's name and each task, which it must run; a measurement can time it
+ */
 record World(ClusterBuilder parameters, Scheduler scheduler, Trace trace, SimulatedNetwork network,
-    InvariantChecker checker, Coverage coverage) {
+    InvariantChecker checker, Coverage coverage, BiConsumer<String, Runnable> taskRunner) {
+
+  World(ClusterBuilder parameters, Scheduler scheduler, Trace trace, SimulatedNetwork network, InvariantChecker checker,
+      Coverage coverage) {
+    this(parameters, scheduler, trace, network, checker, coverage, (_, task) -> task.run());
+  }
   /** Returns clocks with a random drift. The monotonic one may start just before it overflows. */
   SimulatedClock createClock() {
     SeededRandom random = scheduler.getRandom();
@@ -29,7 +39,8 @@ record World(ClusterBuilder parameters, Scheduler scheduler, Trace trace, Simula
   void runTask(String hostName, Runnable task) {
     List<Throwable> errors = new ArrayList<>();
     try {
-      TraceLoggerProvider.runWithOutput(new TraceLoggerProvider.Output(trace, hostName, errors::add), task);
+      TraceLoggerProvider.runWithOutput(new TraceLoggerProvider.Output(trace, hostName, errors::add),
+          () -> taskRunner.accept(hostName, task));
     } catch (RuntimeException e) {
       errors.add(e);
     }

@@ -1,0 +1,188 @@
+package io.tidemark.simulation.cluster;
+
+import io.tidemark.client.ClientOptions;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.simulation.invariant.Coverage;
+import io.tidemark.simulation.invariant.InvariantChecker;
+import io.tidemark.simulation.network.Envelope;
+import io.tidemark.simulation.network.SimulatedNetwork;
+import io.tidemark.simulation.runtime.Scheduler;
+import io.tidemark.simulation.runtime.Trace;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Up to thousands of production nodes on one thread: five founders, and others that join through seeds. The invariants
+ * of logs are not checked, because they look at every log after every task. It counts the frames of each node instead.
+ */
+final class LargeCluster {
+  static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  private static final int CLIENT_HOST_ID = 1_000_000;
+  private static final int FOUNDER_COUNT = 5;
+
+  final SimulatedClient client;
+  private final World world;
+  private final int rackCount;
+  private final Map<String, String> settings;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final Map<Integer, Set<Integer>> peerIdsByNodeId = new HashMap<>();
+  private final Map<String, Long> frameCountsByType = new TreeMap<>();
+  private int observedNodeId;
+  private String observedHostName = "";
+  private long taskNanos;
+  private long longestTaskNanos;
+
+  LargeCluster(int nodeCount, int rackCount, Map<String, String> nodeSettings) {
+    this.rackCount = rackCount;
+    ClusterBuilder parameters = SimulatedCluster.builder();
+    Scheduler scheduler = new Scheduler(1);
+    Trace trace = new Trace(scheduler, Boolean.getBoolean("scenario.trace") ? System.out::println : null);
+    Coverage coverage = new Coverage();
+    world = new World(parameters, scheduler, trace,
+        new SimulatedNetwork(scheduler, trace, parameters.networkConditions),
+        new InvariantChecker(scheduler, nodes, coverage), coverage, this::runTask);
+    world.network().addObserver(this::countFrame);
+    settings = new TreeMap<>(Map.of("cluster-id", "large", "data-directory", "/data", "insecure", "true",
+        "event-loops", "1", "disk-capacity", "1GiB"));
+    settings.putAll(nodeSettings);
+    IntStream.range(0, nodeCount).forEach(_ -> addNode());
+    client = new SimulatedClient(world, CLIENT_HOST_ID,
+        nodes.stream().limit(2 * FOUNDER_COUNT).map(node -> node.getInfo().address()).toList(), ClientOptions.DEFAULTS);
+  }
+
+  SimulatedNode addNode() {
+    int nodeId = nodes.size() + 1;
+    Map<String, String> own = new TreeMap<>(settings);
+    own.put("node-id", Integer.toString(nodeId));
+    if (nodeId <= FOUNDER_COUNT) {
+      own.put("nodes", IntStream.rangeClosed(1, FOUNDER_COUNT)
+          .mapToObj(id -> id + "@rack-" + id % rackCount + "@node-" + id + ":7400").collect(Collectors.joining(",")));
+    } else {
+      own.putAll(Map.of("seeds", "node-1:7400,node-2:7400,node-3:7400", "rack", "rack-" + nodeId % rackCount,
+          "address", "node-" + nodeId + ":7400"));
+    }
+    nodes.add(new SimulatedNode(world, NodeConfig.parse(own)));
+    nodes.getLast().start();
+    return nodes.getLast();
+  }
+
+  List<SimulatedNode> getNodes() {
+    return nodes;
+  }
+
+  SimulatedNode getNode(int nodeId) {
+    return nodes.get(nodeId - 1);
+  }
+
+  long getNowNanos() {
+    return world.scheduler().getNowNanos();
+  }
+
+  /** Returns the highest number of nodes to which one node has sent consensus messages. */
+  int getMaxPeerCount() {
+    return peerIdsByNodeId.values().stream().mapToInt(Set::size).max().orElse(0);
+  }
+
+  /** Starts over to count the requests that a node sends and receives. */
+  void observeNode(int nodeId) {
+    observedNodeId = nodeId;
+    observedHostName = "node " + nodeId;
+    frameCountsByType.clear();
+    taskNanos = 0;
+    longestTaskNanos = 0;
+  }
+
+  /** Returns the CPU time of the observed node's tasks, which includes the simulator's network and disk. */
+  String describeTaskTime() {
+    return String.format(Locale.ROOT, "%6.2f s of CPU, longest task %3d ms", taskNanos / 1e9,
+        longestTaskNanos / 1_000_000);
+  }
+
+  Map<String, Long> getFrameCounts() {
+    return new TreeMap<>(frameCountsByType);
+  }
+
+  Response callAnyNode(NodeRequest request) {
+    CompletableFuture<Response> call = client.getAsyncClient().callAnyNode(request, TIMEOUT);
+    runUntil("the answer to " + request, call::isDone);
+    return call.join();
+  }
+
+  Response.NodeList listNodes() {
+    return (Response.NodeList) callAnyNode(new NodeRequest.ListNodes());
+  }
+
+  void runFor(Duration duration) {
+    long deadlineNanos = getNowNanos() + duration.toNanos();
+    while (getNowNanos() < deadlineNanos) {
+      world.scheduler().runNextEvent(deadlineNanos);
+    }
+  }
+
+  /** Tests {@code condition} after every event. */
+  void runUntil(String goal, BooleanSupplier condition) {
+    long deadlineNanos = getNowNanos() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (!world.scheduler().runNextEvent(deadlineNanos)) {
+        throw new AssertionError("waiting for " + goal + " timed out after " + TIMEOUT);
+      }
+    }
+  }
+
+  /** Tests {@code condition}, which may itself let time pass, twice a second. */
+  void pollUntil(String goal, BooleanSupplier condition) {
+    long deadlineNanos = getNowNanos() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (getNowNanos() > deadlineNanos) {
+        throw new AssertionError("waiting for " + goal + " timed out after " + TIMEOUT);
+      }
+      runFor(Duration.ofMillis(500));
+    }
+  }
+
+  private void runTask(String hostName, Runnable task) {
+    if (!hostName.equals(observedHostName)) {
+      task.run();
+      return;
+    }
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    task.run();
+    long usedNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+    taskNanos += usedNanos;
+    longestTaskNanos = Math.max(longestTaskNanos, usedNanos);
+  }
+
+  private void countFrame(Envelope frame) {
+    Message message = frame.message();
+    if (message instanceof PeerMessage.Consensus) {
+      peerIdsByNodeId.computeIfAbsent(frame.senderId(), _ -> new HashSet<>()).add(frame.receiverId());
+    } else if ((frame.senderId() == observedNodeId || frame.receiverId() == observedNodeId)
+        && !(message instanceof Response || message instanceof PeerMessage)) {
+      Object request = switch (message) {
+        case LogRequest.CallController call -> call.request();
+        case LogRequest.Control control -> control.command();
+        case LogRequest.Inspect inspect -> inspect.query();
+        default -> message;
+      };
+      frameCountsByType.merge(request.getClass().getSimpleName(), 1L, Long::sum);
+    }
+  }
+}
