@@ -12,7 +12,9 @@ import io.tidemark.cli.bench.ScaleCommands;
 import io.tidemark.cli.cluster.ClusterCommands;
 import io.tidemark.cli.cluster.FormatCommand;
 import io.tidemark.cli.cluster.ServerCommand;
+import io.tidemark.cli.security.AccessCommands;
 import io.tidemark.cli.security.CertificateCommands;
+import io.tidemark.cli.security.TokenCommands;
 import io.tidemark.cli.stream.AppendCommand;
 import io.tidemark.cli.stream.ReadCommand;
 import java.nio.file.Path;
@@ -43,6 +45,8 @@ final class RootCommand {
       ConsumerCommands.class,
       SnapshotCommands.class,
       RetentionCommands.class,
+      AccessCommands.class,
+      TokenCommands.class,
       CertificateCommands.class,
       BenchCommand.class,
       ScaleCommands.class,
