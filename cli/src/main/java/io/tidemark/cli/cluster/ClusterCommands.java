@@ -44,8 +44,7 @@ public final class ClusterCommands {
 
     final void printStatus(List<NodeStatus> nodes) {
       getOutput().printList(nodes,
-          node -> JsonObject.fromRecord(node).put("running", node.isRunning())
-              .put("http_address", null),
+          node -> JsonObject.fromRecord(node).put("running", node.isRunning()),
           new Table("NODE", "RACK", "STATE", "PID", "ADDRESS", "DATA DIRECTORY"),
           (table, node) -> table.addRow(node.nodeId(), node.rack(), node.isRunning() ? "running" : "stopped",
               node.isRunning() ? node.pid().getAsLong() : null, node.address(), node.dataDirectory()));

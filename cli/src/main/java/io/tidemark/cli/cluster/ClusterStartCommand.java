@@ -53,6 +53,9 @@ final class ClusterStartCommand extends ClusterCommands.DirectoryCommand {
     cluster.start(getTimeout(DEFAULT_START_TIMEOUT.plusSeconds(cluster.getNodes().size())));
     printStatus(cluster.getStatus());
     if (!getOutput().isJson()) {
+      NodeConfig config = cluster.getNode(1).loadConfig();
+      config.getOwnNode().httpAddress().ifPresent(address -> getOutput().printLine(
+          "\nWeb console: " + (config.security().tlsFiles().isPresent() ? "https://" : "http://") + address + "/"));
       getOutput().printLine("\nThe cluster is ready. To select it for other commands:\n  export TIDEMARK_CLUSTER='"
           + cluster.getDirectory().toString().replace("'", "'\\''") + "'");
     }
