@@ -25,6 +25,7 @@
     <module>server</module>
     <module>api</module>
     <module>http</module>
+    <module>kafka</module>
     <module>bench</module>
     <module>cli</module>
     <module>simulation</module>
@@ -84,6 +85,11 @@
       <dependency>
         <groupId>io.tidemark</groupId>
         <artifactId>tidemark-http</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidemark</groupId>
+        <artifactId>tidemark-kafka</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -29,6 +29,7 @@ class ModuleDependencyTest {
       storage   | protocol core
       server    | protocol transport client core storage
       api       | protocol client
+      kafka     | protocol transport client core server
       bench     | protocol transport client core storage server
       """)
   void moduleDependsOnlyOnLowerModules(String module, String allowedModules) {

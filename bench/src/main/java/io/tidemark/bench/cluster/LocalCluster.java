@@ -229,6 +229,8 @@ public final class LocalCluster {
       settings.put(NodeSetting.NODES.getKey(), memberList);
       settings.putIfAbsent(NodeSetting.HTTP_ADDRESS.getKey(),
           new Address(node.address().host(), node.address().port() + ClusterOptions.PORTS_PER_NODE - 1).toString());
+      settings.putIfAbsent(NodeSetting.KAFKA_ADDRESS.getKey(),
+          new Address(node.address().host(), node.address().port() + 1).toString());
       settings.put(NodeSetting.DATA_DIRECTORY.getKey(), DATA_DIRECTORY);
       return settings;
     }).toList();

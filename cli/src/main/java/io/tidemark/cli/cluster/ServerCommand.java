@@ -1,6 +1,7 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.api.JsonObject;
+import io.tidemark.kafka.KafkaListener;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.process.NodeProcess;
 import java.io.IOException;
@@ -25,6 +26,7 @@ public final class ServerCommand extends ConfiguredCommand {
       return;
     }
     try (NodeProcess process = NodeProcess.start(config)) {
+      KafkaListener.start(config, process.getNode());
       if (getOutput().isJson()) {
         getOutput().printJson(describeNode(config));
         getOutput().flush();

@@ -21,12 +21,13 @@ public record ProducerBatch(long producerId, int epoch, int sequence, int record
   private static final int BASE_SEQUENCE_INDEX = 53;
 
   /**
-   * Validates the batch as {@link RecordBatches#validateBatch} does. Clears its leader epoch, which lies outside the
-   * checksum and which Kafka consumers would take for the server's.
+   * Validates the batch as {@link RecordBatches#validateBatch} does, except for the maximum timestamp, which no reader
+   * uses and kafkajs computes by sorting text. Clears the leader epoch, which lies outside the checksum and which
+   * Kafka consumers would take for the server's.
    */
   public static ProducerBatch parseBatch(ByteBuf buffer) {
     ContentHasher hasher = new ContentHasher();
-    int largestRecordBytes = RecordBatches.validateBatch(buffer, hasher);
+    int largestRecordBytes = RecordBatches.validateRecords(buffer, hasher);
     int index = buffer.readerIndex();
     long producerId = buffer.getLong(index + PRODUCER_ID_INDEX);
     int sequence = buffer.getInt(index + BASE_SEQUENCE_INDEX);

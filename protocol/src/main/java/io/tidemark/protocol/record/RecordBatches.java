@@ -113,11 +113,19 @@ public final class RecordBatches {
    * @throws MalformedDataException otherwise
    */
   public static int validateBatch(ByteBuf buffer) {
-    return validateBatch(buffer, unused -> {});
+    long[] largestTimestamp = {Long.MIN_VALUE};
+    int largestContentBytes = validateRecords(buffer,
+        cursor -> largestTimestamp[0] = Math.max(largestTimestamp[0], cursor.getTimestamp()));
+    long maxTimestamp = buffer.getLong(buffer.readerIndex() + MAX_TIMESTAMP_INDEX);
+    if (maxTimestamp != largestTimestamp[0]) {
+      throw new MalformedDataException(
+          "record batch has maxTimestamp=" + maxTimestamp + ", but its largest timestamp is " + largestTimestamp[0]);
+    }
+    return largestContentBytes;
   }
 
-  /** Also shows each record to {@code visitor}, which saves it a second decompression. */
-  static int validateBatch(ByteBuf buffer, Consumer<RecordCursor> visitor) {
+  /** Checks all but the maximum timestamp. Showing each record to {@code visitor} saves a second decompression. */
+  static int validateRecords(ByteBuf buffer, Consumer<RecordCursor> visitor) {
     int index = buffer.readerIndex();
     int size = verifyChecksum(buffer, index);
     if (size != buffer.readableBytes() || size > Limits.MAX_BATCH_BYTES) {
@@ -131,16 +139,9 @@ public final class RecordBatches {
           + lastOffsetDelta + "; expected n >= 1 and n - 1");
     }
     int largestContentBytes = 0;
-    long largestTimestamp = Long.MIN_VALUE;
     for (RecordCursor cursor = new RecordCursor(buffer.nioBuffer()); cursor.advance();) {
       largestContentBytes = Math.max(largestContentBytes, cursor.getContentBytes());
       visitor.accept(cursor);
-      largestTimestamp = Math.max(largestTimestamp, cursor.getTimestamp());
-    }
-    long maxTimestamp = buffer.getLong(index + MAX_TIMESTAMP_INDEX);
-    if (maxTimestamp != largestTimestamp) {
-      throw new MalformedDataException(
-          "record batch has maxTimestamp=" + maxTimestamp + ", but its largest timestamp is " + largestTimestamp);
     }
     return largestContentBytes;
   }

@@ -1,0 +1,99 @@
+package io.tidemark.core.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.record.ProducerBatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ProducerTableTest {
+  private static final long PRODUCER_ID = 5L << ProducerTable.BLOCK_BITS;
+
+  private SessionTable table = new SessionTable();
+  private long nextOffset;
+
+  @Test
+  void comparesSequencesModuloTwoToThe31() {
+    storeBatch(PRODUCER_ID, 0, Integer.MAX_VALUE - 1);
+    long offset = storeBatch(PRODUCER_ID, Integer.MAX_VALUE - 1, 5);
+
+    assertThat(getErrorCode(PRODUCER_ID, 4)).isEqualTo(ErrorCode.SEQUENCE_GAP);
+    storeBatch(PRODUCER_ID, 3, 1);
+    assertThat(table.checkBatch(createAppend(PRODUCER_ID, Integer.MAX_VALUE - 1, 5)))
+        .isEqualTo(new Response.Appended(offset));
+  }
+
+  @Test
+  void acceptsTheEarlyWrapOfKafkajsOnlyAtTheEndOfTheRange() {
+    storeBatch(PRODUCER_ID, 0, Integer.MAX_VALUE - 6);
+    for (int remaining = 6; remaining > 1; remaining--) {
+      storeBatch(PRODUCER_ID, Integer.MAX_VALUE - remaining, 1);
+    }
+    assertThat(getErrorCode(PRODUCER_ID, 0)).isEqualTo(ErrorCode.SEQUENCE_GAP);
+
+    storeBatch(PRODUCER_ID, Integer.MAX_VALUE - 1, 1);
+    long offset = storeBatch(PRODUCER_ID, 0, 1);
+    assertThat(table.checkBatch(createAppend(PRODUCER_ID, 0, 1))).isEqualTo(new Response.Appended(offset));
+  }
+
+  @Test
+  void neverStoresARetryThatIsOlderThanTheWindow() {
+    IntStream.range(0, 6).forEach(sequence -> storeBatch(PRODUCER_ID, sequence, 1));
+    table = SessionTable.decode(table.encode());
+
+    assertThat(getErrorCode(PRODUCER_ID, 0)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(table.checkBatch(createAppend(PRODUCER_ID, 1, 1))).isEqualTo(new Response.Appended(1));
+  }
+
+  @Test
+  void expiresTheLeastRecentlyUsedProducerAndAdmitsNewIdsOfAnOldBlock() {
+    storeBatch(PRODUCER_ID, 0, 1);
+    storeBatch(PRODUCER_ID + 1, 0, 1);
+    storeBatch(PRODUCER_ID, 1, 1);
+    table = SessionTable.decode(table.encode());
+    for (int index = 0; index < ProducerTable.MAX_PRODUCERS - 1; index++) {
+      storeBatch(2 * PRODUCER_ID + index, 0, 1);
+    }
+    table = SessionTable.decode(table.encode());
+
+    assertThat(getErrorCode(PRODUCER_ID + 1, 0)).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    storeBatch(PRODUCER_ID, 2, 1);
+    storeBatch(PRODUCER_ID + 2, 0, 1);
+  }
+
+  @Test
+  void refusesEveryExpiredIdInBoundedSpace() {
+    int expiredCount = 2 * ProducerTable.MAX_EXPIRED_BLOCKS;
+    for (long block = 1; block <= expiredCount + ProducerTable.MAX_PRODUCERS; block++) {
+      storeBatch(block << ProducerTable.BLOCK_BITS, 0, 1);
+    }
+    int encodedBytes = table.encode().length;
+    table = SessionTable.decode(table.encode());
+
+    for (long block = 1; block <= expiredCount; block++) {
+      assertThat(getErrorCode(block << ProducerTable.BLOCK_BITS, 0)).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    }
+    storeBatch(20_000L << ProducerTable.BLOCK_BITS, 0, 1);
+    assertThat(table.encode().length).isLessThanOrEqualTo(encodedBytes + 4);
+  }
+
+  private long storeBatch(long producerId, int sequence, int recordCount) {
+    LogRequest.Append append = createAppend(producerId, sequence, recordCount);
+    assertThat(table.checkBatch(append)).isNull();
+    table.recordBatch(append.sessionId(), append.sequence(), append.lastNumber(), nextOffset);
+    nextOffset += recordCount;
+    return nextOffset - recordCount;
+  }
+
+  private ErrorCode getErrorCode(long producerId, int sequence) {
+    return ((Failure) table.checkBatch(createAppend(producerId, sequence, 1))).code();
+  }
+
+  private static LogRequest.Append createAppend(long producerId, int sequence, int recordCount) {
+    return ProducerTable.createAppend(1, new ProducerBatch(producerId, 0, sequence, recordCount, sequence, 1));
+  }
+}

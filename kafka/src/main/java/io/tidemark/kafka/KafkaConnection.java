@@ -1,0 +1,163 @@
+package io.tidemark.kafka;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.access.ConnectionExecutor;
+import io.tidemark.kafka.wire.ApiKey;
+import io.tidemark.kafka.wire.Reply;
+import io.tidemark.kafka.wire.Request;
+import io.tidemark.kafka.wire.ResponseWriter;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.transport.Connection;
+import io.tidemark.transport.RawFrameListener;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Orders the requests of one client. Produce requests overlap, so that a client's batches share commit rounds; any
+ * other request is answered before the next one starts. Responses leave in the order of the requests.
+ */
+final class KafkaConnection implements RawFrameListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaConnection.class);
+  private static final int MAX_FRAME_BYTES = 32 << 20;
+  private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 4 << 10;
+  private static final int MAX_OPEN_REQUESTS = 64;
+  /** Reading goes on below this many waiting frames, so that a disconnection is noticed during a long poll. */
+  private static final int MAX_WAITING_FRAMES = 2;
+
+  private record OpenRequest(Request request, CompletableFuture<Reply> reply, boolean isExclusive) {}
+
+  private final KafkaListener listener;
+  private final Connection socket;
+  private final Executor loop;
+  private final Authenticator authenticator;
+  private final Deque<ByteBuf> waitingFrames = new ArrayDeque<>();
+  private final Deque<OpenRequest> openRequests = new ArrayDeque<>();
+  /** Created for the first request that needs an identity. */
+  private @Nullable RequestDispatcher dispatcher;
+  private boolean advancing;
+  private boolean reading = true;
+  private boolean closing;
+
+  KafkaConnection(KafkaListener listener, Connection socket) {
+    this.listener = listener;
+    this.socket = socket;
+    loop = new ConnectionExecutor(socket);
+    authenticator = new Authenticator(listener.cluster().getSecurity(), socket);
+  }
+
+  @Override
+  public int getMaxFrameBytes() {
+    return authenticator.isRestricted() ? MAX_UNAUTHENTICATED_FRAME_BYTES : MAX_FRAME_BYTES;
+  }
+
+  @Override
+  public void onFrame(ByteBuf frame) {
+    authenticator.checkCertificate();
+    waitingFrames.add(frame.retain());
+    advanceRequests();
+  }
+
+  @Override
+  public void onClosed(Connection connection, String reason) {
+    closing = true;
+    waitingFrames.forEach(ByteBuf::release);
+    waitingFrames.clear();
+    authenticator.close();
+    if (dispatcher != null) {
+      dispatcher.close(reason);
+    }
+  }
+
+  /** A handler may complete a reply from within this method, and the running loop then finds it. */
+  private void advanceRequests() {
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    try {
+      sendResponses();
+      while (!waitingFrames.isEmpty() && canStartRequest()) {
+        ByteBuf frame = waitingFrames.removeFirst();
+        try {
+          startRequest(frame);
+        } finally {
+          frame.release();
+        }
+        sendResponses();
+      }
+    } catch (MalformedDataException e) {
+      listener.cluster().getSecurity().recordRefusal("Kafka " + socket,
+          Failure.of(ErrorCode.MALFORMED_REQUEST, String.valueOf(e.getMessage())));
+      closeSocket();
+    } catch (RuntimeException e) {
+      LOGGER.error("closing the Kafka {} after an unexpected exception", socket, e);
+      closeSocket();
+    } finally {
+      advancing = false;
+    }
+    boolean hasRoom = waitingFrames.size() < MAX_WAITING_FRAMES;
+    if (reading != hasRoom) {
+      reading = hasRoom;
+      socket.setReading(hasRoom);
+    }
+  }
+
+  private boolean canStartRequest() {
+    return !closing && (dispatcher == null || !dispatcher.isClosed()) && openRequests.size() < MAX_OPEN_REQUESTS
+        && (openRequests.isEmpty() || !openRequests.getLast().isExclusive());
+  }
+
+  private void startRequest(ByteBuf frame) {
+    long maxQueuedBytes = authenticator.isRestricted() ? MAX_UNAUTHENTICATED_FRAME_BYTES : 4L * MAX_FRAME_BYTES;
+    if (socket.getQueuedBytes() > maxQueuedBytes) {
+      throw new MalformedDataException("the client has not read " + socket.getQueuedBytes() + " bytes of responses");
+    }
+    if (authenticator.expectsBareToken()) {
+      authenticator.handleBareToken(frame);
+      return;
+    }
+    Request request = new Request(frame);
+    CompletableFuture<Reply> reply = switch (request.getKey()) {
+      case API_VERSIONS -> CompletableFuture.completedFuture(output -> ApiKey.writeVersions(request, output));
+      case SASL_HANDSHAKE -> CompletableFuture.completedFuture(authenticator.handleHandshake(request));
+      case SASL_AUTHENTICATE -> authenticator.handleAuthenticate(request);
+      default -> dispatchRequest(request);
+    };
+    openRequests.add(new OpenRequest(request, reply, dispatcher == null || !dispatcher.allowsPipelining(request)));
+    reply.whenComplete((_, _) -> loop.execute(this::advanceRequests));
+  }
+
+  private CompletableFuture<Reply> dispatchRequest(Request request) {
+    if (dispatcher == null) {
+      Identity identity = authenticator.finishAuthentication();
+      if (identity == null) {
+        closeSocket();
+        return CompletableFuture.completedFuture(_ -> {});
+      }
+      dispatcher = new RequestDispatcher(listener, new Caller(listener.cluster(), socket, identity));
+    }
+    return dispatcher.dispatchRequest(request);
+  }
+
+  private void sendResponses() {
+    while (!openRequests.isEmpty() && openRequests.getFirst().reply().isDone()) {
+      OpenRequest open = openRequests.removeFirst();
+      socket.sendBytes(
+          ResponseWriter.encodeResponse(open.request(), open.reply().join(), listener.cluster().getAllocator()));
+    }
+  }
+
+  private void closeSocket() {
+    closing = true;
+    socket.close();
+  }
+}

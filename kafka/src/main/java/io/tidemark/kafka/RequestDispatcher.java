@@ -1,0 +1,76 @@
+package io.tidemark.kafka;
+
+import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.data.FetchHandler;
+import io.tidemark.kafka.data.ProduceHandler;
+import io.tidemark.kafka.group.GroupListHandler;
+import io.tidemark.kafka.group.MembershipHandler;
+import io.tidemark.kafka.group.OffsetHandler;
+import io.tidemark.kafka.topic.CreateTopicsHandler;
+import io.tidemark.kafka.topic.DescribeConfigsHandler;
+import io.tidemark.kafka.topic.ListOffsetsHandler;
+import io.tidemark.kafka.topic.MetadataHandler;
+import io.tidemark.kafka.wire.ApiKey;
+import io.tidemark.kafka.wire.Reply;
+import io.tidemark.kafka.wire.Request;
+import io.tidemark.protocol.MalformedDataException;
+import java.util.concurrent.CompletableFuture;
+
+/** The handlers of one connection. Used on the connection's loop. */
+final class RequestDispatcher {
+  private final KafkaListener listener;
+  private final Caller caller;
+  private final ProduceHandler produce;
+  private final FetchHandler fetch;
+  private final MembershipHandler membership;
+  private final OffsetHandler offsets;
+  private final GroupListHandler groupLists;
+
+  RequestDispatcher(KafkaListener listener, Caller caller) {
+    this.listener = listener;
+    this.caller = caller;
+    produce = new ProduceHandler(caller, listener.refusals());
+    fetch = new FetchHandler(listener.cluster(), caller, listener.refusals());
+    membership = new MembershipHandler(listener.cluster(), listener.coordinator(), caller);
+    offsets = new OffsetHandler(listener.coordinator(), caller, listener.refusals());
+    groupLists = new GroupListHandler(listener.cluster(), listener.coordinator(), caller);
+  }
+
+  /** Reads the request's body, or throws {@link MalformedDataException}. The future may complete on any thread. */
+  CompletableFuture<Reply> dispatchRequest(Request request) {
+    return switch (request.getKey()) {
+      case PRODUCE -> produce.handleProduce(request);
+      case FETCH -> fetch.handleFetch(request);
+      case INIT_PRODUCER_ID -> listener.producerIds().handleInitProducerId(request);
+      case LIST_OFFSETS -> new ListOffsetsHandler(caller, listener.refusals()).handleListOffsets(request);
+      case METADATA -> new MetadataHandler(listener.cluster(), caller).handleMetadata(request);
+      case CREATE_TOPICS -> new CreateTopicsHandler(listener.cluster(), caller).handleCreateTopics(request);
+      case DESCRIBE_CONFIGS -> new DescribeConfigsHandler(caller).handleDescribeConfigs(request);
+      case FIND_COORDINATOR -> membership.handleFindCoordinator(request);
+      case JOIN_GROUP -> membership.handleJoinGroup(request);
+      case SYNC_GROUP -> membership.handleSyncGroup(request);
+      case HEARTBEAT -> membership.handleHeartbeat(request);
+      case LEAVE_GROUP -> membership.handleLeaveGroup(request);
+      case OFFSET_COMMIT -> offsets.handleOffsetCommit(request);
+      case OFFSET_FETCH -> offsets.handleOffsetFetch(request);
+      case DESCRIBE_GROUPS -> groupLists.handleDescribeGroups(request);
+      case LIST_GROUPS -> groupLists.handleListGroups();
+      case API_VERSIONS, SASL_HANDSHAKE, SASL_AUTHENTICATE ->
+          throw new IllegalArgumentException(request.getKey() + " precedes authentication");
+    };
+  }
+
+  /** Returns whether the request that was just dispatched lets the next one start before it is answered. */
+  boolean allowsPipelining(Request request) {
+    return request.getKey() == ApiKey.PRODUCE && produce.isSubmitted();
+  }
+
+  boolean isClosed() {
+    return caller.getChannel().isClosed();
+  }
+
+  void close(String reason) {
+    fetch.close();
+    caller.getChannel().onSocketClosed(reason);
+  }
+}

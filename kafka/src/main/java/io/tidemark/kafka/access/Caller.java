@@ -1,0 +1,128 @@
+package io.tidemark.kafka.access;
+
+import io.tidemark.kafka.wire.Partition;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.server.security.Permission;
+import io.tidemark.server.security.Permissions;
+import io.tidemark.transport.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The client of one connection, and the logs that it has named. Thread-safe; its futures give failures as values. */
+public final class Caller {
+  private static final int LOGS_PER_PAGE = 1024;
+
+  private final Cluster cluster;
+  private final Identity identity;
+  private final NativeChannel channel;
+  private final Map<String, Response.LogLocation> locations = new ConcurrentHashMap<>();
+
+  public Caller(Cluster cluster, Connection socket, Identity identity) {
+    this.cluster = cluster;
+    this.identity = identity;
+    channel = cluster.openChannel(socket, identity);
+  }
+
+  /** Returns the channel to the local node, which checks the rights of this client. */
+  public NativeChannel getChannel() {
+    return channel;
+  }
+
+  /** Returns the name under which decision records list this client. */
+  public String getActor() {
+    return identity.kind() == Identity.Kind.USER ? identity.getActor() : "kafka";
+  }
+
+  /** Returns the log of a partition if this connection has resolved it before. */
+  public Response.@Nullable LogLocation findKnownLog(Partition<?> partition) {
+    return partition.index() == 0 ? locations.get(partition.topic()) : null;
+  }
+
+  /** Completes with the partition's {@link Response.LogLocation}; only the first call for a log asks the cluster. */
+  public CompletableFuture<Response> resolvePartition(Partition<?> partition) {
+    if (partition.index() != 0) {
+      return CompletableFuture.completedFuture(
+          Failure.of(ErrorCode.UNKNOWN_LOG, "a log has only partition 0, not " + partition.index()));
+    }
+    Response known = findKnownLog(partition);
+    return known != null ? CompletableFuture.completedFuture(known) : resolveTopic(partition.topic());
+  }
+
+  /** Completes with the current {@link Response.LogLocation}. */
+  public CompletableFuture<Response> resolveTopic(String topic) {
+    if (topic.equals(Cluster.METADATA_LOG_NAME)) {
+      return CompletableFuture.completedFuture(Failure.of(ErrorCode.UNKNOWN_LOG, "the metadata log is not a topic"));
+    }
+    return channel.submitRequest(new NodeRequest.ResolveLog(topic)).thenApply(response -> {
+      if (response instanceof Response.LogLocation location) {
+        locations.put(topic, location);
+      }
+      return checkLocation(topic, response);
+    });
+  }
+
+  /** Completes with a {@link Response.LogList} of all logs on which the client has a right. */
+  public CompletableFuture<Response> listLogs() {
+    return listLogsFrom(0, new ArrayList<>());
+  }
+
+  /** Runs {@code operation} on the partition's log, unless the log cannot be resolved. */
+  public CompletableFuture<Response> callLog(Partition<?> partition,
+      Function<Response.LogLocation, CompletableFuture<Response>> operation) {
+    return Futures.chainResponse(resolvePartition(partition), Response.LogLocation.class, operation)
+        .thenApply(response -> checkLocation(partition.topic(), response));
+  }
+
+  /** Returns {@code response}, and forgets the topic's location if the response suggests that it is out of date. */
+  public Response checkLocation(String topic, Response response) {
+    if (response instanceof Failure failure && (failure.code() == ErrorCode.UNKNOWN_LOG
+        || failure.code() == ErrorCode.NO_QUORUM || failure.code() == ErrorCode.UNREACHABLE)) {
+      locations.remove(topic);
+    }
+    return response;
+  }
+
+  /** Asks any replica of the log. */
+  public CompletableFuture<Response> queryLog(Response.LogLocation location, Query query) {
+    return callIfAllowed(new Permission.Describe(location.name()), () -> cluster.queryLog(location, query));
+  }
+
+  /** Commits a command through the log's leader. */
+  public CompletableFuture<Response> commitCommand(Response.LogLocation location, Command command) {
+    return callIfAllowed(Permissions.forCommand(command, location.name()),
+        () -> cluster.commitCommand(location, getActor(), command));
+  }
+
+  /** Runs {@code operation} unless the client is denied the permission. */
+  public CompletableFuture<Response> callIfAllowed(Permission permission,
+      Supplier<CompletableFuture<Response>> operation) {
+    return cluster.getSecurity().authorize(identity, permission).thenCompose(
+        denial -> denial.isPresent() ? CompletableFuture.completedFuture(denial.get()) : operation.get());
+  }
+
+  public boolean hasPermission(Permission permission) {
+    return cluster.getSecurity().checkAccess(identity, permission).isEmpty();
+  }
+
+  private CompletableFuture<Response> listLogsFrom(long fromLogId, List<Response.LogLocation> logs) {
+    return Futures.chainResponse(channel.submitRequest(new NodeRequest.ListLogs(fromLogId, LOGS_PER_PAGE, 0)),
+        Response.LogList.class, page -> {
+          logs.addAll(page.logs());
+          return page.nextLogId() == 0
+              ? CompletableFuture.completedFuture(new Response.LogList(logs, 0))
+              : listLogsFrom(page.nextLogId(), logs);
+        });
+  }
+}

@@ -1,0 +1,128 @@
+package io.tidemark.kafka.data;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidemark.kafka.access.NativeChannel;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.record.RecordBatches;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A native subscription that runs ahead of one connection's fetches from one log. At the end of the log it holds the
+ * buffers that all readers share, so a fetch is answered on the connection's loop without a visit to the replica.
+ */
+final class FetchBuffer implements NativeChannel.Receiver {
+  private final NativeChannel channel;
+  private final Runnable onChanged;
+  private final int creditBytes;
+  private final long streamId;
+  private final Deque<ByteBuf> chunks = new ArrayDeque<>();
+  private long nextOffset;
+  private long visibleOffset = -1;
+  private long bufferedBytes;
+  private @Nullable Failure failure;
+  private boolean used = true;
+
+  FetchBuffer(NativeChannel channel, long logId, long fromOffset, int creditBytes, Runnable onChanged) {
+    this.channel = channel;
+    this.onChanged = onChanged;
+    this.creditBytes = creditBytes;
+    nextOffset = fromOffset;
+    streamId = channel.openStream(new LogRequest.Subscribe(logId, fromOffset, false, "", creditBytes),
+        Unpooled.EMPTY_BUFFER, this);
+  }
+
+  @Override
+  public void onResponse(Response response, List<ByteBuf> payload) {
+    switch (response) {
+      case Response.Subscribed subscribed -> visibleOffset = subscribed.endOffset();
+      case Response.Records records -> visibleOffset = records.visibleOffset();
+      default -> failure = (Failure) response;
+    }
+    for (ByteBuf chunk : payload) {
+      // The sender may share the buffer, indexes included, with other subscriptions.
+      chunks.add(chunk.slice());
+      bufferedBytes += chunk.readableBytes();
+    }
+    onChanged.run();
+  }
+
+  /** Returns the offset of the fetch that this buffer can serve. */
+  long getNextOffset() {
+    return nextOffset;
+  }
+
+  /** Returns the replica's visible offset, or -1 until the subscription has passed its barrier. */
+  long getVisibleOffset() {
+    return visibleOffset;
+  }
+
+  long getBufferedBytes() {
+    return bufferedBytes;
+  }
+
+  boolean isFull() {
+    return bufferedBytes >= creditBytes;
+  }
+
+  /** Returns what ended the subscription, once the records before it have been taken. */
+  @Nullable
+  Failure getFailure() {
+    return chunks.isEmpty() ? failure : null;
+  }
+
+  /** Returns whether a fetch used this buffer since the previous call. */
+  boolean resetUsed() {
+    boolean wasUsed = used;
+    used = false;
+    return wasUsed;
+  }
+
+  void markUsed() {
+    used = true;
+  }
+
+  /** Removes whole batches within {@code maxBytes}; with {@code mustProgress}, at least one if there is any. */
+  List<ByteBuf> takeBatches(long maxBytes, boolean mustProgress) {
+    List<ByteBuf> taken = new ArrayList<>();
+    int takenBytes = 0;
+    while (!chunks.isEmpty()) {
+      ByteBuf chunk = chunks.getFirst();
+      int endIndex = chunk.readerIndex();
+      while (endIndex < chunk.writerIndex()) {
+        int size = RecordBatches.getSize(chunk, endIndex);
+        if (takenBytes + size > maxBytes && !(mustProgress && takenBytes == 0)) {
+          break;
+        }
+        nextOffset = RecordBatches.getEndOffset(chunk, endIndex);
+        takenBytes += size;
+        endIndex += size;
+      }
+      if (endIndex < chunk.writerIndex()) {
+        if (endIndex > chunk.readerIndex()) {
+          taken.add(chunk.readSlice(endIndex - chunk.readerIndex()).retain());
+        }
+        break;
+      }
+      taken.add(chunks.removeFirst());
+    }
+    if (takenBytes > 0) {
+      bufferedBytes -= takenBytes;
+      channel.addCredit(streamId, takenBytes);
+    }
+    return taken;
+  }
+
+  void close() {
+    channel.closeStream(streamId);
+    chunks.forEach(ByteBuf::release);
+    chunks.clear();
+    bufferedBytes = 0;
+  }
+}

@@ -1,0 +1,246 @@
+package io.tidemark.kafka.data;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.access.Cluster;
+import io.tidemark.kafka.access.Futures;
+import io.tidemark.kafka.access.NativeChannel;
+import io.tidemark.kafka.access.Refusals;
+import io.tidemark.kafka.wire.KafkaError;
+import io.tidemark.kafka.wire.Partition;
+import io.tidemark.kafka.wire.Reply;
+import io.tidemark.kafka.wire.Request;
+import io.tidemark.kafka.wire.ResponseWriter;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.transport.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the fetches of one connection, one at a time. Used on the connection's loop. */
+public final class FetchHandler {
+  private static final int MAX_RESPONSE_BYTES = 32 << 20;
+  private static final int MAX_WAIT_MILLIS = 60_000;
+  private static final int MIN_CREDIT_BYTES = 16 << 10;
+  private static final long IDLE_CHECK_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** What can answer for one partition: the buffer of a log, or the failure to resolve it. */
+  private record Source(Partition<FetchRequest.Range> partition, long logId, @Nullable FetchBuffer buffer,
+      @Nullable Failure resolveFailure) {
+    @Nullable
+    Failure getFailure() {
+      return buffer == null ? resolveFailure : buffer.getFailure();
+    }
+  }
+
+  private record Result(KafkaError error, long visibleOffset, int preferredReplicaId, List<ByteBuf> batches) {}
+
+  private static final class OpenFetch {
+    private final FetchRequest request;
+    private final List<Source> sources = new ArrayList<>();
+    private final CompletableFuture<Reply> reply = new CompletableFuture<>();
+    private EventLoop.@Nullable Timer timer;
+    private boolean expired;
+
+    OpenFetch(FetchRequest request) {
+      this.request = request;
+      expired = request.maxWaitMillis() <= 0;
+    }
+  }
+
+  private final Caller caller;
+  private final NativeChannel channel;
+  private final Refusals refusals;
+  private final RackRouter router;
+  private final Map<Long, FetchBuffer> buffers = new HashMap<>();
+  private @Nullable OpenFetch openFetch;
+  private EventLoop.@Nullable Timer idleTimer;
+  private boolean closed;
+
+  public FetchHandler(Cluster cluster, Caller caller, Refusals refusals) {
+    this.caller = caller;
+    this.refusals = refusals;
+    channel = caller.getChannel();
+    router = new RackRouter(cluster, channel, this::completeIfReady);
+  }
+
+  public CompletableFuture<Reply> handleFetch(Request header) {
+    FetchRequest request = FetchRequest.parse(header);
+    return Futures.mapAll(request.partitions(), caller::resolvePartition)
+        .thenComposeAsync(locations -> startFetch(request, locations), channel);
+  }
+
+  public void close() {
+    closed = true;
+    if (openFetch != null) {
+      finishFetch(openFetch, _ -> {});
+    }
+    if (idleTimer != null) {
+      idleTimer.cancel();
+    }
+    buffers.values().forEach(FetchBuffer::close);
+    buffers.clear();
+  }
+
+  private CompletableFuture<Reply> startFetch(FetchRequest request, List<Response> locations) {
+    if (closed) {
+      return CompletableFuture.completedFuture(_ -> {});
+    }
+    OpenFetch fetch = new OpenFetch(request);
+    for (int index = 0; index < locations.size(); index++) {
+      fetch.sources.add(findSource(request, request.partitions().get(index), locations.get(index)));
+    }
+    openFetch = fetch;
+    completeIfReady();
+    if (openFetch == fetch && !fetch.expired) {
+      long waitMillis = Math.min(request.maxWaitMillis(), MAX_WAIT_MILLIS);
+      fetch.timer = channel.schedule(TimeUnit.MILLISECONDS.toNanos(waitMillis), () -> {
+        fetch.expired = true;
+        completeIfReady();
+      });
+    }
+    if (idleTimer == null) {
+      idleTimer = channel.schedule(IDLE_CHECK_NANOS, this::closeIdleBuffers);
+    }
+    return fetch.reply;
+  }
+
+  private Source findSource(FetchRequest request, Partition<FetchRequest.Range> partition, Response resolved) {
+    long offset = partition.value().offset();
+    if (!(resolved instanceof Response.LogLocation location)) {
+      return new Source(partition, 0, null, (Failure) resolved);
+    }
+    if (offset < 0) {
+      return new Source(partition, 0, null,
+          Failure.of(ErrorCode.INVALID_ARGUMENT, "offset " + offset + " is negative"));
+    }
+    router.searchReplica(location, request.rack());
+    FetchBuffer buffer = buffers.get(location.logId());
+    if (buffer == null || buffer.getNextOffset() != offset) {
+      closeBuffer(location.logId());
+      // Twice the size of a fetch, so that the next one is read while the client processes this one.
+      long creditBytes = Math.min(2L * partition.value().maxBytes(), MAX_RESPONSE_BYTES / request.partitions().size());
+      buffer = new FetchBuffer(channel, location.logId(), offset, (int) Math.max(creditBytes, MIN_CREDIT_BYTES),
+          this::completeIfReady);
+      buffers.put(location.logId(), buffer);
+    }
+    buffer.markUsed();
+    return new Source(partition, location.logId(), buffer, null);
+  }
+
+  private void completeIfReady() {
+    OpenFetch fetch = openFetch;
+    if (fetch == null || !isReady(fetch)) {
+      return;
+    }
+    long maxBytes = Math.min(fetch.request.maxBytes(), MAX_RESPONSE_BYTES);
+    long totalBytes = 0;
+    List<Partition<Result>> results = new ArrayList<>(fetch.sources.size());
+    for (Source source : fetch.sources) {
+      Result result = takeResult(fetch.request, source, maxBytes - totalBytes, totalBytes == 0);
+      for (ByteBuf batches : result.batches()) {
+        totalBytes += batches.readableBytes();
+      }
+      results.add(source.partition().withValue(result));
+    }
+    finishFetch(fetch, output -> writeResults(output, results));
+  }
+
+  /** An empty answer waits for the subscriptions' barriers, so that its high watermarks are current. */
+  private boolean isReady(OpenFetch fetch) {
+    long bufferedBytes = 0;
+    boolean isOpening = false;
+    for (Source source : fetch.sources) {
+      Failure failure = source.getFailure();
+      FetchBuffer buffer = source.buffer();
+      if (failure != null) {
+        // The client repeats a fetch beyond the end at once, so that one waits like an empty fetch.
+        if (failure.code() != ErrorCode.OFFSET_OUT_OF_RANGE) {
+          return true;
+        }
+      } else if (buffer != null) {
+        if (buffer.isFull() || router.hasReplica(source.logId())) {
+          return true;
+        }
+        bufferedBytes += buffer.getBufferedBytes();
+        isOpening |= buffer.getVisibleOffset() < 0;
+      }
+    }
+    boolean hasEnough = fetch.expired || bufferedBytes >= fetch.request.minBytes();
+    return hasEnough && (bufferedBytes > 0 || !isOpening);
+  }
+
+  private Result takeResult(FetchRequest request, Source source, long remainingBytes, boolean mustProgress) {
+    Failure failure = source.getFailure();
+    if (failure != null) {
+      closeBuffer(source.logId());
+      return new Result(translateFailure(request, source.partition().topic(), failure), -1, RackRouter.NO_REPLICA,
+          List.of());
+    }
+    FetchBuffer buffer = Objects.requireNonNull(source.buffer());
+    int replicaId = router.takeReplica(source.logId());
+    if (replicaId != RackRouter.NO_REPLICA) {
+      closeBuffer(source.logId());
+    }
+    return new Result(KafkaError.NONE, buffer.getVisibleOffset(), replicaId,
+        buffer.takeBatches(Math.min(remainingBytes, source.partition().value().maxBytes()), mustProgress));
+  }
+
+  /** POLICY_VIOLATION reaches the application in every client, and leaves its position where it is. */
+  private KafkaError translateFailure(FetchRequest request, String topic, Failure failure) {
+    caller.checkLocation(topic, failure);
+    KafkaError error = failure.code() == ErrorCode.OFFSET_OUT_OF_RANGE
+        ? KafkaError.OFFSET_NOT_AVAILABLE
+        : KafkaError.fromResponse(failure, KafkaError.NOT_LEADER_OR_FOLLOWER, KafkaError.POLICY_VIOLATION);
+    if (error == KafkaError.POLICY_VIOLATION || error == KafkaError.OFFSET_NOT_AVAILABLE) {
+      refusals.recordRefusal(Refusals.Kind.FETCH, request.header(), topic, failure.message());
+    }
+    return error;
+  }
+
+  private void finishFetch(OpenFetch fetch, Reply reply) {
+    openFetch = null;
+    if (fetch.timer != null) {
+      fetch.timer.cancel();
+    }
+    fetch.reply.complete(reply);
+  }
+
+  private void closeBuffer(long logId) {
+    FetchBuffer buffer = buffers.remove(logId);
+    if (buffer != null) {
+      buffer.close();
+    }
+  }
+
+  /** Frees what was read ahead for a consumer that has paused, or has moved to another partition or node. */
+  private void closeIdleBuffers() {
+    if (openFetch != null) {
+      openFetch.sources.stream().map(Source::buffer).filter(Objects::nonNull).forEach(FetchBuffer::markUsed);
+    }
+    buffers.entrySet().stream().filter(entry -> !entry.getValue().resetUsed()).map(Map.Entry::getKey).toList()
+        .forEach(this::closeBuffer);
+    idleTimer = buffers.isEmpty() ? null : channel.schedule(IDLE_CHECK_NANOS, this::closeIdleBuffers);
+  }
+
+  private static void writeResults(ResponseWriter output, List<Partition<Result>> results) {
+    output.writeThrottleTime(1);
+    if (output.hasVersion(7)) {
+      output.writeError(KafkaError.NONE).writeInt(0); // Session id 0 keeps the client on full fetches.
+    }
+    output.writePartitions(results, result -> output.writeError(result.error())
+        .writeLong(result.visibleOffset()) // High watermark.
+        .writeLong(result.visibleOffset()) // Last stable offset.
+        .writeLongSince(5, -1) // Log start offset.
+        .writeInt(0) // Aborted transactions.
+        .writeIntSince(11, result.preferredReplicaId()).writeRecords(result.batches()));
+  }
+}

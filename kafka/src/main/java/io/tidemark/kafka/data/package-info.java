@@ -1,0 +1,5 @@
+/** Produce and fetch. */
+@NullMarked
+package io.tidemark.kafka.data;
+
+import org.jspecify.annotations.NullMarked;

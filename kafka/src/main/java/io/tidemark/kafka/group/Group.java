@@ -1,0 +1,245 @@
+package io.tidemark.kafka.group;
+
+import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.wire.KafkaError;
+import io.tidemark.transport.EventLoop;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The membership of one group under Kafka's classic rebalance protocol. It is not replicated: after a failover the
+ * members are unknown, so they join again and resume at the checkpoint. Used on the coordinator's loop.
+ */
+final class Group {
+  private static final int MAX_MEMBER_COUNT = 1024;
+
+  /** Named as Kafka's tools expect. */
+  private enum State {
+    EMPTY("Empty"), JOINING("PreparingRebalance"), SYNCING("CompletingRebalance"), STABLE("Stable");
+
+    private final String kafkaName;
+
+    State(String kafkaName) {
+      this.kafkaName = kafkaName;
+    }
+  }
+
+  record Description(KafkaError error, String state, String protocolType, String protocol,
+      List<Member.Description> members) {
+    static Description withoutMembers(KafkaError error, String state) {
+      return new Description(error, state, JoinRequest.CONSUMER_PROTOCOL, "", List.of());
+    }
+  }
+
+  /** By log id. */
+  final Map<Long, ConsumerLease> leases = new HashMap<>();
+  /** The JoinGroup requests that wait for their leases; they keep an empty group alive. */
+  int openJoinCount;
+  private final EventLoop eventLoop;
+  /** The oldest member leads. */
+  private final LinkedHashMap<String, Member> members = new LinkedHashMap<>();
+  private State state = State.EMPTY;
+  private int generation;
+  private String protocol = "";
+  private long phaseStartNanos;
+
+  Group(EventLoop eventLoop) {
+    this.eventLoop = eventLoop;
+  }
+
+  boolean isEmpty() {
+    return members.isEmpty();
+  }
+
+  Stream<String> listLogNames() {
+    return leases.values().stream().map(lease -> lease.getLocation().name());
+  }
+
+  long estimateBytes() {
+    return members.values().stream().mapToLong(member -> member.request.estimateBytes() + member.assignment.length)
+        .sum();
+  }
+
+  /** Returns why the request cannot join, if it cannot. */
+  KafkaError checkJoin(JoinRequest request) {
+    if (!request.memberId().isEmpty()) {
+      KafkaError error = checkIdentity(request.memberId(), request.instanceId());
+      if (error != KafkaError.NONE) {
+        return error;
+      }
+    } else if (members.size() >= MAX_MEMBER_COUNT) {
+      return KafkaError.GROUP_MAX_SIZE_REACHED;
+    }
+    List<JoinRequest> others = members.values().stream().filter(member -> !member.id.equals(request.memberId()))
+        .map(member -> member.request).toList();
+    return others.stream().allMatch(other -> other.protocolType().equals(request.protocolType()))
+        && findCommonProtocol(request, others).isPresent() ? KafkaError.NONE : KafkaError.INCONSISTENT_GROUP_PROTOCOL;
+  }
+
+  CompletableFuture<Member.Joined> joinMember(JoinRequest request, Caller caller) {
+    KafkaError error = checkJoin(request);
+    if (error != KafkaError.NONE) {
+      return CompletableFuture.completedFuture(Member.Joined.ofError(error, request.memberId()));
+    }
+    Member member = members.get(request.memberId());
+    if (member == null) {
+      findInstance(request.instanceId()).ifPresent(replaced -> dropMember(replaced, KafkaError.FENCED_INSTANCE_ID));
+      member = new Member(request, caller);
+      members.put(member.id, member);
+    }
+    member.request = request;
+    member.caller = caller;
+    CompletableFuture<Member.Joined> result = member.awaitJoin();
+    startRebalance();
+    return result;
+  }
+
+  CompletableFuture<Member.Synced> syncMember(MemberKey key, Map<String, byte[]> assignments) {
+    KafkaError error = recordHeartbeat(key);
+    if (error != KafkaError.NONE) {
+      return CompletableFuture.completedFuture(new Member.Synced(error, Member.NO_BYTES));
+    }
+    CompletableFuture<Member.Synced> result = Objects.requireNonNull(members.get(key.memberId())).awaitSync();
+    if (state == State.SYNCING && key.memberId().equals(members.firstEntry().getKey())) {
+      members.values().forEach(member -> member.assignment = assignments.getOrDefault(member.id, Member.NO_BYTES));
+      state = State.STABLE;
+    }
+    if (state == State.STABLE) {
+      members.values().forEach(member -> member.completeSync(KafkaError.NONE));
+    }
+    return result;
+  }
+
+  KafkaError recordHeartbeat(MemberKey key) {
+    KafkaError error = checkGeneration(key);
+    return error == KafkaError.NONE && state == State.JOINING ? KafkaError.REBALANCE_IN_PROGRESS : error;
+  }
+
+  /** Members commit for the last time while a rebalance collects them, and again only after their assignment. */
+  KafkaError checkCommit(MemberKey key) {
+    KafkaError error = checkGeneration(key);
+    return error == KafkaError.NONE && state == State.SYNCING ? KafkaError.REBALANCE_IN_PROGRESS : error;
+  }
+
+  KafkaError removeMember(String memberId, @Nullable String instanceId) {
+    String id = memberId.isEmpty() ? findInstance(instanceId).map(member -> member.id).orElse("") : memberId;
+    KafkaError error = checkIdentity(id, instanceId);
+    if (error == KafkaError.NONE) {
+      removeMembers(member -> member.id.equals(id), KafkaError.UNKNOWN_MEMBER_ID);
+    }
+    return error;
+  }
+
+  /** Removes every member, so that each gives up its partitions and asks for the checkpoint again. */
+  void resetGroup(KafkaError error) {
+    leases.clear();
+    removeMembers(_ -> true, error);
+  }
+
+  /** Removes members that are silent, or that hold up a rebalance beyond its timeout. */
+  void expireMembers() {
+    long now = eventLoop.getNanoTime();
+    long timeoutMillis = members.values().stream().mapToLong(member -> member.request.rebalanceTimeoutMillis()).max()
+        .orElse(0);
+    boolean isOverdue = now - phaseStartNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    removeMembers(member -> member.isExpired(now) || isOverdue && (state == State.JOINING
+        ? !member.isJoining()
+        : state == State.SYNCING && member == members.firstEntry().getValue()), KafkaError.UNKNOWN_MEMBER_ID);
+  }
+
+  void removeMembers(Predicate<Member> condition, KafkaError error) {
+    List<Member> removed = members.values().stream().filter(condition).toList();
+    if (!removed.isEmpty()) {
+      removed.forEach(member -> dropMember(member, error));
+      startRebalance();
+    }
+  }
+
+  Description describe() {
+    return new Description(KafkaError.NONE, state.kafkaName,
+        isEmpty() ? JoinRequest.CONSUMER_PROTOCOL : members.firstEntry().getValue().request.protocolType(), protocol,
+        describeMembers());
+  }
+
+  private List<Member.Description> describeMembers() {
+    return members.values().stream().map(member -> member.describe(protocol)).toList();
+  }
+
+  private KafkaError checkGeneration(MemberKey key) {
+    KafkaError error = checkIdentity(key.memberId(), key.instanceId());
+    if (error != KafkaError.NONE) {
+      return error;
+    }
+    if (key.generation() != generation) {
+      return KafkaError.ILLEGAL_GENERATION;
+    }
+    Objects.requireNonNull(members.get(key.memberId())).lastContactNanos = eventLoop.getNanoTime();
+    return KafkaError.NONE;
+  }
+
+  private KafkaError checkIdentity(String memberId, @Nullable String instanceId) {
+    if (members.containsKey(memberId)) {
+      return KafkaError.NONE;
+    }
+    return findInstance(instanceId).isPresent() ? KafkaError.FENCED_INSTANCE_ID : KafkaError.UNKNOWN_MEMBER_ID;
+  }
+
+  private Optional<Member> findInstance(@Nullable String instanceId) {
+    return members.values().stream()
+        .filter(member -> instanceId != null && instanceId.equals(member.request.instanceId())).findAny();
+  }
+
+  private void dropMember(Member member, KafkaError error) {
+    members.remove(member.id);
+    member.completeJoin(Member.Joined.ofError(error, ""));
+    member.completeSync(error);
+  }
+
+  private void startRebalance() {
+    if (members.isEmpty()) {
+      state = State.EMPTY;
+      return;
+    }
+    if (state != State.JOINING) {
+      enterState(State.JOINING);
+      members.values().forEach(member -> member.completeSync(KafkaError.REBALANCE_IN_PROGRESS));
+    }
+    if (members.values().stream().allMatch(Member::isJoining)) {
+      startGeneration();
+    }
+  }
+
+  private void startGeneration() {
+    enterState(State.SYNCING);
+    generation++;
+    Member leader = members.firstEntry().getValue();
+    protocol = findCommonProtocol(leader.request, members.values().stream().map(member -> member.request).toList())
+        .orElseThrow();
+    List<Member.Description> descriptions = describeMembers();
+    for (Member member : members.values()) {
+      member.assignment = Member.NO_BYTES;
+      member.lastContactNanos = phaseStartNanos;
+      member.completeJoin(new Member.Joined(KafkaError.NONE, generation, protocol, leader.id, member.id,
+          member == leader ? descriptions : List.of()));
+    }
+  }
+
+  private void enterState(State newState) {
+    state = newState;
+    phaseStartNanos = eventLoop.getNanoTime();
+  }
+
+  private static Optional<String> findCommonProtocol(JoinRequest request, List<JoinRequest> others) {
+    return request.protocols().keySet().stream()
+        .filter(name -> others.stream().allMatch(other -> other.protocols().containsKey(name))).findFirst();
+  }
+}

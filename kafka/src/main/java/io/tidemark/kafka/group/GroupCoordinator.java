@@ -1,0 +1,268 @@
+package io.tidemark.kafka.group;
+
+import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.access.Cluster;
+import io.tidemark.kafka.access.Futures;
+import io.tidemark.kafka.access.Refusals;
+import io.tidemark.kafka.wire.KafkaError;
+import io.tidemark.kafka.wire.Partition;
+import io.tidemark.kafka.wire.Request;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.server.security.Permission;
+import io.tidemark.transport.EventLoop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The groups of the cluster, while this node coordinates them. Its methods may be called from any thread, and do their
+ * work on one loop.
+ */
+public final class GroupCoordinator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupCoordinator.class);
+  private static final long TICK_NANOS = Duration.ofMillis(200).toNanos();
+  private static final int MIN_SESSION_TIMEOUT_MILLIS = 1_000;
+  private static final int MAX_SESSION_TIMEOUT_MILLIS = 1_800_000;
+  private static final long MAX_RETAINED_BYTES = 64 << 20;
+  private static final Set<ErrorCode> FENCING_CODES = Set.of(ErrorCode.CONSUMER_FENCED, ErrorCode.CONSUMER_EVICTED,
+      ErrorCode.CONSUMER_EXISTS, ErrorCode.UNKNOWN_CONSUMER);
+
+  private final Cluster cluster;
+  private final Refusals refusals;
+  private final EventLoop eventLoop;
+  private final Map<String, Group> groups = new HashMap<>();
+  private long retainedBytes;
+  private boolean tickScheduled;
+
+  public GroupCoordinator(Cluster cluster, Refusals refusals) {
+    this.cluster = cluster;
+    this.refusals = refusals;
+    eventLoop = cluster.getEventLoop();
+  }
+
+  /** Returns why {@code groupId} cannot name a consumer, or null. */
+  static @Nullable String validateGroupId(String groupId) {
+    try {
+      Names.requireValidName("group id", groupId);
+      return null;
+    } catch (IllegalArgumentException e) {
+      return e.getMessage();
+    }
+  }
+
+  CompletableFuture<Member.Joined> joinGroup(Caller caller, Request header, JoinRequest request) {
+    Function<KafkaError, Member.Joined> onError = error -> Member.Joined.ofError(error, request.memberId());
+    if (request.sessionTimeoutMillis() < MIN_SESSION_TIMEOUT_MILLIS
+        || request.sessionTimeoutMillis() > MAX_SESSION_TIMEOUT_MILLIS) {
+      return CompletableFuture.completedFuture(onError.apply(KafkaError.INVALID_SESSION_TIMEOUT));
+    }
+    return callGroup(caller, request.groupId(), onError, group -> {
+      KafkaError error =
+          reserveBytes(request.estimateBytes()) ? group.checkJoin(request) : KafkaError.GROUP_MAX_SIZE_REACHED;
+      if (error != KafkaError.NONE) {
+        return CompletableFuture.completedFuture(onError.apply(error));
+      }
+      groups.put(request.groupId(), group);
+      scheduleTick();
+      group.openJoinCount++;
+      return Futures.mapAll(request.topics(), topic -> openLease(caller, header, request.groupId(), group, topic))
+          .thenComposeAsync(errors -> {
+            group.openJoinCount--;
+            return errors.stream().filter(found -> found != KafkaError.NONE).findFirst()
+                .map(found -> CompletableFuture.completedFuture(onError.apply(found)))
+                .orElseGet(() -> group.joinMember(request, caller));
+          }, eventLoop);
+    });
+  }
+
+  CompletableFuture<Member.Synced> syncGroup(Caller caller, MemberKey key, Map<String, byte[]> assignments) {
+    Function<KafkaError, Member.Synced> onError = error -> new Member.Synced(error, Member.NO_BYTES);
+    return callGroup(caller, key.groupId(), onError,
+        group -> reserveBytes(assignments.values().stream().mapToLong(bytes -> bytes.length).sum())
+            ? group.syncMember(key, assignments)
+            : CompletableFuture.completedFuture(onError.apply(KafkaError.GROUP_MAX_SIZE_REACHED)));
+  }
+
+  /** Also starts a check of the group's consumers, whose result a later heartbeat reports. */
+  CompletableFuture<KafkaError> recordHeartbeat(Caller caller, MemberKey key) {
+    return callGroup(caller, key.groupId(), Function.identity(), group -> {
+      KafkaError error = group.recordHeartbeat(key);
+      for (ConsumerLease lease : group.leases.values()) {
+        if (error == KafkaError.NONE && !lease.isBusy()) {
+          lease.verifyEpoch(caller).thenAcceptAsync(response -> resetIfFenced(group, lease, response), eventLoop);
+        }
+      }
+      return CompletableFuture.completedFuture(error);
+    });
+  }
+
+  CompletableFuture<KafkaError> leaveGroup(Caller caller, MemberKey key) {
+    return callGroup(caller, key.groupId(), Function.identity(),
+        group -> CompletableFuture.completedFuture(group.removeMember(key.memberId(), key.instanceId())));
+  }
+
+  CompletableFuture<KafkaError> commitOffset(Caller caller, Request header, MemberKey key, Partition<Long> offset) {
+    return resolveConsumer(caller, key.groupId(), offset).thenCompose(resolved -> callGroup(caller, key.groupId(),
+        Function.identity(), group -> {
+          if (!(resolved instanceof Response.LogLocation location)) {
+            return CompletableFuture.completedFuture(translateCommit(header, key, resolved));
+          }
+          if (key.generation() < 0 && group.isEmpty()) {
+            return ConsumerLease.commitWithoutEpoch(caller, location, key.groupId(), eventLoop, offset.value())
+                .thenApply(response -> translateCommit(header, key, caller.checkLocation(offset.topic(), response)));
+          }
+          KafkaError error = group.checkCommit(key);
+          if (error != KafkaError.NONE) {
+            return CompletableFuture.completedFuture(error);
+          }
+          ConsumerLease lease = findLease(group, key.groupId(), location);
+          return lease.commitOffset(caller, offset.value()).thenApplyAsync(response -> {
+            KafkaError result = translateCommit(header, key, caller.checkLocation(offset.topic(), response));
+            return resetIfFenced(group, lease, response) ? KafkaError.UNKNOWN_MEMBER_ID : result;
+          }, eventLoop);
+        }));
+  }
+
+  CompletableFuture<Group.Description> describeGroup(Caller caller, String groupId) {
+    Function<KafkaError, Group.Description> onError = error -> Group.Description.withoutMembers(error, "");
+    return findGroup(groupId, onError, group -> CompletableFuture.completedFuture(
+        maySee(caller, group) ? group.describe() : onError.apply(KafkaError.GROUP_AUTHORIZATION_FAILED)));
+  }
+
+  /** Returns the protocol type of each group that has members. */
+  CompletableFuture<Map<String, String>> listGroups(Caller caller) {
+    return CompletableFuture.supplyAsync(() -> groups.entrySet().stream()
+        .filter(entry -> !entry.getValue().isEmpty() && maySee(caller, entry.getValue()))
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().describe().protocolType())), eventLoop);
+  }
+
+  private <T> CompletableFuture<T> callGroup(Caller caller, String groupId, Function<KafkaError, T> onError,
+      Function<Group, CompletableFuture<T>> operation) {
+    return findGroup(groupId, onError, group -> mayAct(caller, groupId, group)
+        ? operation.apply(group)
+        : CompletableFuture.completedFuture(onError.apply(KafkaError.GROUP_AUTHORIZATION_FAILED)));
+  }
+
+  /** Runs {@code operation} on the loop. A group that is not in memory is an empty one. */
+  private <T> CompletableFuture<T> findGroup(String groupId, Function<KafkaError, T> onError,
+      Function<Group, CompletableFuture<T>> operation) {
+    return CompletableFuture.completedFuture(groupId).thenComposeAsync(_ -> {
+      if (validateGroupId(groupId) != null) {
+        return CompletableFuture.completedFuture(onError.apply(KafkaError.INVALID_GROUP_ID));
+      }
+      if (!cluster.isCoordinator()) {
+        return CompletableFuture.completedFuture(onError.apply(KafkaError.NOT_COORDINATOR));
+      }
+      Group group = groups.get(groupId);
+      if (group == null || group.isEmpty() && group.openJoinCount == 0) {
+        group = new Group(eventLoop);
+      }
+      return operation.apply(group);
+    }, eventLoop);
+  }
+
+  /** A subscription may name a topic that does not exist yet; its members join again when it appears. */
+  private CompletableFuture<KafkaError> openLease(Caller caller, Request header, String groupId, Group group,
+      String topic) {
+    return Futures.chainResponse(
+        resolveConsumer(caller, groupId, new Partition<>(topic, 0, groupId)),
+        Response.LogLocation.class, location -> CompletableFuture.completedFuture(location)
+            .thenComposeAsync(_ -> findLease(group, groupId, location).openConsumer(caller), eventLoop))
+        .thenApply(response -> {
+          caller.checkLocation(topic, response);
+          KafkaError error = KafkaError.fromGroupResponse(response);
+          if (error == KafkaError.POLICY_VIOLATION) {
+            refusals.recordRefusal(Refusals.Kind.JOIN, header, groupId, ((Failure) response).message());
+          }
+          return error == KafkaError.UNKNOWN_TOPIC_OR_PARTITION ? KafkaError.NONE : error;
+        });
+  }
+
+  /** Completes with the partition's log if the caller may move the group's consumer of that log. */
+  private static CompletableFuture<Response> resolveConsumer(Caller caller, String groupId, Partition<?> partition) {
+    return caller.callLog(partition, location -> caller.callIfAllowed(Permission.ofCheckpoint(location.name(), groupId),
+        () -> CompletableFuture.completedFuture(location)));
+  }
+
+  /** A group belongs to no log, so acting in it takes the right on every log for which it holds a lease. */
+  private static boolean mayAct(Caller caller, String groupId, Group group) {
+    return group.listLogNames().allMatch(log -> caller.hasPermission(Permission.ofCheckpoint(log, groupId)));
+  }
+
+  private static boolean maySee(Caller caller, Group group) {
+    return group.listLogNames().allMatch(log -> caller.hasPermission(new Permission.Describe(log)));
+  }
+
+  private ConsumerLease findLease(Group group, String groupId, Response.LogLocation location) {
+    return group.leases.computeIfAbsent(location.logId(),
+        _ -> ConsumerLease.createForMembers(location, groupId, eventLoop));
+  }
+
+  private boolean resetIfFenced(Group group, ConsumerLease lease, Response response) {
+    if (!(response instanceof Failure failure)) {
+      return false;
+    }
+    if (failure.code() == ErrorCode.UNKNOWN_LOG) {
+      group.leases.remove(lease.getLocation().logId(), lease);
+    }
+    boolean isFenced = FENCING_CODES.contains(failure.code());
+    if (isFenced && group.leases.get(lease.getLocation().logId()) == lease) {
+      LOGGER.info("the members of a Kafka group must join again: {}", failure.message());
+      group.resetGroup(KafkaError.UNKNOWN_MEMBER_ID);
+    }
+    return isFenced;
+  }
+
+  private KafkaError translateCommit(Request header, MemberKey key, Response response) {
+    KafkaError error = KafkaError.fromGroupResponse(response);
+    if (response instanceof Failure failure && error != KafkaError.COORDINATOR_LOAD_IN_PROGRESS) {
+      refusals.recordRefusal(Refusals.Kind.OFFSET_COMMIT, header, key.groupId(), failure.message());
+    }
+    return error;
+  }
+
+  /** The total is an upper bound, which each tick corrects. */
+  private boolean reserveBytes(long byteCount) {
+    if (retainedBytes + byteCount > MAX_RETAINED_BYTES) {
+      return false;
+    }
+    retainedBytes += byteCount;
+    scheduleTick();
+    return true;
+  }
+
+  private void scheduleTick() {
+    if (!tickScheduled) {
+      tickScheduled = true;
+      eventLoop.schedule(TICK_NANOS, this::onTick);
+    }
+  }
+
+  private void onTick() {
+    tickScheduled = false;
+    boolean isCoordinator = cluster.isCoordinator();
+    groups.forEach((groupId, group) -> {
+      if (isCoordinator) {
+        group.removeMembers(member -> !mayAct(member.caller, groupId, group), KafkaError.GROUP_AUTHORIZATION_FAILED);
+        group.expireMembers();
+      } else {
+        group.resetGroup(KafkaError.NOT_COORDINATOR);
+      }
+    });
+    groups.values().removeIf(group -> group.isEmpty() && group.openJoinCount == 0);
+    retainedBytes = groups.values().stream().mapToLong(Group::estimateBytes).sum();
+    if (!groups.isEmpty()) {
+      scheduleTick();
+    }
+  }
+}

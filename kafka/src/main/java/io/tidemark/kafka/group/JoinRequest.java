@@ -1,0 +1,49 @@
+package io.tidemark.kafka.group;
+
+import io.netty.buffer.Unpooled;
+import io.tidemark.kafka.wire.FieldReader;
+import io.tidemark.kafka.wire.Request;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A JoinGroup request.
+ *
+ * @param protocols each assignor's subscription, in the order of preference
+ * @param topics what a consumer subscribes to; empty for another type of group
+ */
+record JoinRequest(String groupId, int sessionTimeoutMillis, int rebalanceTimeoutMillis, String memberId,
+    @Nullable String instanceId, String clientId, String protocolType, Map<String, byte[]> protocols,
+    List<String> topics) {
+
+  static final String CONSUMER_PROTOCOL = "consumer";
+
+  static JoinRequest parse(Request request) {
+    String groupId = request.readString();
+    int sessionTimeoutMillis = request.readInt();
+    int rebalanceTimeoutMillis = request.getVersion() >= 1 ? request.readInt() : sessionTimeoutMillis;
+    String memberId = request.readString();
+    String instanceId = request.getVersion() >= 5 ? request.readNullableString() : null;
+    String protocolType = request.readString();
+    Map<String, byte[]> protocols = new LinkedHashMap<>();
+    request.readArray(() -> Map.entry(request.readString(), request.readBytes()))
+        .forEach(entry -> protocols.put(entry.getKey(), entry.getValue()));
+    List<String> topics = List.of();
+    if (protocolType.equals(CONSUMER_PROTOCOL) && !protocols.isEmpty()) {
+      FieldReader subscription = new FieldReader(Unpooled.wrappedBuffer(protocols.values().iterator().next()));
+      subscription.skipBytes(Short.BYTES); // Every version begins with the topics.
+      topics = subscription.readArray(subscription::readString).stream().distinct().toList();
+    }
+    return new JoinRequest(groupId, sessionTimeoutMillis, rebalanceTimeoutMillis, memberId, instanceId,
+        request.getClientId(), protocolType, protocols, topics);
+  }
+
+  /** Estimates the memory that a member needs for this request. */
+  long estimateBytes() {
+    int textLength = clientId.length() + protocolType.length() + (instanceId == null ? 0 : instanceId.length());
+    return 1024 + 2L * textLength + 64L * topics.size() + protocols.entrySet().stream()
+        .mapToLong(entry -> 128 + 2L * (entry.getKey().length() + entry.getValue().length)).sum();
+  }
+}

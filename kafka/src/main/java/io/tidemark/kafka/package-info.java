@@ -1,0 +1,5 @@
+/** The Kafka-protocol listener: a log is a topic with one partition, and a group is a consumer. */
+@NullMarked
+package io.tidemark.kafka;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,106 @@
+package io.tidemark.kafka.topic;
+
+import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.access.Cluster;
+import io.tidemark.kafka.wire.KafkaError;
+import io.tidemark.kafka.wire.Reply;
+import io.tidemark.kafka.wire.Request;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LogSettings;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Creates logs. A topic's configuration entries are log settings, under their own names or Kafka's. */
+public record CreateTopicsHandler(Cluster cluster, Caller caller) {
+  private static final int SERVER_DEFAULT = -1;
+  private static final int MAX_REPLICA_COUNT = 5;
+  private static final Map<String, String> SETTING_NAMES = Map.of("retention.bytes", "retain-bytes", "segment.bytes",
+      "segment-bytes", "max.message.bytes", "max-record-bytes");
+
+  private record NewTopic(String name, int partitionCount, int replicaCount, boolean hasAssignment,
+      Map<String, String> settings) {}
+
+  private record Result(String name, KafkaError error, @Nullable String message) {}
+
+  public CompletableFuture<Reply> handleCreateTopics(Request request) {
+    List<NewTopic> topics = request.readArray(() -> readTopic(request));
+    request.skipBytes(Integer.BYTES); // Timeout.
+    boolean validateOnly = request.readByte() != 0;
+    // One at a time: each creation reserves space, and a request may hold thousands.
+    CompletableFuture<List<Result>> results = CompletableFuture.completedFuture(new ArrayList<>());
+    for (NewTopic topic : topics) {
+      results = results.thenCompose(list -> createTopic(topic, validateOnly).thenApply(result -> {
+        list.add(result);
+        return list;
+      }));
+    }
+    return results.thenApply(list -> output -> output.writeThrottleTime(2).writeArray(list,
+        result -> output.writeString(result.name()).writeError(result.error()).writeString(result.message())));
+  }
+
+  private static NewTopic readTopic(Request request) {
+    String name = request.readString();
+    int partitionCount = request.readInt();
+    int replicaCount = request.readShort();
+    boolean hasAssignment = !request.readArray(() -> Map.entry(request.readInt(), request.readArray(request::readInt)))
+        .isEmpty();
+    Map<String, String> settings = new LinkedHashMap<>();
+    request.readArray(() -> Map.entry(request.readString(), request.readString())).forEach(
+        entry -> settings.put(SETTING_NAMES.getOrDefault(entry.getKey(), entry.getKey()), entry.getValue()));
+    return new NewTopic(name, partitionCount, replicaCount, hasAssignment, settings);
+  }
+
+  private CompletableFuture<Result> createTopic(NewTopic topic, boolean validateOnly) {
+    Optional<Result> refusal = validateTopic(topic);
+    if (refusal.isPresent()) {
+      return CompletableFuture.completedFuture(refusal.get());
+    }
+    CompletableFuture<Response> created = validateOnly
+        ? caller.resolveTopic(topic.name()).thenApply(CreateTopicsHandler::predictCreation)
+        : caller.getChannel().submitRequest(
+            new NodeRequest.CreateLog(topic.name(), topic.settings(), cluster.createToken(), caller.getActor()));
+    return created.thenApply(response -> new Result(topic.name(),
+        response instanceof Failure failure && failure.code() == ErrorCode.LOG_EXISTS
+            ? KafkaError.TOPIC_ALREADY_EXISTS
+            : KafkaError.fromResponse(response, KafkaError.REQUEST_TIMED_OUT, KafkaError.POLICY_VIOLATION),
+        KafkaError.getMessage(response)));
+  }
+
+  private static Response predictCreation(Response resolved) {
+    if (resolved instanceof Failure failure) {
+      return failure.code() == ErrorCode.UNKNOWN_LOG ? Response.DONE : failure;
+    }
+    return Failure.of(ErrorCode.LOG_EXISTS, "the log exists");
+  }
+
+  private Optional<Result> validateTopic(NewTopic topic) {
+    int replicaCount = Math.min(MAX_REPLICA_COUNT, cluster.getNodeCount());
+    if (topic.hasAssignment() || topic.replicaCount() != SERVER_DEFAULT
+        && (topic.replicaCount() < 1 || topic.replicaCount() > replicaCount)) {
+      return Optional.of(new Result(topic.name(), KafkaError.INVALID_REPLICATION_FACTOR, "the cluster places "
+          + replicaCount + " replicas of every log by itself; omit the replication factor and the assignment"));
+    }
+    if (topic.partitionCount() != SERVER_DEFAULT && topic.partitionCount() != 1) {
+      return Optional.of(new Result(topic.name(), KafkaError.INVALID_PARTITIONS,
+          "a log has 1 partition, not " + topic.partitionCount() + "; create several logs instead"));
+    }
+    KafkaError error = KafkaError.INVALID_TOPIC;
+    try {
+      Names.requireValidName("log name", topic.name());
+      error = KafkaError.INVALID_CONFIG;
+      LogSettings.DEFAULTS.withChanges(topic.settings());
+      return Optional.empty();
+    } catch (IllegalArgumentException e) {
+      return Optional.of(new Result(topic.name(), error, e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.tidemark.kafka.wire;
+
+import io.tidemark.protocol.MalformedDataException;
+import java.util.List;
+
+/**
+ * The requests that the listener advertises. No version has flexible encoding, topic ids or reliable leader epochs.
+ * librdkafka enables a feature only if the range includes certain old versions, so the minimums must not rise.
+ */
+public enum ApiKey {
+  PRODUCE(0, 0, 8),
+  FETCH(1, 4, 11),
+  LIST_OFFSETS(2, 1, 5),
+  METADATA(3, 0, 8),
+  OFFSET_COMMIT(8, 2, 7),
+  OFFSET_FETCH(9, 1, 5),
+  FIND_COORDINATOR(10, 0, 2),
+  JOIN_GROUP(11, 0, 5),
+  HEARTBEAT(12, 0, 3),
+  LEAVE_GROUP(13, 0, 3),
+  SYNC_GROUP(14, 0, 3),
+  DESCRIBE_GROUPS(15, 0, 4),
+  LIST_GROUPS(16, 0, 2),
+  SASL_HANDSHAKE(17, 0, 1),
+  API_VERSIONS(18, 0, 2),
+  CREATE_TOPICS(19, 2, 4),
+  INIT_PRODUCER_ID(22, 0, 1),
+  DESCRIBE_CONFIGS(32, 1, 3),
+  SASL_AUTHENTICATE(36, 0, 1);
+
+  private static final List<ApiKey> KEYS = List.of(values());
+
+  private final int id;
+  private final int minVersion;
+  private final int maxVersion;
+
+  ApiKey(int id, int minVersion, int maxVersion) {
+    this.id = id;
+    this.minVersion = minVersion;
+    this.maxVersion = maxVersion;
+  }
+
+  /** Returns the key with this id, or throws {@link MalformedDataException}. */
+  static ApiKey findById(int id) {
+    for (ApiKey key : KEYS) {
+      if (key.id == id) {
+        return key;
+      }
+    }
+    throw new MalformedDataException("Kafka API key " + id + " is not supported");
+  }
+
+  /** Answers ApiVersions. A client that asks in a newer version is told the ranges in version 0, and asks again. */
+  public static void writeVersions(Request request, ResponseWriter output) {
+    boolean isSupported = API_VERSIONS.supportsVersion(request.getVersion());
+    output.writeError(isSupported ? KafkaError.NONE : KafkaError.UNSUPPORTED_VERSION);
+    output.writeArray(KEYS, key -> output.writeShort(key.id).writeShort(key.minVersion).writeShort(key.maxVersion));
+    if (isSupported) {
+      output.writeThrottleTime(1);
+    }
+  }
+
+  boolean supportsVersion(int version) {
+    return version >= minVersion && version <= maxVersion;
+  }
+}

@@ -1,0 +1,9 @@
+package io.tidemark.kafka.wire;
+
+/** A partition that a request names, with the request's fields for it or with the answer. */
+public record Partition<T>(String topic, int index, T value) {
+  /** Returns the same partition with another value. */
+  public <R> Partition<R> withValue(R newValue) {
+    return new Partition<>(topic, index, newValue);
+  }
+}

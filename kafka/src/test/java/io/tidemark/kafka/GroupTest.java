@@ -1,0 +1,165 @@
+package io.tidemark.kafka;
+
+import static io.tidemark.kafka.Requests.commitOffset;
+import static io.tidemark.kafka.Requests.createHeartbeat;
+import static io.tidemark.kafka.Requests.createJoin;
+import static io.tidemark.kafka.Requests.createOffsetFetch;
+import static io.tidemark.kafka.Requests.createSync;
+import static io.tidemark.kafka.Requests.fetchCommitted;
+import static io.tidemark.kafka.Requests.joinGroup;
+import static io.tidemark.kafka.Requests.sendHeartbeat;
+import static io.tidemark.kafka.TestCluster.repeatUntil;
+import static io.tidemark.kafka.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.ConsumerRegistration;
+import io.tidemark.kafka.access.Refusals;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.io.IOException;
+import java.util.List;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(SharedCluster.class)
+class GroupTest {
+  private TestCluster cluster;
+  private String log;
+  private String group;
+  private WireClient client;
+
+  @BeforeEach
+  void createLog(TestCluster sharedCluster) {
+    cluster = sharedCluster;
+    log = cluster.createLog(10);
+    group = "readers-of-" + log;
+    client = cluster.connectTo(1);
+  }
+
+  @AfterEach
+  void disconnect() throws IOException {
+    client.close();
+  }
+
+  @Test
+  void startsANewGroupAtZeroAndRegistersItOnlyAtItsFirstCommit() {
+    JoinGroupResponseData member = joinGroup(client, group, log);
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isZero();
+    assertThat(cluster.getAdmin().listConsumers(log)).isEmpty();
+
+    assertThat(commitOffset(client, group, member, log, 3)).isEqualTo(Errors.NONE);
+    cluster.getClient().getSnapshots().publishSnapshot(log, 8, "default", new byte[1]);
+    assertThat(cluster.getAdmin().trimLog(log).floorOffset()).isEqualTo(3);
+  }
+
+  @Test
+  void refusesANewGroupAfterACutUntilItIsRegistered() {
+    SnapshotInfo snapshot = cluster.trimLog(log, 5);
+    assertThat(joinGroup(client, group, log).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());
+    assertThat(client.<OffsetFetchResponseData>call(createOffsetFetch(group, log)).errorCode())
+        .isEqualTo(Errors.POLICY_VIOLATION.code());
+
+    assertThat(commitOffset(client, group, null, log, 6)).isEqualTo(Errors.NONE);
+    assertThat(joinGroup(client, group, log).errorCode()).isZero();
+    var committed = fetchCommitted(client, group, log);
+    assertThat(committed.committedOffset()).isEqualTo(6);
+    assertThat(committed.metadata()).isEqualTo("snapshot id:" + snapshot.snapshotId() + " offset:5 kind:default");
+  }
+
+  @Test
+  void stopsAnEvictedGroupAndKeepsItsCheckpoint() {
+    JoinGroupResponseData member = joinGroup(client, group, log);
+    commitOffset(client, group, member, log, 2);
+    cluster.getAdmin().evictConsumer(log, group, "test");
+    cluster.trimLog(log, 5);
+
+    assertThat(repeatUntil(() -> sendHeartbeat(client, group, member), error -> error != Errors.NONE))
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(joinGroup(client, group, log).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());
+    assertThat(commitOffset(client, group, null, log, 7)).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(2);
+
+    cluster.getAdmin().registerConsumer(log, ConsumerRegistration.fromOffset(group, 5));
+    assertThat(joinGroup(client, group, log).errorCode()).isZero();
+  }
+
+  @Test
+  void refusesAndCountsCommitsOutsideTheLog() {
+    cluster.trimLog(log, 5);
+    long previousCount = cluster.countRefusals(Refusals.Kind.OFFSET_COMMIT);
+    for (boolean isRegistered : List.of(false, true)) {
+      for (long offset : List.of(-1L, -2L, 4L, 11L)) {
+        assertThat(commitOffset(client, group, null, log, offset)).as("offset %d, registered: %s", offset, isRegistered)
+            .isEqualTo(Errors.POLICY_VIOLATION);
+      }
+      assertThat(commitOffset(client, group, null, log, 7)).isEqualTo(Errors.NONE);
+    }
+    assertThat(cluster.countRefusals(Refusals.Kind.OFFSET_COMMIT)).isEqualTo(previousCount + 8);
+  }
+
+  @Test
+  void letsAMemberCommitBackwardButNotUndoAnOperatorsRewind() {
+    JoinGroupResponseData member = joinGroup(client, group, log);
+    for (long offset : List.of(8L, 4L, 9L)) {
+      assertThat(commitOffset(client, group, member, log, offset)).isEqualTo(Errors.NONE);
+      assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(offset);
+    }
+    cluster.getAdmin().rewindConsumer(log, group, 1);
+    assertThat(commitOffset(client, group, member, log, 10)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(1);
+  }
+
+  @Test
+  void fencesTheCommitsOfAnEarlierGenerationAndOfOutsiders() throws IOException {
+    JoinGroupResponseData first = joinGroup(client, group, log);
+    assertThat(commitOffset(client, group, null, log, 1)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    try (WireClient standby = cluster.connectTo(1)) {
+      standby.send(createJoin(group, "", log));
+      waitUntil(() -> sendHeartbeat(client, group, first) == Errors.REBALANCE_IN_PROGRESS);
+      assertThat(commitOffset(client, group, first, log, 2)).isEqualTo(Errors.NONE);
+      JoinGroupResponseData leader = client.call(createJoin(group, first.memberId(), log));
+      JoinGroupResponseData follower = standby.receive();
+      assertThat(leader.members()).hasSize(2);
+
+      standby.send(createSync(group, follower));
+      assertThat(commitOffset(client, group, leader, log, 3)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+      client.call(createSync(group, leader));
+      assertThat(standby.<SyncGroupResponseData>receive().assignment()).isEqualTo(Utils.utf8(follower.memberId()));
+      assertThat(commitOffset(client, group, first, log, 4)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    }
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void replacesAMemberThatStopsItsHeartbeats() {
+    JoinGroupResponseData silent = client.call(createJoin(group, "", log).setSessionTimeoutMs(1_000));
+    JoinGroupResponseData successor = joinGroup(client, group, log);
+    assertThat(successor.members()).extracting(it -> it.memberId()).containsExactly(successor.memberId());
+    assertThat(commitOffset(client, group, silent, log, 5)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
+  void fencesTheEarlierHolderOfAnInstanceId() {
+    JoinGroupResponseData earlier = client.call(createJoin(group, "", log).setGroupInstanceId("instance"));
+    JoinGroupResponseData later = client.call(createJoin(group, "", log).setGroupInstanceId("instance"));
+    assertThat(later.members()).hasSize(1);
+    assertThat(client.<HeartbeatResponseData>call(createHeartbeat(group, earlier).setGroupInstanceId("instance"))
+        .errorCode()).isEqualTo(Errors.FENCED_INSTANCE_ID.code());
+  }
+
+  @Test
+  void namesTheRuleForAnInvalidGroupId() {
+    FindCoordinatorResponseData response = client.call(new FindCoordinatorRequestData().setKey("a b"));
+    assertThat(response.errorCode()).isEqualTo(Errors.INVALID_GROUP_ID.code());
+    assertThat(response.errorMessage()).contains("'a b' is invalid");
+  }
+}

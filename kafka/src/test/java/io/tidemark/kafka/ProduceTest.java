@@ -1,0 +1,217 @@
+package io.tidemark.kafka;
+
+import static io.tidemark.kafka.Requests.allocateProducerId;
+import static io.tidemark.kafka.Requests.createBatch;
+import static io.tidemark.kafka.Requests.createProduce;
+import static io.tidemark.kafka.Requests.getPartition;
+import static io.tidemark.kafka.Requests.produceBatch;
+import static io.tidemark.kafka.TestCluster.repeatUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.kafka.access.Refusals;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(SharedCluster.class)
+class ProduceTest {
+  private TestCluster cluster;
+  private String log;
+  private WireClient client;
+  private long producerId;
+
+  @BeforeEach
+  void createLog(TestCluster sharedCluster) {
+    cluster = sharedCluster;
+    log = cluster.createLog(0);
+    client = cluster.connectTo(1);
+    producerId = allocateProducerId(client);
+  }
+
+  @AfterEach
+  void disconnect() throws IOException {
+    client.close();
+  }
+
+  @Test
+  void storesAndAnswersPipelinedBatchesInOrder() {
+    int batchCount = 300;
+    for (int sequence = 0; sequence < batchCount; sequence++) {
+      client.send(createProduce(log, createBatch(producerId, 0, sequence, "value")));
+    }
+    for (long offset = 0; offset < batchCount; offset++) {
+      assertThat(getPartition(client.<ProduceResponseData>receive()).baseOffset()).isEqualTo(offset);
+    }
+  }
+
+  @Test
+  void answersAReencodedRetryWithTheOriginalOffset() {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      for (int batch = 0; batch < 5; batch++) {
+        assertThat(produceBatch(client, log, createBatch(producerId, 0, 2 * batch, "a" + batch, "b")).baseOffset())
+            .isEqualTo(2 * batch);
+      }
+    }
+    assertThat(cluster.getEndOffset(log)).isEqualTo(10);
+  }
+
+  @Test
+  void refusesASequenceThatIsReusedForOtherRecords() {
+    expectError(createBatch(producerId, 0, 0, "first"), Errors.NONE, null);
+    expectError(createBatch(producerId, 0, 0, "other"), Errors.INVALID_RECORD, "reused sequence 0");
+    assertThat(cluster.getEndOffset(log)).isEqualTo(1);
+  }
+
+  @Test
+  void answersASequenceGapWithARetriableError() {
+    expectError(createBatch(producerId, 0, 1, "b"), Errors.NOT_ENOUGH_REPLICAS, "must continue at sequence 0");
+    expectError(createBatch(producerId, 0, 0, "a"), Errors.NONE, null);
+    expectError(createBatch(producerId, 0, 2, "c"), Errors.NOT_ENOUGH_REPLICAS, "must continue at sequence 1");
+    assertThat(cluster.getEndOffset(log)).isEqualTo(1);
+  }
+
+  @Test
+  void fencesEveryEpochOfAProducerThatBumpsItsEpoch() {
+    expectError(createBatch(producerId, 0, 0, "a"), Errors.NONE, null);
+    expectError(createBatch(producerId, 1, 0, "a"), Errors.PRODUCER_FENCED, "Create a new producer");
+    expectError(createBatch(producerId, 0, 1, "b"), Errors.PRODUCER_FENCED, "Create a new producer");
+    assertThat(cluster.getEndOffset(log)).isEqualTo(1);
+  }
+
+  @Test
+  void fencesAnExpiredProducerInsteadOfStoringItsRetry() {
+    expectError(createBatch(producerId, 0, 0, "a"), Errors.NONE, null);
+    int otherCount = 4096;
+    for (int start = 0; start < otherCount; start += 256) {
+      LongStream.range(start, start + 256)
+          .forEach(index -> client.send(createProduce(log, createBatch((1L << 50) + index, 0, 0, "other"))));
+      IntStream.range(0, 256).forEach(_ -> client.receive());
+    }
+    expectError(createBatch(producerId, 0, 0, "a"), Errors.PRODUCER_FENCED, "has expired");
+    assertThat(cluster.getEndOffset(log)).isEqualTo(1 + otherCount);
+  }
+
+  @Test
+  void refusesANonIdempotentProducerUnlessTheLogAllowsIt() {
+    MemoryRecords batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1, Utils.utf8("a")));
+    expectError(batch, Errors.INVALID_RECORD, "enable.idempotence=true");
+
+    cluster.getAdmin().updateSettings(log, Map.of("allow-non-idempotent", "true"));
+    expectError(batch, Errors.NONE, null);
+    assertThat(
+        getPartition(client.<ProduceResponseData>call(createProduce(log, batch).setAcks((short) 1))).baseOffset())
+        .isEqualTo(1);
+    assertThat(cluster.getEndOffset(log)).isEqualTo(2);
+  }
+
+  @Test
+  void closesTheConnectionAndCountsAcksZero() throws IOException {
+    long previousCount = cluster.countRefusals(Refusals.Kind.ACKS_ZERO);
+    client.send(createProduce(log, createBatch(producerId, 0, 0, "a")).setAcks((short) 0));
+    assertThat(client.isClosedByServer()).isTrue();
+    assertThat(cluster.countRefusals(Refusals.Kind.ACKS_ZERO)).isEqualTo(previousCount + 1);
+    assertThat(cluster.getEndOffset(log)).isZero();
+  }
+
+  @Test
+  void refusesTransactions() {
+    FindCoordinatorResponseData lookup = client.call(new FindCoordinatorRequestData().setKey("t").setKeyType((byte) 1));
+    assertThat(lookup.errorMessage()).contains("remove transactional.id");
+    InitProducerIdResponseData init = client.call(new InitProducerIdRequestData().setTransactionalId("t"));
+    assertThat(init.errorCode()).isEqualTo(Errors.INVALID_REQUEST.code());
+    ProduceResponseData produced = client
+        .call(createProduce(log, createBatch(producerId, 0, 0, "a")).setTransactionalId("t"));
+    assertThat(getPartition(produced).errorMessage()).contains("remove transactional.id");
+    assertThat(cluster.getEndOffset(log)).isZero();
+  }
+
+  @Test
+  void refusesMalformedBatches() {
+    Map<String, Consumer<ByteBuffer>> damages = new LinkedHashMap<>();
+    damages.put("magic", batch -> batch.put(16, (byte) 1));
+    damages.put("length", batch -> batch.putInt(8, batch.getInt(8) - 1));
+    damages.put("last offset delta", batch -> batch.putInt(23, 5));
+    damages.put("low record count", batch -> batch.putInt(57, 1).putInt(23, 0));
+    damages.put("no records", batch -> batch.putInt(57, 0).putInt(23, -1));
+    damages.put("offset delta", batch -> batch.put(64, (byte) 10));
+    damages.put("negative sequence", batch -> batch.putInt(53, -2));
+    damages.put("gzip bit without gzip", batch -> batch.putShort(21, (short) 1));
+    for (int bit : List.of(0x08, 0x10, 0x20, 0x40)) {
+      damages.put("attribute " + bit, batch -> batch.putShort(21, (short) bit));
+    }
+    damages.forEach((name, damage) -> {
+      ByteBuffer batch = createBatch(producerId, 0, 0, "a", "b").buffer().slice();
+      damage.accept(batch);
+      CRC32C crc = new CRC32C();
+      crc.update(batch.slice(21, batch.limit() - 21));
+      batch.putInt(17, (int) crc.getValue());
+      assertThat(produceBatch(client, log, MemoryRecords.readableRecords(batch)).errorCode()).as(name)
+          .isEqualTo(Errors.INVALID_RECORD.code());
+    });
+    ByteBuffer valid = createBatch(producerId, 0, 0, "a").buffer();
+    ByteBuffer twoBatches = ByteBuffer.allocate(2 * valid.remaining()).put(valid.duplicate()).put(valid.duplicate());
+    expectError(MemoryRecords.readableRecords(twoBatches.flip()), Errors.INVALID_RECORD, "expected one record batch");
+    expectError(MemoryRecords.readableRecords(valid.put(valid.limit() - 2, (byte) 'b')), Errors.INVALID_RECORD,
+        "checksum");
+    expectError(MemoryRecords.EMPTY, Errors.INVALID_RECORD, "size 0");
+    assertThat(cluster.getEndOffset(log)).isZero();
+  }
+
+  @Test
+  void limitsTheSizeOfDecompressedRecords() {
+    IntFunction<MemoryRecords> createZeros = size -> MemoryRecords.withIdempotentRecords(Compression.zstd().build(),
+        producerId, (short) 0, 0, new SimpleRecord(1, new byte[size]));
+    expectError(createZeros.apply(2 << 20), Errors.MESSAGE_TOO_LARGE, "max-record-bytes");
+    expectError(createZeros.apply(18 << 20), Errors.INVALID_RECORD, "bytes when decompressed");
+    assertThat(cluster.getEndOffset(log)).isZero();
+  }
+
+  @Test
+  void answersAFullLogWithARetriableErrorAndResumesTheSession() {
+    log = cluster.createLog(0, Map.of("max-bytes", "1MiB"));
+    String value = "x".repeat(50_000);
+    AtomicInteger sequence = new AtomicInteger();
+    var refusal = repeatUntil(() -> {
+      var response = produceBatch(client, log, createBatch(producerId, 0, sequence.get(), value));
+      sequence.addAndGet(response.errorCode() == 0 ? 1 : 0);
+      return response;
+    }, _ -> cluster.getAdmin().explainRetention(log).refusingAppends());
+    assertThat(refusal.errorCode()).isEqualTo(Errors.NOT_ENOUGH_REPLICAS.code());
+    expectError(createBatch(producerId, 0, sequence.get(), value), Errors.NOT_ENOUGH_REPLICAS, log);
+
+    cluster.getAdmin().updateSettings(log, Map.of("max-bytes", "8MiB"));
+    assertThat(repeatUntil(() -> produceBatch(client, log, createBatch(producerId, 0, sequence.get(), value)),
+        response -> response.errorCode() != Errors.NOT_ENOUGH_REPLICAS.code()).baseOffset()).isEqualTo(sequence.get());
+  }
+
+  private void expectError(MemoryRecords batch, Errors expected, @Nullable String expectedText) {
+    var response = produceBatch(client, log, batch);
+    assertThat(Errors.forCode(response.errorCode())).as(response.errorMessage()).isEqualTo(expected);
+    if (expectedText != null) {
+      assertThat(response.errorMessage()).contains(expectedText);
+    }
+  }
+}
