@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Hashes of records and snapshots. */
 final class Digests {
+  /** Marks the records of a producer that neither takes nor reports a timestamp, such as kcat. */
+  static final String UNTIMED_HEADER = "untimed";
+
   private Digests() {}
 
   /** Returns 64 bits of a SHA-256 over all that a producer gives a record. Null and empty arrays differ. */
   static long digestRecord(long timestampMillis, byte @Nullable [] key, byte @Nullable [] value, List<Header> headers) {
     MessageDigest digest = createDigest();
-    digest.update(ByteBuffer.allocate(Long.BYTES).putLong(timestampMillis).array());
+    if (headers.stream().noneMatch(header -> header.name().equals(UNTIMED_HEADER))) {
+      digest.update(ByteBuffer.allocate(Long.BYTES).putLong(timestampMillis).array());
+    }
     addField(digest, key);
     addField(digest, value);
     for (Header header : headers) {

@@ -30,6 +30,10 @@ record LocalRun(Path outputDirectory, int basePort, long seed, Duration duration
   }
 
   void recordHistory() throws IOException, InterruptedException {
+    recordHistory(Map.of());
+  }
+
+  void recordHistory(Map<String, Worker> extraWorkers) throws IOException, InterruptedException {
     Files.createDirectories(outputDirectory);
     try (HistoryWriter history = new HistoryWriter(getHistoryFile());
         PowerLossDisks disks = new PowerLossDisks(Files.createTempDirectory(outputDirectory, "disks-"));
@@ -44,7 +48,7 @@ record LocalRun(Path outputDirectory, int basePort, long seed, Duration duration
         if (kinds.stream().anyMatch(FaultKind::isPowerLoss)) {
           moveToLoopDisks(cluster.getCluster(), disks, workload);
         }
-        runWorkload(cluster, disks, workload, history);
+        runWorkload(cluster, disks, workload, history, extraWorkers);
       } finally {
         for (LocalNode node : cluster.getCluster().getNodes()) {
           Files.copy(node.getLogFile(), outputDirectory.resolve("node-" + node.getNodeId() + ".log"));
@@ -53,11 +57,12 @@ record LocalRun(Path outputDirectory, int basePort, long seed, Duration duration
     }
   }
 
-  private void runWorkload(TemporaryCluster cluster, PowerLossDisks disks, Workload workload, HistoryWriter history)
-      throws IOException, InterruptedException {
+  private void runWorkload(TemporaryCluster cluster, PowerLossDisks disks, Workload workload, HistoryWriter history,
+      Map<String, Worker> extraWorkers) throws IOException, InterruptedException {
     FaultActions actions = new FaultActions(cluster.getCluster(), cluster.getFaults(), history, progress);
     Recorder recorder = new Recorder(workload, history);
     recorder.startLoad();
+    recorder.addWorkers(extraWorkers);
     Thread.sleep(WARM_UP);
     try (ClusterMonitor monitor = new ClusterMonitor(workload)) {
       new RandomFaults(cluster, actions, disks, monitor).injectFaults(kinds, seed, duration);

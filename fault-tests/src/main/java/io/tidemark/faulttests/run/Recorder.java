@@ -69,6 +69,11 @@ final class Recorder {
     workers.put("lagging", new LaggingConsumer());
     workers.put("restoring", new RestoringConsumer(nodeIds));
     workers.put("operator", operator);
+    addWorkers(workers);
+  }
+
+  /** Starts workers beside those of {@link #startLoad}. */
+  void addWorkers(Map<String, Worker> workers) {
     workers.forEach((name, worker) -> startWorker(name, LONG_APPEND_TIMEOUT, worker));
   }
 
