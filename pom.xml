@@ -31,6 +31,7 @@
     <module>simulation</module>
     <module>fault-tests</module>
     <module>examples</module>
+    <module>distribution</module>
   </modules>
 
   <properties>
