@@ -41,11 +41,11 @@ export function renderLogBar({ status, retention, consumers, snapshots, filterTe
       createSvg('defs', {}, createSvg('pattern',
         { id: 'hatch', width: 6, height: 6, patternUnits: 'userSpaceOnUse', patternTransform: 'rotate(45)' },
         createSvg('line', { class: 'hatch', x1: 1, x2: 1, y2: 6 }))),
+      drawMagnifiedEnd(status, right, width, height),
       drawRecords(status, retention, scale, height),
       drawSnapshots(snapshots, scale),
       drawConsumers(consumers, filterText, scale),
-      drawReplicas(status, scale),
-      drawMagnifiedEnd(status, right, width, height)),
+      drawReplicas(status, scale)),
     createHtml('ul', { class: 'legend' }, [['deleted', 'deleted'], ['releasable', 'can be cut'], ['pinned', 'pinned'],
       ['snapshot', 'snapshot'], ['protected', 'protected consumer'], ['evictable', 'evictable'], ['evicted', 'evicted'],
       ['durable', 'durable'], ['visible', 'visible on the replica'],
@@ -140,7 +140,7 @@ function drawConsumers(consumers, filterText, { right, getX }) {
   return createSvg('g', { id: 'checkpoints' },
     drawText(0, BAR_BOTTOM + 22, 'row-title', 'Checkpoints'),
     drawText(0, BAR_BOTTOM + 38, 'muted', formatCount(selected.length, 'consumer')),
-    createSvg('g', {}, selected.filter(isNamed).slice(0, MAX_NAMED_CONSUMERS).map((consumer) => {
+    createSvg('g', {}, selected.filter(isNamed).slice(0, MAX_NAMED_CONSUMERS).toReversed().map((consumer) => {
       const x = getColumnX(consumer);
       const lag = consumer.state === 'evicted' ? 'evicted' : formatDuration(consumer.lag_millis);
       const text = `${shortenText(consumer.name, 24)} · ${lag}`;
