@@ -29,6 +29,7 @@ class ModuleDependencyTest {
       storage   | protocol core
       server    | protocol transport client core storage
       api       | protocol client
+      http      | protocol transport client core server api
       kafka     | protocol transport client core server
       bench     | protocol transport client core storage server
       """)

@@ -1,6 +1,7 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.api.JsonObject;
+import io.tidemark.http.HttpListener;
 import io.tidemark.kafka.KafkaListener;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.process.NodeProcess;
@@ -25,7 +26,8 @@ public final class ServerCommand extends ConfiguredCommand {
       getOutput().printJson(JsonObject.fromRecord(config));
       return;
     }
-    try (NodeProcess process = NodeProcess.start(config)) {
+    try (NodeProcess process = NodeProcess.start(config);
+        HttpListener _ = HttpListener.start(config, process.getNode()).orElse(null)) {
       KafkaListener.start(config, process.getNode());
       if (getOutput().isJson()) {
         getOutput().printJson(describeNode(config));
