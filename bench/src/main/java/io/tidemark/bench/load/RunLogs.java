@@ -6,28 +6,28 @@ import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.LogSettings;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Creates, finally verifies and deletes the logs of a run. */
 final class RunLogs {
-  private static final int MAX_CONCURRENT_REQUESTS = 16;
+  private static final int MAX_CONCURRENT_READS = 8;
 
   private final RunContext context;
   private final TidemarkClient client;
   private final TidemarkAdmin admin;
-  private final Deque<String> createdNames = new ConcurrentLinkedDeque<>();
-  /** Creations share it, so that a concurrent deletion sees every log that exists. */
-  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+  private final Deque<String> createdNames = new ArrayDeque<>();
   private Duration creationTime = Duration.ZERO;
   private long initialTermSum;
   private boolean deleted;
@@ -38,7 +38,7 @@ final class RunLogs {
     admin = client.getAdmin();
   }
 
-  void createLogs() throws IOException, InterruptedException {
+  void createLogs() {
     LogSettings settings = LogSettings.DEFAULTS.withChanges(context.options.logSettings());
     RandomGenerator random = new SecureRandom();
     for (int index = 0; index < context.workload.logs().count(); index++) {
@@ -48,7 +48,7 @@ final class RunLogs {
           new RetentionVerifier(history, settings.snapshotPolicy() == LogSettings.SnapshotPolicy.REQUIRED)));
     }
     long startNanos = System.nanoTime();
-    TaskGroup.runForEach(context.logs, MAX_CONCURRENT_REQUESTS, log -> () -> createLog(log.name()));
+    createLogs(context.logs.stream().map(BenchLog::name).toList());
     creationTime = Duration.ofNanos(System.nanoTime() - startNanos);
     initialTermSum = sumTerms();
   }
@@ -61,24 +61,23 @@ final class RunLogs {
   void verifyLogs(ObjectNode result) throws InterruptedException {
     try {
       result.put("elections", sumTerms() - initialTermSum);
-      long floorAdvanceCount = 0;
-      long recordCount = 0;
+      AtomicLong floorAdvanceCount = new AtomicLong();
+      AtomicLong recordCount = new AtomicLong();
       FinalRead finalRead = new FinalRead(context, client);
-      for (BenchLog log : context.logs) {
-        floorAdvanceCount += admin.listDecisions(log.name()).stream()
-            .filter(decision -> decision.type() == Decision.Type.FLOOR_ADVANCE).count();
-        recordCount += finalRead.verifyLog(log);
-      }
-      result.put("floor_advances", floorAdvanceCount).put("final_read_records", recordCount);
+      TaskGroup.runForEach(context.logs, MAX_CONCURRENT_READS, log -> () -> {
+        floorAdvanceCount.addAndGet(admin.listDecisions(log.name()).stream()
+            .filter(decision -> decision.type() == Decision.Type.FLOOR_ADVANCE).count());
+        recordCount.addAndGet(finalRead.verifyLog(log));
+      });
+      result.put("floor_advances", floorAdvanceCount.get()).put("final_read_records", recordCount.get());
     } catch (IOException | TidemarkException | IllegalStateException e) {
       context.recordFailure("the final read failed: " + e);
     }
   }
 
-  void deleteLogs() {
-    lock.writeLock().lock();
+  synchronized void deleteLogs() {
+    deleted = true;
     try {
-      deleted = true;
       for (; !createdNames.isEmpty(); createdNames.removeFirst()) {
         String name = createdNames.getFirst();
         admin.listConsumers(name).forEach(consumer -> admin.unregisterConsumer(name, consumer.name()));
@@ -88,21 +87,26 @@ final class RunLogs {
       context.options.notices().accept("warning: " + createdNames.size() + " logs named " + context.options.logPrefix()
           + "-N remain; unregister their consumers and run 'tidemark log delete'. Cause: " + e.getMessage());
       createdNames.clear();
-    } finally {
-      lock.writeLock().unlock();
     }
   }
 
-  private void createLog(String name) {
-    lock.readLock().lock();
+  /** The lock lets a concurrent deletion see every log that exists. */
+  private synchronized void createLogs(List<String> names) {
+    if (deleted) {
+      throw TidemarkException.of(ErrorCode.CLOSED, "the run was cancelled");
+    }
     try {
-      if (deleted) {
-        throw TidemarkException.of(ErrorCode.CLOSED, "the run was cancelled");
+      admin.createLogs(names, context.options.logSettings());
+      createdNames.addAll(names);
+    } catch (TidemarkException e) {
+      Set<String> requestedNames = Set.copyOf(names);
+      try {
+        admin.listLogs().stream().map(Response.LogLocation::name).filter(requestedNames::contains)
+            .forEach(createdNames::add);
+      } catch (TidemarkException listFailure) {
+        e.addSuppressed(listFailure);
       }
-      admin.createLog(name, context.options.logSettings());
-      createdNames.add(name);
-    } finally {
-      lock.readLock().unlock();
+      throw e;
     }
   }
 
