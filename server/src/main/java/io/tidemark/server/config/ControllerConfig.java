@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param maxMovesPerNode how many replicas one node copies at once
  * @param rebalanceDelay how long the nodes must be unchanged before replicas move to even the load; if absent, never
  * @param leaderBalanceInterval how often leaders are spread by their traffic; if absent, never
+ * @param catalogSnapshotRecords the fewest records of the metadata log between two of its snapshots
  */
 public record ControllerConfig(Duration repairDelay, Duration rackRepairDelay, int maxMoves, int maxMovesPerNode,
-    Optional<Duration> rebalanceDelay, Optional<Duration> leaderBalanceInterval) {}
+    Optional<Duration> rebalanceDelay, Optional<Duration> leaderBalanceInterval, int catalogSnapshotRecords) {}

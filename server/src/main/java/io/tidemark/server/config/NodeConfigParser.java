@@ -123,7 +123,8 @@ final class NodeConfigParser {
         parseValue(NodeSetting.MAX_MOVES, text -> parseInteger(text, MAX_MOVE_COUNT)),
         parseValue(NodeSetting.MAX_MOVES_PER_NODE, text -> parseInteger(text, MAX_MOVE_COUNT)),
         parseValue(NodeSetting.REBALANCE_DELAY, NodeConfigParser::parseOptionalDuration),
-        parseValue(NodeSetting.LEADER_BALANCE_INTERVAL, NodeConfigParser::parseOptionalDuration));
+        parseValue(NodeSetting.LEADER_BALANCE_INTERVAL, NodeConfigParser::parseOptionalDuration),
+        parseValue(NodeSetting.CATALOG_SNAPSHOT_RECORDS, text -> parseInteger(text, Integer.MAX_VALUE)));
   }
 
   private static Optional<Duration> parseOptionalDuration(String text) {

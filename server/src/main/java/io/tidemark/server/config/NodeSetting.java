@@ -41,6 +41,7 @@ public enum NodeSetting {
   MAX_MOVES_PER_NODE("2"),
   REBALANCE_DELAY("30s"),
   LEADER_BALANCE_INTERVAL("30s"),
+  CATALOG_SNAPSHOT_RECORDS("1000"),
   SHARED_FLUSH("auto"),
 
   /**

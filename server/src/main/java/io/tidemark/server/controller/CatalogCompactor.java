@@ -19,8 +19,6 @@ import org.slf4j.LoggerFactory;
 final class CatalogCompactor {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogCompactor.class);
   private static final String SNAPSHOT_KIND = "catalog";
-  /** A snapshot follows this many records, or as many as the catalog has entries: constant work per record. */
-  private static final int MIN_RECORD_COUNT = 1_000;
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final ControllerContext context;
@@ -51,8 +49,10 @@ final class CatalogCompactor {
         });
   }
 
+  /** A snapshot follows at least as many records as the catalog has entries, which is constant work per record. */
   private boolean isSnapshotDue() {
-    return context.catalog.getNextOffset() - snapshotOffset >= Math.max(MIN_RECORD_COUNT,
+    return context.catalog.getNextOffset() - snapshotOffset >= Math.max(
+        context.config.controller().catalogSnapshotRecords(),
         context.catalog.getEntryCount());
   }
 

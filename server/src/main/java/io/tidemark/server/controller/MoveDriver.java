@@ -1,6 +1,7 @@
 package io.tidemark.server.controller;
 
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.placement.PlacedNode;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -12,7 +13,9 @@ import io.tidemark.protocol.model.MoveReason;
 import io.tidemark.server.metadata.CatalogRecord;
 import io.tidemark.server.metadata.LogEntry;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +47,7 @@ final class MoveDriver {
   private final LogEntry.Move move;
   private final long startNanos;
   private final ProgressMeter copyMeter;
+  private final Map<Integer, Long> downNanosByLearnerId = new HashMap<>();
   private boolean hasRoom;
   private boolean stopped;
   private long pollIntervalNanos = MIN_POLL_INTERVAL_NANOS;
@@ -163,8 +167,12 @@ final class MoveDriver {
   }
 
   private boolean isLost(int nodeId) {
-    return context.layout.getNode(nodeId).getNode().isVacating() || context.catalog.findNode(nodeId).filter(
-        node -> !node.isUp() && context.eventLoop.getTimeMillis() - node.downSinceMillis() > LEARNER_TIMEOUT.toMillis())
-        .isPresent();
+    PlacedNode node = context.layout.getNode(nodeId).getNode();
+    long now = context.eventLoop.getNanoTime();
+    if (node.up()) {
+      downNanosByLearnerId.remove(nodeId);
+    }
+    return node.isVacating()
+        || !node.up() && now - downNanosByLearnerId.computeIfAbsent(nodeId, _ -> now) > LEARNER_TIMEOUT.toNanos();
   }
 }

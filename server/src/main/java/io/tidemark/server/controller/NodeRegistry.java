@@ -48,7 +48,9 @@ final class NodeRegistry {
   private final Map<Integer, Probe> probes = new HashMap<>();
   /** The nodes that are down or leaving, which are the only ones that a tick looks at. */
   private final Set<Integer> irregularNodeIds = new TreeSet<>();
-  private Map<Integer, Long> failureMillisByNodeId = Map.of();
+  /** Never later than this node's clock, so that a controller whose clock was ahead does not postpone a repair. */
+  private final Map<Integer, Long> downSinceMillisByNodeId = new HashMap<>();
+  private final Map<Integer, Long> failureMillisByNodeId = new HashMap<>();
   private long smallestCapacityBytes = Long.MAX_VALUE;
   private Runnable onChanged = () -> {};
 
@@ -89,7 +91,8 @@ final class NodeRegistry {
     }
     NodeEntry known = entries.get(node.nodeId());
     if (known != null && known.state() == NodeState.REMOVED) {
-      throw new IllegalArgumentException("node " + node.nodeId() + " was decommissioned; choose an unused node-id");
+      // The node learns of its removal from the catalog.
+      return CompletableFuture.completedFuture(null);
     }
     CompletableFuture<Optional<Response.NodeDescription>> previous = known == null
         || known.node().address().equals(node.address())
@@ -134,11 +137,13 @@ final class NodeRegistry {
   /** Lets nodes fail whose delay has passed, and removes those that have finished leaving. */
   void onTick() {
     long nowMillis = context.eventLoop.getTimeMillis();
-    failureMillisByNodeId = irregularNodeIds.isEmpty()
-        ? Map.of()
-        : failurePolicy.computeFailureTimes(entries.values().stream().filter(node -> node.state() != NodeState.REMOVED)
-            .map(node -> new FailurePolicy.Liveness(node.getNodeId(), node.node().rack(), node.downSinceMillis()))
-            .toList(), nowMillis);
+    if (!downSinceMillisByNodeId.isEmpty()) {
+      downSinceMillisByNodeId.replaceAll((_, millis) -> Math.min(millis, nowMillis));
+      failureMillisByNodeId.putAll(failurePolicy.computeFailureTimes(entries.values().stream()
+          .filter(node -> node.state() != NodeState.REMOVED).map(node -> new FailurePolicy.Liveness(node.getNodeId(),
+              node.node().rack(), downSinceMillisByNodeId.getOrDefault(node.getNodeId(), 0L)))
+          .toList(), nowMillis));
+    }
     for (int nodeId : List.copyOf(irregularNodeIds)) {
       NodeEntry entry = Objects.requireNonNull(entries.get(nodeId));
       NodeLoad load = context.layout.getNode(nodeId);
@@ -193,6 +198,12 @@ final class NodeRegistry {
     int nodeId = entry.getNodeId();
     entries.put(nodeId, entry);
     irregularNodeIds.remove(nodeId);
+    if (entry.isUp() || entry.state() == NodeState.REMOVED) {
+      downSinceMillisByNodeId.remove(nodeId);
+      failureMillisByNodeId.remove(nodeId);
+    } else {
+      downSinceMillisByNodeId.putIfAbsent(nodeId, entry.downSinceMillis());
+    }
     if (entry.state() == NodeState.REMOVED) {
       context.layout.removeNode(nodeId);
       probes.remove(nodeId);
@@ -221,8 +232,7 @@ final class NodeRegistry {
       return PlacedNode.Role.LEAVING;
     }
     long failureMillis = getFailureMillis(entry.getNodeId());
-    if (!entry.isUp() && failureMillis > entry.downSinceMillis()
-        && context.eventLoop.getTimeMillis() >= failureMillis) {
+    if (failureMillis != 0 && context.eventLoop.getTimeMillis() >= failureMillis) {
       return PlacedNode.Role.FAILED;
     }
     return entry.state() == NodeState.DRAINED ? PlacedNode.Role.DRAINED : PlacedNode.Role.SERVING;

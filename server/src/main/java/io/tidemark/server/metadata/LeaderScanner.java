@@ -4,16 +4,12 @@ import io.netty.buffer.Unpooled;
 import io.tidemark.core.consensus.FollowerStatus;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.log.LogDescriptor;
-import io.tidemark.core.log.LogTail;
 import io.tidemark.core.replica.Replica;
-import io.tidemark.core.retention.LogExtent;
-import io.tidemark.core.retention.RetentionExplainer;
 import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
-import io.tidemark.server.retention.AppendRateMeter;
 import io.tidemark.server.shard.Shard;
 import io.tidemark.transport.EventLoop;
 import java.util.ArrayList;
@@ -32,9 +28,9 @@ final class LeaderScanner {
 
   private static final class LedLog {
     final long term;
-    final AppendRateMeter rateMeter = new AppendRateMeter();
     long sampledIndex;
-    long sampledRate;
+    /** Whether the next scan must look at the log even if it has applied nothing, because its rate is falling. */
+    boolean hasRate;
     Response.@Nullable Usage reported;
     int handoverCount;
 
@@ -81,24 +77,21 @@ final class LeaderScanner {
       }
       successorIds.ifPresent(nodeIds -> handOver(logId, logReplica, leader, log, nodeIds));
       if (logId != LogDescriptor.METADATA_LOG_ID) {
-        sampleUsage(replica, log).ifPresent(usage -> reports.add(new ControllerRequest.LogReport(logId, term, usage)));
+        sampleUsage(logReplica, replica.getRaft().getWatermarks().getVisible().getIndex(), log)
+            .ifPresent(usage -> reports.add(new ControllerRequest.LogReport(logId, term, usage)));
       }
     });
     return reports;
   }
 
-  private Optional<Response.Usage> sampleUsage(Replica replica, LedLog log) {
-    LogTail visible = replica.getRaft().getWatermarks().getVisible().tail();
-    if (log.reported != null && visible.getIndex() == log.sampledIndex && log.sampledRate == 0) {
+  /** The rate is the replica's own, which it has measured as a follower too, so a new leader does not report 0. */
+  private static Optional<Response.Usage> sampleUsage(LogReplica replica, long appliedIndex, LedLog log) {
+    if (log.reported != null && appliedIndex == log.sampledIndex && !log.hasRate) {
       return Optional.empty();
     }
-    log.rateMeter.addSample(shard.eventLoop().getNanoTime(), visible.bytePosition());
-    // The first sample after a pause gives no rate, so the log is sampled once more.
-    log.sampledRate = Math.max(log.rateMeter.getBytesPerSecond(), visible.getIndex() == log.sampledIndex ? 0 : 1);
-    log.sampledIndex = visible.getIndex();
-    Response.Usage usage = new RetentionExplainer(replica.getRetention(),
-        new LogExtent(replica.getRaft().getSegments(), visible), shard.eventLoop().getTimeMillis(),
-        log.rateMeter.getBytesPerSecond()).describeUsage();
+    Response.Usage usage = replica.describeUsage();
+    log.hasRate = usage.appendBytesPerSecond() > 0 || appliedIndex != log.sampledIndex;
+    log.sampledIndex = appliedIndex;
     if (log.reported != null && !differsNoticeably(log.reported, usage)) {
       return Optional.empty();
     }

@@ -30,6 +30,10 @@ record LeaderSampler(long logId, RaftReplica raft, ReplicaService retention, Pee
         ((Response.ConsumerList) runQuery(new Query.ListConsumers())).consumers()));
   }
 
+  Response.Usage describeUsage() {
+    return (Response.Usage) runQuery(new Query.GetUsage());
+  }
+
   /** Only for queries that are answered from memory. */
   private Response runQuery(Query query) {
     CompletableFuture<Response> answer = new CompletableFuture<>();

@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -99,6 +100,11 @@ public final class LogReplica {
   public ReplicaSample takeSample() {
     return new ReplicaSample(descriptor.name(), getStatus(),
         Optional.ofNullable(run).flatMap(current -> current.getSampler().takeSample()));
+  }
+
+  /** Returns the running replica's use of its budget, without a barrier. Only for use on its event loop. */
+  public Response.Usage describeUsage() {
+    return Objects.requireNonNull(run).getSampler().describeUsage();
   }
 
   public void submitBatch(Proposal.Batch batch) {

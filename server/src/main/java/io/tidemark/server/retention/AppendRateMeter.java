@@ -5,7 +5,7 @@ import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 
 /** Measures how fast a replica's applied log has grown in the last few seconds. */
-public final class AppendRateMeter {
+final class AppendRateMeter {
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -13,7 +13,7 @@ public final class AppendRateMeter {
 
   private final Deque<Sample> samples = new ArrayDeque<>();
 
-  public void addSample(long nanoTime, long bytePosition) {
+  void addSample(long nanoTime, long bytePosition) {
     if (samples.isEmpty() || nanoTime - samples.getLast().nanoTime() >= SAMPLE_INTERVAL_NANOS) {
       samples.add(new Sample(nanoTime, bytePosition));
       // An idle log takes no samples, so their number does not bound their age.
@@ -28,7 +28,7 @@ public final class AppendRateMeter {
     samples.clear();
   }
 
-  public long getBytesPerSecond() {
+  long getBytesPerSecond() {
     if (samples.size() < 2) {
       return 0;
     }

@@ -11,6 +11,8 @@ import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.NodeState;
+import io.tidemark.protocol.model.NodeSummary;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.simulation.cluster.SimulatedClient;
@@ -34,6 +36,10 @@ import java.util.function.BooleanSupplier;
 final class RecoveryCheck {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  /** Longer than the controller waits for room on a node before it cancels a move. */
+  private static final Duration SETTLING_TIMEOUT = Duration.ofMinutes(3);
+  /** Spans the time for which a request of the workload may still be on its way to the controller. */
+  private static final int QUIET_POLL_COUNT = 12;
 
   private final SimulatedCluster cluster;
   private final CommittedLog committed;
@@ -57,6 +63,53 @@ final class RecoveryCheck {
       awaitSuccess("an append with a healthy majority", appendRecord(), ErrorCode.DISK_FULL);
       awaitSuccess("a query with a healthy majority", client.queryLog(log, new Query.GetOffsets()));
     }
+  }
+
+  /**
+   * Every node is listed as up again, every move ends, and every decommissioning ends or is reported as blocked.
+   * The operator undrains the nodes.
+   */
+  void checkControllerSettles() {
+    cluster.getClients().stream().filter(other -> other != client).forEach(other -> other.getAsyncClient().close());
+    long deadlineNanos = cluster.getScheduler().getNowNanos() + SETTLING_TIMEOUT.toNanos();
+    for (int quietCount = 0; quietCount < QUIET_POLL_COUNT; cluster.runFor(RETRY_DELAY)) {
+      var moves = (Response.MoveList) callAnyNode(new NodeRequest.ListMoves());
+      var nodes = (Response.NodeList) callAnyNode(new NodeRequest.ListNodes());
+      List<NodeSummary> unsettled = nodes.nodes().stream().filter(node -> node.state() == NodeState.DECOMMISSIONING
+          || node.state() == NodeState.DRAINED || node.state() == NodeState.ACTIVE && !node.isUp()).toList();
+      for (NodeSummary node : unsettled) {
+        // The other nodes that a decommissioning counted on may have begun to leave since.
+        if (node.state() == NodeState.DRAINED || node.isUp() && !moves.blockedBy().isEmpty()
+            && unsettled.stream().allMatch(other -> other.isUp() && other.state() == NodeState.DECOMMISSIONING)) {
+          client.getAsyncClient().callAnyNode(
+              new NodeRequest.SetNodeState(node.node().nodeId(), NodeState.ACTIVE, "operator"), TIMEOUT);
+        }
+      }
+      boolean isQuiet = moves.moves().isEmpty() && moves.pendingCount() == 0 && unsettled.isEmpty()
+          && nodes.nodes().size() == cluster.getNodes().size();
+      quietCount = isQuiet ? quietCount + 1 : 0;
+      if (cluster.getScheduler().getNowNanos() > deadlineNanos) {
+        throw new InvariantViolation("Progress", "the controller does not settle: " + moves + ", " + unsettled + " of "
+            + nodes.nodes().size() + " nodes" + cluster.describeReplicas(), null);
+      }
+      nodes.nodes().stream().filter(node -> node.state() == NodeState.REMOVED).forEach(this::checkHoldsNoLog);
+    }
+  }
+
+  private void checkHoldsNoLog(NodeSummary removed) {
+    int nodeId = removed.node().nodeId();
+    for (CommittedLog other : cluster.getCommittedLogs()) {
+      if (other.hasMembership() && !other.isDeleted() && other.getMembership().listMembers().contains(nodeId)) {
+        throw new InvariantViolation("RemovedNodeHoldsNoLog",
+            "node " + nodeId + " is removed, but log " + other.getLogId() + " has " + other.getMembership(), null);
+      }
+    }
+  }
+
+  private Response callAnyNode(NodeRequest request) {
+    CompletableFuture<Response> call = client.getAsyncClient().callAnyNode(request, TIMEOUT);
+    awaitSuccess("the request " + request, call);
+    return call.join();
   }
 
   void checkRecovery() {

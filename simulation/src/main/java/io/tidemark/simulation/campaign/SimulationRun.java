@@ -21,13 +21,19 @@ public final class SimulationRun {
   /** A cluster with more than five nodes moves its replicas. */
   private static final List<Integer> NODE_COUNTS = List.of(3, 3, 3, 5, 5, 5, 6, 7, 8, 9);
 
+  /** In a managed run, nodes join and leave, and the controller's delays are shorter than the faults. */
+  private static final double MANAGED_PROBABILITY = 0.1;
+
   private SimulationRun() {}
 
   /** Runs a seed. Unless {@code traceOutput} is null, it gets a line for every frame, fault and log message. */
   public static RunResult runSeed(long seed, @Nullable Consumer<String> traceOutput) {
     SeededRandom random = new SeededRandom(seed);
     FaultParameters faultParameters = FaultParameters.draw(random);
-    SimulatedCluster cluster = drawCluster(faultParameters, random).trace(traceOutput).start();
+    ClusterBuilder builder = drawCluster(faultParameters, random);
+    boolean isManaged = random.drawChance(MANAGED_PROBABILITY);
+    SimulatedCluster cluster =
+        (isManaged ? drawControllerSettings(builder, random) : builder).trace(traceOutput).start();
     Throwable failure = null;
     long committedRecordCount = 0;
     try {
@@ -38,12 +44,16 @@ public final class SimulationRun {
       cluster.getCoverage().clear();
       cluster.getNetwork().setConditions(drawMessageFaults(cluster.getNetwork().getConditions(), random));
       Workload workload = new Workload(cluster, log, parameters, random.createChild());
+      if (isManaged) {
+        workload.startNodeOperator();
+      }
       FaultGenerator faults = new FaultGenerator(cluster, log.logId(), faultParameters, random.createChild());
       cluster.runFor(
-          Duration.ofNanos(random.drawChance(0.03) ? random.drawNanos(6000, 20_000) : random.drawNanos(1000, 5000)));
+          Duration.ofNanos(random.drawChance(isManaged ? 0.3 : 0.03) ? random.drawNanos(6000, 20_000)
+              : random.drawNanos(1000, 5000)));
       workload.stop();
       RecoveryCheck recovery = new RecoveryCheck(cluster, log);
-      if (cluster.getNodes().size() == log.replicas().size() && random.drawChance(0.4)) {
+      if (!isManaged && cluster.getNodes().size() == log.replicas().size() && random.drawChance(0.4)) {
         List<SimulatedNode> majority = random.drawElements(cluster.getNodes(), cluster.getNodes().size() / 2 + 1);
         faults.healNodes(majority);
         if (majority.stream().noneMatch(faults::isCorrupted)) {
@@ -51,6 +61,9 @@ public final class SimulationRun {
         }
       }
       faults.healNodes(cluster.getNodes());
+      if (isManaged) {
+        recovery.checkControllerSettles();
+      }
       recovery.checkRecovery();
       committedRecordCount = cluster.getCommittedLog(log.logId()).getCommitOffset();
       cluster.stopAndCheckLeaks();
@@ -81,6 +94,13 @@ public final class SimulationRun {
         .maxDiskLatency(Duration.ofNanos(random.drawNanos(0.1, 20 * latencyScale)))
         .maxTaskDelay(Duration.ofNanos(random.drawNanos(0.002, 0.3)))
         .maxClockDriftPartsPerMillion(random.drawElement(List.of(100, 100_000)));
+  }
+
+  private static ClusterBuilder drawControllerSettings(ClusterBuilder builder, SeededRandom random) {
+    return builder.nodeCount(random.nextInt(5, 9)).nodeSetting("repair-delay", random.drawElement(List.of("1ms", "1s")))
+        .nodeSetting("rack-repair-delay", "2s").nodeSetting("rebalance-delay", "500ms")
+        .nodeSetting("leader-balance-interval", "500ms").nodeSetting("catalog-snapshot-records", "1")
+        .nodeSetting("max-moves", random.drawElement(List.of("1", "64")));
   }
 
   private static NetworkConditions drawMessageFaults(NetworkConditions base, SeededRandom random) {

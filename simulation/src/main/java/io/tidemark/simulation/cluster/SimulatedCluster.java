@@ -35,6 +35,8 @@ import java.util.stream.IntStream;
 public final class SimulatedCluster {
   private static final int FIRST_CLIENT_HOST_ID = 101;
   private static final int RACK_COUNT = 3;
+  private static final Map<String, String> COMMON_SETTINGS =
+      Map.of("cluster-id", "simulation", "data-directory", "/data", "insecure", "true");
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
   private final World world;
@@ -50,7 +52,7 @@ public final class SimulatedCluster {
             new InvariantChecker(scheduler, nodes, coverage), coverage);
     world.network().addObserver(world.checker()::recordFrame);
     Map<String, String> settings = new TreeMap<>(parameters.nodeSettings);
-    settings.putAll(Map.of("cluster-id", "simulation", "data-directory", "/data", "insecure", "true"));
+    settings.putAll(COMMON_SETTINGS);
     settings.put("nodes", IntStream.rangeClosed(1, parameters.nodeCount)
         .mapToObj(id -> id + "@rack-" + id % RACK_COUNT + "@node-" + id + ":7400").collect(Collectors.joining(",")));
     for (int nodeId = 1; nodeId <= parameters.nodeCount; nodeId++) {
@@ -64,6 +66,23 @@ public final class SimulatedCluster {
 
   public static ClusterBuilder builder() {
     return new ClusterBuilder();
+  }
+
+  /** Starts a node that is not a founder and joins through two seeds. The racks take turns. */
+  public SimulatedNode addNode() {
+    int nodeId = nodes.size() + 1;
+    return addNode(Map.of("rack", "rack-" + nodeId % RACK_COUNT, "address", "node-" + nodeId + ":7400"));
+  }
+
+  /** Like {@link #addNode()}; {@code ownSettings} give its rack and address. */
+  public SimulatedNode addNode(Map<String, String> ownSettings) {
+    Map<String, String> settings = new TreeMap<>(world.parameters().nodeSettings);
+    settings.putAll(COMMON_SETTINGS);
+    settings.putAll(Map.of("node-id", Integer.toString(nodes.size() + 1), "seeds", "node-1:7400,node-2:7400"));
+    settings.putAll(ownSettings);
+    nodes.add(new SimulatedNode(world, NodeConfig.parse(settings)));
+    nodes.getLast().start();
+    return nodes.getLast();
   }
 
   public List<SimulatedNode> getNodes() {

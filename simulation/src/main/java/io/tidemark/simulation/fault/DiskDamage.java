@@ -71,6 +71,10 @@ final class DiskDamage {
 
   void rollBackDisk(SimulatedNode node) {
     rejoiningNodeIds.add(node.getNodeId());
+    if (!images.containsKey(node.getNodeId())) {
+      // The node has joined since the faults began.
+      copyDisk(node);
+    }
     node.restoreDisk(random.drawElement(Objects.requireNonNull(images.get(node.getNodeId()))));
   }
 

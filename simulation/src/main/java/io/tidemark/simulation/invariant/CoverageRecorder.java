@@ -3,6 +3,7 @@ package io.tidemark.simulation.invariant;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
@@ -10,8 +11,11 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.MoveReason;
+import io.tidemark.protocol.model.NodeState;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.server.metadata.CatalogRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +29,7 @@ final class CoverageRecorder extends Invariant {
       ErrorCode.DISK_FULL, RarePath.DISK_FULL);
 
   private final Coverage coverage;
+  private long metadataOffset;
 
   CoverageRecorder(Coverage coverage) {
     this.coverage = coverage;
@@ -42,6 +47,11 @@ final class CoverageRecorder extends Invariant {
 
   @Override
   void onEntryCommitted(CommittedLog log, Entry entry) {
+    if (log.getLogId() == LogDescriptor.METADATA_LOG_ID && entry.header().type() == EntryType.DATA) {
+      log.listRecords().stream().filter(stored -> stored.offset() >= metadataOffset)
+          .forEach(stored -> recordCatalogRecord(CatalogRecord.CODEC.decode(stored.value())));
+      metadataOffset = log.getCommitOffset();
+    }
     if (entry.header().type() == EntryType.MEMBERSHIP) {
       Membership previous = log.getMembershipAt(entry.getIndex() - 1);
       Membership next = log.getMembershipAt(entry.getIndex());
@@ -72,10 +82,22 @@ final class CoverageRecorder extends Invariant {
           RarePath.SNAPSHOT_STORED);
       case Failure failure -> Optional.ofNullable(PATHS_BY_CODE.get(failure.code())).ifPresent(coverage::recordEvent);
       default -> {
+        recordIf(request.message() instanceof LogRequest.ReadSnapshotChunk
+            && log.getLogId() == LogDescriptor.METADATA_LOG_ID, RarePath.CATALOG_RESTORED);
         recordIf(request.message() instanceof LogRequest.FetchEntries, RarePath.ENTRIES_REPAIRED);
         recordIf(request.message() instanceof LogRequest.FetchCheckpoint, RarePath.CHECKPOINT_REPAIRED);
         recordIf(request.message() instanceof LogRequest.ReadBlobChunk, RarePath.BLOB_COPIED_FROM_PEER);
       }
+    }
+  }
+
+  private void recordCatalogRecord(CatalogRecord record) {
+    if (record instanceof CatalogRecord.MoveStarted move) {
+      recordIf(move.reason() == MoveReason.REPAIR, RarePath.REPAIR_STARTED);
+      recordIf(move.reason() == MoveReason.REBALANCE, RarePath.REBALANCING_STARTED);
+      recordIf(move.reason() == MoveReason.CANCELLATION, RarePath.MOVE_CANCELLED);
+    } else if (record instanceof CatalogRecord.NodeChanged change) {
+      recordIf(change.entry().state() == NodeState.REMOVED, RarePath.NODE_REMOVED);
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 
 /** Producers, readers, consumers and an operator on one log. */
 public final class Workload {
+  private final WorkloadContext context;
   private boolean stopped;
 
   /** Starts the users, on two new clients and on those that the cluster has. */
@@ -23,7 +24,7 @@ public final class Workload {
           .batchBytes(random.drawElement(List.of(1, 2048, 512 << 10))).batchesInFlight(random.nextInt(1, 9))
           .readWindowBytes(random.drawElement(List.of(1024, 16 << 10, 8 << 20))));
     }
-    WorkloadContext context = new WorkloadContext(cluster, log, parameters, random, () -> stopped,
+    context = new WorkloadContext(cluster, log, parameters, random, () -> stopped,
         random.drawChance(0.25) ? random.drawNanos(700, 4000) : 0);
     List<Actor> actors = new ArrayList<>(List.of(new Operator(context)));
     IntStream.range(0, parameters.producerCount()).forEach(_ -> actors.add(new Producer(context)));
@@ -36,6 +37,12 @@ public final class Workload {
       actors.add(new Mover(context));
     }
     actors.forEach(actor -> actor.scheduleStep(actor::start));
+  }
+
+  /** Starts an operator who adds, drains and decommissions nodes. */
+  public void startNodeOperator() {
+    Actor operator = new NodeOperator(context);
+    operator.scheduleStep(operator::start);
   }
 
   /** Lets no user take another step. Requests that are under way continue. */

@@ -1,0 +1,227 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.MoveInfo;
+import io.tidemark.protocol.model.NodeState;
+import io.tidemark.protocol.model.NodeSummary;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The controller under scripted faults. The simulator checks the invariants of every log at every step. */
+class ControllerTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final long METADATA_LOG_ID = LogDescriptor.METADATA_LOG_ID;
+  private static final Map<String, String> SETTINGS = Map.of("max-bytes", "32MiB");
+
+  @SuppressWarnings("NullAway.Init") // Each test starts its own.
+  private SimulatedCluster cluster;
+
+  @Test
+  void replacesNodeOnlyAfterItHasStayedDownForTheDelay() {
+    startCluster(9, Map.of("repair-delay", "8s"));
+    Response.LogLocation log = cluster.createLog("orders", SETTINGS);
+    appendBytes(log, 100_000);
+    SimulatedNode node = cluster.awaitLeader(log.logId());
+    node.kill();
+    cluster.runFor(Duration.ofSeconds(7));
+    assertThat(getSummary(node).isUp()).isFalse();
+    node.start();
+    cluster.runFor(Duration.ofSeconds(7));
+    assertThat(getSummary(node).isUp()).isTrue();
+    assertThat(cluster.getCommittedLog(log.logId()).getMembership().index()).isZero();
+
+    node.losePower();
+    waitUntil("the node has no replica", () -> getSummary(node).replicaCount() == 0);
+    cluster.awaitConvergence(log.logId());
+    assertThat(cluster.getMembers(log.logId())).hasSize(5).doesNotContain(node);
+    assertThat(cluster.getMembers(METADATA_LOG_ID)).hasSize(5).doesNotContain(node);
+
+    node.start();
+    cluster.runUntil("the removal of the old replica", () -> !node.storesReplica(log.logId()), TIMEOUT);
+  }
+
+  @Test
+  void copiesNothingDuringOutageOfRackUntilTheLongerDelay() {
+    startCluster(9, Map.of("repair-delay", "2s", "rack-repair-delay", "15s"));
+    List<Response.LogLocation> logs = createLogs(4);
+    cluster.getNodes().stream().filter(node -> node.getNodeId() % 3 == 1).forEach(SimulatedNode::losePower);
+    cluster.runFor(Duration.ofSeconds(14));
+    assertThat(cluster.getCommittedLogs()).allMatch(log -> log.getMembership().index() == 0);
+    logs.forEach(log -> appendBytes(log, 1));
+
+    // With three racks, each log must keep one voter in the lost rack.
+    waitUntil("the rest is blocked", () -> !listMoves().blockedBy().isEmpty());
+    assertThat(cluster.getCommittedLogs())
+        .allSatisfy(log -> assertThat(log.getMembership().voters()).filteredOn(id -> id % 3 == 1).hasSize(1));
+  }
+
+  @Test
+  void throttledMovesShowProgressAndOutliveTheirController() {
+    startCluster(5, Map.of("max-moves-per-node", "1"));
+    List<Response.LogLocation> logs = createLogs(3);
+    logs.forEach(log -> appendBytes(log, 1 << 20));
+    SimulatedNode added = cluster.addNode(Map.of("rack", "rack-2", "address", "node-6:7400"));
+    waitUntil("the node has joined", () -> listNodes().nodes().size() == 6);
+    added.stallDisk();
+    callAnyNode(new NodeRequest.SetNodeState(5, NodeState.DECOMMISSIONING, "operator"));
+    cluster.runFor(Duration.ofSeconds(2));
+    Response.MoveList stalled = listMoves();
+    assertThat(stalled.moves()).hasSize(1);
+    assertThat(stalled.pendingCount()).isEqualTo(3);
+    assertThat(stalled.remainingBytes()).isGreaterThan(5 << 19);
+    assertThat(stalled.remainingMillis()).isEmpty();
+
+    SimulatedNode controller = cluster.awaitLeader(METADATA_LOG_ID);
+    controller.kill();
+    assertThat(listMoves().moves()).extracting(MoveInfo::logId).containsExactly(stalled.moves().getFirst().logId());
+    added.resumeDisk();
+    List<Response.MoveList> progress = new ArrayList<>();
+    waitUntil("the node is removed",
+        () -> progress.add(listMoves()) && getSummary(cluster.getNode(5)).state() == NodeState.REMOVED);
+    assertThat(progress).allMatch(list -> list.moves().size() <= 1)
+        .anyMatch(list -> list.pendingCount() > 0 && list.remainingMillis().isPresent());
+    assertThat(cluster.getCommittedLogs())
+        .allMatch(log -> log.getMembership().voters().equals(List.of(1, 2, 3, 4, 6)));
+  }
+
+  @Test
+  void moveToNodeThatDiesIsPlannedAgainElsewhere() {
+    startCluster(5, Map.of());
+    Response.LogLocation log = cluster.createLog("orders", SETTINGS);
+    SimulatedNode dying = cluster.addNode(Map.of("rack", "rack-2", "address", "node-6:7400"));
+    waitUntil("the node has joined", () -> listNodes().nodes().size() == 6);
+    dying.stallDisk();
+    callAnyNode(new NodeRequest.SetNodeState(5, NodeState.DECOMMISSIONING, "operator"));
+    waitUntil("the copy has begun", () -> cluster.getCommittedLog(log.logId()).getMembership().isChanging());
+    dying.losePower();
+    cluster.addNode(Map.of("rack", "rack-2", "address", "node-7:7400"));
+
+    waitUntil("the node is removed", () -> getSummary(cluster.getNode(5)).state() == NodeState.REMOVED);
+    assertThat(cluster.getCommittedLog(log.logId()).getMembership().listMembers()).containsExactly(1, 2, 3, 4, 7);
+  }
+
+  @Test
+  void logOnJoinedNodesOutlivesControllerAndRestartOfEveryReplica() {
+    startCluster(5, Map.of());
+    List<SimulatedNode> joined = IntStream.range(0, 5).mapToObj(_ -> cluster.addNode()).toList();
+    waitUntil("the nodes have joined", () -> listNodes().nodes().size() == 10);
+    Response.LogLocation log = cluster.createLog("orders", Map.of("snapshot-policy", "position"));
+    assertThat(cluster.getMembers(log.logId())).isEqualTo(joined);
+    cluster.runFor(Duration.ofMillis(200));
+
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNode(1).start();
+    joined.forEach(SimulatedNode::start);
+
+    SimulatedClient client = cluster.createClient(ClientOptions.builder());
+    Response.LogLocation resolved = cluster.awaitResult(client.getAsyncClient().resolveLog("orders", TIMEOUT));
+    CheckedSession session = cluster.awaitResult(client.openSession(resolved, ""));
+    assertThat(cluster.awaitResult(session.append("first"))).isZero();
+    assertThat(cluster.awaitResult(client.readRecords(resolved, new SubscriptionSpec(0, false, false, 0, "", TIMEOUT))))
+        .hasSize(1);
+    assertThat(cluster.awaitResult(client.commitCommand(resolved, new Command.Trim(Long.MAX_VALUE))))
+        .isInstanceOfSatisfying(Response.Trimmed.class, trimmed -> assertThat(trimmed.floorOffset()).isEqualTo(1));
+    assertThat(cluster.findLeader(METADATA_LOG_ID)).isEmpty();
+  }
+
+  @Test
+  void nodeThatMissedEveryMoveOfMetadataLogFindsItAndClientFollowsItsLog() {
+    startCluster(5, Map.of("catalog-snapshot-records", "1"));
+    Response.LogLocation log = cluster.createLog("orders", SETTINGS);
+    CheckedSession session = cluster.awaitResult(cluster.getClient().openSession(log, ""));
+    List<Integer> newVoters = IntStream.range(0, 5).mapToObj(_ -> cluster.addNode().getNodeId()).toList();
+    SimulatedNode absent = cluster.addNode();
+    waitUntil("the nodes have joined", () -> listNodes().nodes().size() == 11);
+    cluster.runFor(Duration.ofSeconds(1));
+    absent.kill();
+    long missedOffset = cluster.getCommittedLog(METADATA_LOG_ID).getCommitOffset();
+    for (long logId : List.of(METADATA_LOG_ID, log.logId())) {
+      callAnyNode(new NodeRequest.ChangeReplicas(logId, newVoters, List.of(), List.of(), "operator"));
+    }
+    cluster.awaitMoves(cluster.getClient());
+    waitUntil("the metadata log is cut", () -> {
+      callAnyNode(new NodeRequest.SetNodeState(1, NodeState.DRAINED, "operator"));
+      return cluster.getCommittedLog(METADATA_LOG_ID).getRetention().floorOffset() > missedOffset;
+    });
+    assertThat(cluster.awaitResult(session.append("after the move"))).isZero();
+
+    IntStream.rangeClosed(1, 5).forEach(nodeId -> cluster.getNode(nodeId).losePower());
+    absent.start();
+    cluster.runUntil("the catalog of the absent node",
+        () -> absent.getCatalogOffset() == cluster.getCommittedLog(METADATA_LOG_ID).getCommitOffset(), TIMEOUT);
+  }
+
+  @Test
+  void busyLogsEndUpWithDifferentLeadersAndDrainedNodeWithNone() {
+    startCluster(5, Map.of("leader-balance-interval", "1s"));
+    List<Response.LogLocation> logs = createLogs(4);
+    for (Response.LogLocation log : logs) {
+      cluster.awaitResult(cluster.getClient().getAsyncClient().callLeader(log,
+          new LogRequest.TransferLeadership(log.logId(), 2), TIMEOUT));
+    }
+    callAnyNode(new NodeRequest.SetNodeState(1, NodeState.DRAINED, "operator"));
+    waitUntil("each log has a leader of its own", () -> {
+      logs.forEach(log -> appendBytes(log, 20_000));
+      return logs.stream().map(log -> cluster.awaitLeader(log.logId()).getNodeId()).collect(Collectors.toSet())
+          .equals(Set.of(2, 3, 4, 5));
+    });
+    assertThat(cluster.awaitLeader(METADATA_LOG_ID).getNodeId()).isNotEqualTo(1);
+  }
+
+  private void startCluster(int nodeCount, Map<String, String> settings) {
+    ClusterBuilder builder = SimulatedCluster.builder().nodeCount(nodeCount).seed(Long.getLong("scenario.seed", 1))
+        .trace(Boolean.getBoolean("scenario.trace") ? System.out::println : null).nodeSetting("rebalance-delay", "off");
+    settings.forEach(builder::nodeSetting);
+    cluster = builder.start();
+  }
+
+  private List<Response.LogLocation> createLogs(int count) {
+    return IntStream.range(0, count).mapToObj(index -> cluster.createLog("log-" + index, SETTINGS)).toList();
+  }
+
+  private void appendBytes(Response.LogLocation log, int byteCount) {
+    CheckedSession session = cluster.awaitResult(cluster.getClient().openSession(log, ""));
+    for (int remaining = byteCount; remaining > 0; remaining -= 1 << 16) {
+      cluster.awaitResult(session.append("x".repeat(Math.min(remaining, 1 << 16))));
+    }
+  }
+
+  private Response callAnyNode(NodeRequest request) {
+    return cluster.awaitResult(cluster.getClient().getAsyncClient().callAnyNode(request, TIMEOUT));
+  }
+
+  private Response.NodeList listNodes() {
+    return (Response.NodeList) callAnyNode(new NodeRequest.ListNodes());
+  }
+
+  private Response.MoveList listMoves() {
+    return (Response.MoveList) callAnyNode(new NodeRequest.ListMoves());
+  }
+
+  private NodeSummary getSummary(SimulatedNode node) {
+    return listNodes().nodes().get(node.getNodeId() - 1);
+  }
+
+  private void waitUntil(String goal, BooleanSupplier condition) {
+    long deadlineNanos = cluster.getScheduler().getNowNanos() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(cluster.getScheduler().getNowNanos()).as("wait until " + goal).isLessThan(deadlineNanos);
+      cluster.runFor(Duration.ofMillis(50));
+    }
+  }
+}
