@@ -49,5 +49,11 @@ one reason for a move.
   joint entry. The first leader is now a parameter.
 - When a removed leader handed over to a new voter, appends stalled for 0.93 s of simulated time: the client did not know
   that node and looked up the log once per second. It now does so as soon as a replica names an unknown leader.
+- Seed 3555 of 6,000: a new log never got a leader. Three of its voters restarted before they had created its files, and
+  started as `lost`. Only the voters of the metadata log recorded at `format` that their disks had lost nothing, which
+  nobody had noticed while every node was such a voter. Every formatted node now records it.
+- Found by reading the shared write-ahead log, not by the seeds: its files keep the entries of a retired replica, under
+  the epoch with which a new replica of that log also began. Recovery stopped at the first repeated index and dropped
+  flushed entries. A replica that starts as `lost` now takes an epoch that no file holds.
 - The first 600 seeds with moves had 25 failures, all in the simulator: it kept checking the retired replica of a node
   that had been added again.

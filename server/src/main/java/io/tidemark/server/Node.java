@@ -65,6 +65,7 @@ public final class Node {
         throw new IOException("data directory " + config.dataDirectory() + " is already in use by node "
             + config.nodeId() + "; a cluster is formatted once. Start the node with 'tidemark server'");
       }
+      directory.recordFormatting();
       LogDescriptor metadataLog = MetadataLocator.describeMetadataLog(config.nodes());
       if (metadataLog.voters().contains(config.nodeId())) {
         directory.createReplica(metadataLog, HardState.FOUNDING);

@@ -134,6 +134,11 @@ public final class DataDirectory implements Closeable {
         .filter(prefix -> prefix.matches("\\d{1,18}")).map(Long::valueOf).distinct().toList();
   }
 
+  /** Records that the cluster is being formed, so that this directory has lost no replica of any later log. */
+  public void recordFormatting() throws IOException {
+    history.recordFounding(LogDescriptor.METADATA_LOG_ID);
+  }
+
   /**
    * Atomically and durably creates a replica with an empty log.
    *

@@ -29,7 +29,10 @@ final class WalReplay {
         replica = directory.recoverFiles(descriptor);
       }
     }
-    if (count < later.size()) {
+    if (replica.log().hardState().lost()) {
+      // The files of the write-ahead log may hold entries of an earlier replica of this log, under any earlier epoch.
+      wal.createUnusedEpoch(epoch).writeFile(directory);
+    } else if (count < later.size()) {
       // The rest follows a write that did not finish, and must not continue whatever the log gets in its place.
       epoch.createSuccessor().writeFile(directory);
     }

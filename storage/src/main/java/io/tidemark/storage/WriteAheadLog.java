@@ -45,6 +45,7 @@ final class WriteAheadLog implements Closeable {
   private final int[] unwrittenCountByFile = new int[FILE_COUNT];
   private final AtomicInteger segmentFlushCount = new AtomicInteger();
   private final AtomicLong nodeBytes = new AtomicLong();
+  private int highestEpochNumber;
   private long sequence = -1;
   private long remainingFileBytes;
   private volatile long loggedBytes;
@@ -68,6 +69,7 @@ final class WriteAheadLog implements Closeable {
     contents.sort(Comparator.comparingLong(WalFile.Content::sequence));
     for (WalFile.Content content : contents) {
       sequence = content.sequence();
+      content.entries().forEach(logged -> recordEpoch(logged.epoch()));
       content.entries().stream().filter(logged -> isStored.test(logged.logId()))
           .forEach(logged -> addUnwritten(logged.logId(), logged.epoch(), logged.entry()));
     }
@@ -125,6 +127,7 @@ final class WriteAheadLog implements Closeable {
     if (sizeBytes > remainingFileBytes && !startNextFile(sizeBytes)) {
       return false;
     }
+    recordEpoch(epoch);
     remainingFileBytes -= sizeBytes;
     loggedBytes = loggedBytes + sizeBytes;
     entries.forEach(entry -> addUnwritten(logId, epoch, entry.retain().retain()));
@@ -152,6 +155,11 @@ final class WriteAheadLog implements Closeable {
         : unwritten.stream().filter(logged -> logged.epoch().equals(epoch)).map(UnwrittenEntry::entry).toList();
   }
 
+  /** Returns an epoch after {@code current} and after that of every entry in the files, released ones included. */
+  synchronized WalEpoch createUnusedEpoch(WalEpoch current) {
+    return new WalEpoch(Math.max(highestEpochNumber, current.number())).createSuccessor();
+  }
+
   /** Forgets up to {@code count} of the log's oldest entries, which are durable in a segment or no longer needed. */
   synchronized void releaseEntries(long logId, int count) {
     Deque<UnwrittenEntry> unwritten = unwrittenByLogId.get(logId);
@@ -173,6 +181,10 @@ final class WriteAheadLog implements Closeable {
   public synchronized void close() throws IOException {
     List.copyOf(unwrittenByLogId.keySet()).forEach(logId -> releaseEntries(logId, Integer.MAX_VALUE));
     writer.closeFile();
+  }
+
+  private void recordEpoch(WalEpoch epoch) {
+    highestEpochNumber = Math.max(highestEpochNumber, epoch.number());
   }
 
   private boolean startNextFile(long sizeBytes) {

@@ -7,12 +7,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tidemark.core.log.HardState;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.Checksums;
+import io.tidemark.protocol.model.Membership;
 import io.tidemark.storage.fs.RealFileSystem;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,5 +92,24 @@ class DataDirectoryTest {
   private void assertRefused(String clusterId, int nodeId, String reason) {
     assertThatIOException().isThrownBy(() -> DataDirectory.open(context, root, clusterId, nodeId))
         .withMessageContaining(reason);
+  }
+
+  @Test
+  void keepsOnlyNewestTombstoneAndRefusesDescriptorsThatPrecedeIt() throws IOException {
+    LogDescriptor original = RealReplica.DESCRIPTOR;
+    Membership removal = new Membership(20, 1, 2, List.of(2), List.of(2), false, List.of());
+    try (DataDirectory directory = DataDirectory.open(context, root, "east", 1)) {
+      directory.createReplica(original, HardState.FOUNDING);
+      directory.retireReplica(original.logId(), new Membership(9, 1, 1, List.of(3), List.of(3), false, List.of()));
+      directory.retireReplica(original.logId(), removal);
+    }
+    try (DataDirectory directory = DataDirectory.open(context, root, "east", 1)) {
+      assertThat(directory.listReplicas()).isEmpty();
+      assertThat(root.resolve("logs/7.removed-20")).isEmptyDirectory();
+      assertThat(directory.isRetired(original)).isTrue();
+      assertThat(directory.isRetired(new LogDescriptor(7, "orders", removal, original.initialSettings(), 1))).isFalse();
+      directory.deleteTombstone(original.logId());
+      assertThat(root.resolve("logs")).isEmptyDirectory();
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogTail;
+import io.tidemark.protocol.model.Membership;
 import io.tidemark.storage.fs.FileSystem;
 import java.io.IOException;
 import java.util.List;
@@ -57,5 +58,17 @@ class WriteAheadLogTest {
       assertThat(other.listFiles(".wal").stream().mapToLong(other.disk::getFileSize).sum())
           .isLessThanOrEqualTo(64 << 10);
     }
+  }
+
+  @Test
+  void recoversEveryEntryOfReplicaThatWasRetiredAndAddedAgain() throws IOException {
+    fixture.appendSegments(LogTail.START, 1, ENTRY_COUNT, PAYLOAD_BYTES);
+    fixture.disk.killProcess();
+    fixture.openDirectory().retireReplica(StorageFixture.DESCRIPTOR.logId(),
+        new Membership(9, 1, 1, List.of(2, 3, 4), List.of(2, 3, 4), false, List.of()));
+    assertThat(fixture.restartProcess().hardState().lost()).isTrue();
+    fixture.appendSegments(LogTail.START, 1, 2 * ENTRY_COUNT, PAYLOAD_BYTES);
+
+    assertThat(fixture.restartHost().tail().getIndex()).isEqualTo(2 * ENTRY_COUNT);
   }
 }
