@@ -7,6 +7,7 @@ import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.Node;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.metrics.ReplicaSample;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
 import io.tidemark.simulation.invariant.CommittedLog;
@@ -137,6 +138,10 @@ public final class SimulatedNode implements NodeDisk {
   /** Returns the replica's own status; empty if the node is stopped or does not know the log. */
   public Optional<ReplicaStatus> findStatus(long logId) {
     return node == null ? Optional.empty() : node.getReplica(logId).map(LogReplica::getStatus);
+  }
+
+  public Optional<ReplicaSample> findSample(long logId) {
+    return node == null ? Optional.empty() : node.getReplica(logId).map(LogReplica::takeSample);
   }
 
   public boolean isActive(long logId) {

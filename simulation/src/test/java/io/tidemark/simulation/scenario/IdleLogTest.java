@@ -42,6 +42,22 @@ class IdleLogTest extends Scenario {
   }
 
   @Test
+  void reportsNoAppendRateAndAMissingVoterInItsMetricsWithoutWaking() {
+    producer.appendRecord();
+    nodeB.kill();
+    cluster.runFor(ofSeconds(15));
+    long messageCount = consensusMessageCount;
+
+    var view = nodeA.findSample(logId).orElseThrow().leaderView().orElseThrow();
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(view.retention().appendBytesPerSecond()).isZero();
+    assertThat(view.retention().millisUntilRefusal()).isEmpty();
+    assertThat(view.healthyVoterCount()).isEqualTo(4);
+    assertThat(consensusMessageCount).isEqualTo(messageCount);
+  }
+
+  @Test
   void replacesKilledLeaderWithoutWaitingForTimeout() {
     nodeA.kill();
 
