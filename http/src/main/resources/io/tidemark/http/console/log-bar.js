@@ -25,6 +25,7 @@ const REPLICAS_TOP = NAME_TOP + 16 * NAME_ROW_COUNT + 36;
 const ROW_HEIGHT = 26;
 const MAX_MAGNIFIED_RECORDS = 200_000;
 
+/** retention, consumers and snapshots are undefined until a majority has answered. */
 export function renderLogBar({ status, retention, consumers, snapshots, filterText, width: availableWidth }) {
   const width = Math.max(MIN_WIDTH, availableWidth);
   const height = REPLICAS_TOP + ROW_HEIGHT * status.replicas.length + 22;
@@ -108,8 +109,8 @@ function drawRecords(status, retention, { left, right, getX }, height) {
 function drawSnapshots(snapshots, { right, getX }) {
   const placeLabel = createLabelLayout(2, right);
   return createSvg('g', { id: 'snapshots' }, drawText(0, BAR_TOP - 16, 'row-title', 'Snapshots'),
-    snapshots.length === 0 && drawText(LABEL_WIDTH, BAR_TOP - 16, 'muted', 'none'),
-    snapshots.toReversed().map((snapshot) => {
+    !snapshots?.length && drawText(LABEL_WIDTH, BAR_TOP - 16, 'muted', snapshots ? 'none' : 'unknown'),
+    snapshots?.toReversed().map((snapshot) => {
       const x = getX(snapshot.offset);
       const text = `${shortenText(snapshot.kind, 20)} #${snapshot.snapshot_id}`;
       const label = placeLabel(x, text);
@@ -129,7 +130,7 @@ function getConsumerClass(consumer) {
 
 /** Every checkpoint has a tick. Close ones share a stack of dots, and the furthest behind are named. */
 function drawConsumers(consumers, filterText, { right, getX }) {
-  const selected = consumers.filter((consumer) => matchesFilter(consumer, filterText))
+  const selected = (consumers ?? []).filter((consumer) => matchesFilter(consumer, filterText))
     .sort((first, second) => first.checkpoint_offset - second.checkpoint_offset);
   const getColumnIndex = (consumer) => Math.round((right - getX(consumer.checkpoint_offset)) / COLUMN_WIDTH);
   const columns = Map.groupBy(selected, getColumnIndex);
@@ -139,7 +140,7 @@ function drawConsumers(consumers, filterText, { right, getX }) {
   const isNamed = (consumer) => selected.length <= MAX_NAMED_CONSUMERS || getColumnIndex(consumer) > 1;
   return createSvg('g', { id: 'checkpoints' },
     drawText(0, BAR_BOTTOM + 22, 'row-title', 'Checkpoints'),
-    drawText(0, BAR_BOTTOM + 38, 'muted', formatCount(selected.length, 'consumer')),
+    drawText(0, BAR_BOTTOM + 38, 'muted', consumers ? formatCount(selected.length, 'consumer') : 'unknown'),
     createSvg('g', {}, selected.filter(isNamed).slice(0, MAX_NAMED_CONSUMERS).toReversed().map((consumer) => {
       const x = getColumnX(consumer);
       const lag = consumer.state === 'evicted' ? 'evicted' : formatDuration(consumer.lag_millis);
@@ -206,7 +207,7 @@ function drawMagnifiedEnd(status, barRight, right, height) {
     drawRange(getX(status.visible_offset), originX, BAR_TOP, BAR_HEIGHT, 'releasable', 'Committed, not yet visible'),
     drawRange(originX, getX(highestDurable), BAR_TOP, BAR_HEIGHT, 'uncommitted', 'Durable on a minority'),
     drawLine(originX, BAR_TOP - 20, height - 16, 'commit-line'),
-    drawText(originX + 6, BAR_TOP - 10, 'commit-label', status.confirmed ? 'commit' : 'commit unknown'),
+    drawText(originX + 6, BAR_TOP - 10, 'commit-label', status.confirmed ? 'commit' : 'commit ?'),
     drawText(getX(status.visible_offset) - 6, BAR_TOP - 10, 'commit-label', 'visible', 'end'),
     drawText(right - 8, REPLICAS_TOP - 12, 'muted', 'durable', 'end'),
     [-span, span].map((distance) => [drawLine(getX(origin + distance), REPLICAS_TOP - 4, height - 16, 'name-line'),

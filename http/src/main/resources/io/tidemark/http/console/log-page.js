@@ -29,7 +29,7 @@ export function showLogPage(page, logName, signal) {
   const showBar = () => {
     updateChildren(summary, renderSummary(logName, status, retention.value));
     cards.bar.showResult(status, (value) => renderLogBar({
-      status: value, retention: retention.value, consumers: consumers.value ?? [], snapshots: snapshots.value ?? [],
+      status: value, retention: retention.value, consumers: consumers.value, snapshots: snapshots.value,
       filterText: filter.value, width: cards.bar.body.clientWidth,
     }));
   };
@@ -48,8 +48,11 @@ export function showLogPage(page, logName, signal) {
   });
   const consumers = pollJson('/consumers', 1000, showConsumers);
   const snapshots = pollJson('/snapshots', 2000, () => {});
+  let decisionsLogId;
   const decisions = startPolling(async () => {
-    const known = decisions.value ?? [];
+    // A log that was deleted and created again has a new chain.
+    const known = (decisionsLogId === status.value?.log_id && decisions.value) || [];
+    decisionsLogId = status.value?.log_id;
     const fromId = (known.at(-1)?.decision_id ?? 0) + 1;
     const added = await fetchLines(`${path}/decisions?from_id=${fromId}&last=${DECISION_COUNT}`, signal);
     return [...known, ...added].slice(-DECISION_COUNT);
