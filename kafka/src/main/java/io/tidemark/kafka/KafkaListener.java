@@ -23,7 +23,7 @@ public record KafkaListener(Cluster cluster, Refusals refusals, ProducerIds prod
       return Optional.empty();
     }
     Cluster cluster = new Cluster(config, node);
-    Refusals refusals = new Refusals();
+    Refusals refusals = new Refusals(node.getSampler());
     var listener = new KafkaListener(cluster, refusals, new ProducerIds(cluster),
         new GroupCoordinator(cluster, refusals));
     node.getNetwork().listen(address.get(), socket -> new KafkaConnection(listener, socket));

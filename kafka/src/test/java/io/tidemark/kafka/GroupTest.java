@@ -13,8 +13,8 @@ import static io.tidemark.kafka.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.ConsumerRegistration;
-import io.tidemark.kafka.access.Refusals;
 import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.server.metrics.KafkaRefusal;
 import java.io.IOException;
 import java.util.List;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -95,7 +95,7 @@ class GroupTest {
   @Test
   void refusesAndCountsCommitsOutsideTheLog() {
     cluster.trimLog(log, 5);
-    long previousCount = cluster.countRefusals(Refusals.Kind.OFFSET_COMMIT);
+    long previousCount = cluster.countRefusals(KafkaRefusal.OFFSET_COMMIT);
     for (boolean isRegistered : List.of(false, true)) {
       for (long offset : List.of(-1L, -2L, 4L, 11L)) {
         assertThat(commitOffset(client, group, null, log, offset)).as("offset %d, registered: %s", offset, isRegistered)
@@ -103,7 +103,7 @@ class GroupTest {
       }
       assertThat(commitOffset(client, group, null, log, 7)).isEqualTo(Errors.NONE);
     }
-    assertThat(cluster.countRefusals(Refusals.Kind.OFFSET_COMMIT)).isEqualTo(previousCount + 8);
+    assertThat(cluster.countRefusals(KafkaRefusal.OFFSET_COMMIT)).isEqualTo(previousCount + 8);
   }
 
   @Test

@@ -8,7 +8,7 @@ import static io.tidemark.kafka.Requests.produceBatch;
 import static io.tidemark.kafka.TestCluster.repeatUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.kafka.access.Refusals;
+import io.tidemark.server.metrics.KafkaRefusal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -129,10 +129,10 @@ class ProduceTest {
 
   @Test
   void closesTheConnectionAndCountsAcksZero() throws IOException {
-    long previousCount = cluster.countRefusals(Refusals.Kind.ACKS_ZERO);
+    long previousCount = cluster.countRefusals(KafkaRefusal.ACKS_ZERO);
     client.send(createProduce(log, createBatch(producerId, 0, 0, "a")).setAcks((short) 0));
     assertThat(client.isClosedByServer()).isTrue();
-    assertThat(cluster.countRefusals(Refusals.Kind.ACKS_ZERO)).isEqualTo(previousCount + 1);
+    assertThat(cluster.countRefusals(KafkaRefusal.ACKS_ZERO)).isEqualTo(previousCount + 1);
     assertThat(cluster.getEndOffset(log)).isZero();
   }
 

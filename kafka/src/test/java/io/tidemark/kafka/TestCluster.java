@@ -6,7 +6,6 @@ import io.tidemark.client.AppendSession;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.kafka.access.Refusals;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.AccessRequest;
 import io.tidemark.protocol.message.Failure;
@@ -14,6 +13,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.metrics.KafkaRefusal;
 import io.tidemark.server.process.NodeProcess;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -108,8 +108,9 @@ final class TestCluster implements AutoCloseable {
     return configs.get(nodeId).getOwnNode().kafkaAddress().orElseThrow();
   }
 
-  long countRefusals(Refusals.Kind kind) {
-    return listeners.values().stream().mapToLong(listener -> listener.refusals().getCount(kind)).sum();
+  long countRefusals(KafkaRefusal kind) {
+    return processes.values().stream()
+        .mapToLong(process -> process.getNode().getSampler().sumMeters().getKafkaRefusalCount(kind)).sum();
   }
 
   /** Creates a log with {@code recordCount} records, each in a batch of its own, and returns its name. */

@@ -19,6 +19,7 @@ import io.tidemark.api.JsonObject;
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.metrics.KafkaRefusal;
 import io.tidemark.server.metrics.LatencyHistogram;
 import io.tidemark.server.metrics.Meters;
 import io.tidemark.server.metrics.ReplicaSample;
@@ -83,6 +84,9 @@ final class NodeMetrics {
     sink.accept(createCounter("tidemark_replica_events", "The changes of role and history that the node's log reports.",
         Arrays.stream(ReplicaEvent.values()).collect(
             Collectors.toMap(event -> Labels.of("event", JsonObject.formatEnum(event)), meters::getEventCount))));
+    sink.accept(createCounter("tidemark_kafka_refusals", "The refusals that a Kafka client may not report.",
+        Arrays.stream(KafkaRefusal.values()).collect(
+            Collectors.toMap(kind -> Labels.of("kind", JsonObject.formatEnum(kind)), meters::getKafkaRefusalCount))));
     sink.accept(createCounter("tidemark_refused_batches", "The batches that were answered with an error code.",
         Arrays.stream(ErrorCode.values())
             .filter(code -> COMMON_REFUSALS.contains(code) || meters.getRefusalCount(code) > 0)

@@ -2,6 +2,8 @@ package io.tidemark.kafka.access;
 
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.Names;
+import io.tidemark.server.metrics.KafkaRefusal;
+import io.tidemark.server.metrics.NodeSampler;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -16,18 +18,17 @@ public final class Refusals {
   private static final long LOG_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
   private static final int MAX_LINES_PER_INTERVAL = 32;
 
-  /** What was refused. */
-  public enum Kind {
-    PRODUCE, ACKS_ZERO, FETCH, JOIN, OFFSET_FETCH, OFFSET_COMMIT
-  }
-
-  private final long[] counts = new long[Kind.values().length];
+  private final NodeSampler sampler;
   private final Set<String> recentSubjects = new HashSet<>();
   private long intervalStartNanos = System.nanoTime();
 
+  public Refusals(NodeSampler sampler) {
+    this.sampler = sampler;
+  }
+
   /** Logs one line per kind, client and subject in each interval, because clients repeat a refused request. */
-  public synchronized void recordRefusal(Kind kind, Request request, String subject, String reason) {
-    counts[kind.ordinal()]++;
+  public synchronized void recordRefusal(KafkaRefusal kind, Request request, String subject, String reason) {
+    sampler.updateMeters(meters -> meters.countKafkaRefusal(kind));
     if (System.nanoTime() - intervalStartNanos > LOG_INTERVAL_NANOS) {
       intervalStartNanos = System.nanoTime();
       recentSubjects.clear();
@@ -37,9 +38,5 @@ public final class Refusals {
     if (recentSubjects.size() < MAX_LINES_PER_INTERVAL && recentSubjects.add(description)) {
       LOGGER.warn("refused {}: {}", description, reason);
     }
-  }
-
-  public synchronized long getCount(Kind kind) {
-    return counts[kind.ordinal()];
   }
 }

@@ -14,6 +14,7 @@ import io.tidemark.kafka.wire.ResponseWriter;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.server.metrics.KafkaRefusal;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -201,7 +202,7 @@ public final class FetchHandler {
         ? KafkaError.OFFSET_NOT_AVAILABLE
         : KafkaError.fromResponse(failure, KafkaError.NOT_LEADER_OR_FOLLOWER, KafkaError.POLICY_VIOLATION);
     if (error == KafkaError.POLICY_VIOLATION || error == KafkaError.OFFSET_NOT_AVAILABLE) {
-      refusals.recordRefusal(Refusals.Kind.FETCH, request.header(), topic, failure.message());
+      refusals.recordRefusal(KafkaRefusal.FETCH, request.header(), topic, failure.message());
     }
     return error;
   }

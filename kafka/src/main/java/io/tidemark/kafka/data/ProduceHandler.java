@@ -13,6 +13,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.RecordBatches;
+import io.tidemark.server.metrics.KafkaRefusal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,7 @@ public final class ProduceHandler {
     request.skipBytes(Integer.BYTES); // The timeout: a leader without a majority steps down, and answers then.
     List<Partition<ByteBuf>> batches = request.readPartitions(request::readSlice);
     if (acks == 0) {
-      refusals.recordRefusal(Refusals.Kind.ACKS_ZERO, request, batches.isEmpty() ? "" : batches.getFirst().topic(),
+      refusals.recordRefusal(KafkaRefusal.ACKS_ZERO, request, batches.isEmpty() ? "" : batches.getFirst().topic(),
           "acks=0 cannot report a lost record, so nothing was stored; set acks=all");
       caller.getChannel().close();
       return CompletableFuture.completedFuture(_ -> {});
@@ -99,7 +100,7 @@ public final class ProduceHandler {
       default -> KafkaError.fromResponse(failure, KafkaError.NOT_ENOUGH_REPLICAS, KafkaError.INVALID_RECORD);
     };
     if (!failure.code().isRetriable()) {
-      refusals.recordRefusal(Refusals.Kind.PRODUCE, request, topic, failure.message());
+      refusals.recordRefusal(KafkaRefusal.PRODUCE, request, topic, failure.message());
     }
     return new Outcome(error, -1, failure.message());
   }

@@ -11,6 +11,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.server.metrics.KafkaRefusal;
 import io.tidemark.server.security.Permission;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
@@ -182,7 +183,7 @@ public final class GroupCoordinator {
           caller.checkLocation(topic, response);
           KafkaError error = KafkaError.fromGroupResponse(response);
           if (error == KafkaError.POLICY_VIOLATION) {
-            refusals.recordRefusal(Refusals.Kind.JOIN, header, groupId, ((Failure) response).message());
+            refusals.recordRefusal(KafkaRefusal.JOIN, header, groupId, ((Failure) response).message());
           }
           return error == KafkaError.UNKNOWN_TOPIC_OR_PARTITION ? KafkaError.NONE : error;
         });
@@ -226,7 +227,7 @@ public final class GroupCoordinator {
   private KafkaError translateCommit(Request header, MemberKey key, Response response) {
     KafkaError error = KafkaError.fromGroupResponse(response);
     if (response instanceof Failure failure && error != KafkaError.COORDINATOR_LOAD_IN_PROGRESS) {
-      refusals.recordRefusal(Refusals.Kind.OFFSET_COMMIT, header, key.groupId(), failure.message());
+      refusals.recordRefusal(KafkaRefusal.OFFSET_COMMIT, header, key.groupId(), failure.message());
     }
     return error;
   }

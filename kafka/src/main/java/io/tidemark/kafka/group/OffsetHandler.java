@@ -11,6 +11,7 @@ import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.server.metrics.KafkaRefusal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -60,7 +61,7 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
       if (start.consumer().isPresent() || start.floorOffset() == 0) {
         return describeStart(start);
       }
-      refusals.recordRefusal(Refusals.Kind.OFFSET_FETCH, request, groupId,
+      refusals.recordRefusal(KafkaRefusal.OFFSET_FETCH, request, groupId,
           ConsumerLease.createUnregisteredFailure(partition.topic(), groupId, start).message());
       return new Committed(KafkaError.POLICY_VIOLATION, -1, "");
     });

@@ -12,6 +12,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.server.metrics.KafkaRefusal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -52,7 +53,7 @@ public record ListOffsetsHandler(Caller caller, Refusals refusals) {
 
   private Result translateFailure(Request request, String topic, Failure failure) {
     if (failure.code() == ErrorCode.BELOW_FLOOR) {
-      refusals.recordRefusal(Refusals.Kind.FETCH, request, topic, failure.message());
+      refusals.recordRefusal(KafkaRefusal.FETCH, request, topic, failure.message());
     }
     return new Result(KafkaError.fromResponse(failure, KafkaError.NOT_LEADER_OR_FOLLOWER, KafkaError.POLICY_VIOLATION),
         -1, -1);

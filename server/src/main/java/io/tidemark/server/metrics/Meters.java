@@ -15,6 +15,7 @@ public final class Meters {
   private final LatencyHistogram commitLatency = new LatencyHistogram();
   private final long[] eventCounts = new long[ReplicaEvent.values().length];
   private final long[] refusalCounts = new long[ErrorCode.values().length];
+  private final long[] kafkaRefusalCounts = new long[KafkaRefusal.values().length];
 
   /** Returns the times from a replica's request for a flush to its completion. */
   public LatencyHistogram getFlushLatency() {
@@ -39,6 +40,14 @@ public final class Meters {
     }
   }
 
+  public void countKafkaRefusal(KafkaRefusal kind) {
+    kafkaRefusalCounts[kind.ordinal()]++;
+  }
+
+  public long getKafkaRefusalCount(KafkaRefusal kind) {
+    return kafkaRefusalCounts[kind.ordinal()];
+  }
+
   public long getEventCount(ReplicaEvent event) {
     return eventCounts[event.ordinal()];
   }
@@ -52,6 +61,7 @@ public final class Meters {
     flushLatency.addAll(other.flushLatency);
     commitLatency.addAll(other.commitLatency);
     Arrays.setAll(eventCounts, index -> eventCounts[index] + other.eventCounts[index]);
+    Arrays.setAll(kafkaRefusalCounts, index -> kafkaRefusalCounts[index] + other.kafkaRefusalCounts[index]);
     Arrays.setAll(refusalCounts, index -> refusalCounts[index] + other.refusalCounts[index]);
   }
 }

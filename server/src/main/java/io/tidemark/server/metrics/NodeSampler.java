@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -36,6 +37,12 @@ public final class NodeSampler {
   public boolean readCatalog() {
     return awaitResult(shards.getFirst().client().callNode(replicas.getConfig().getOwnNode(),
         new NodeRequest.ListLogs(0, 1, 0), Duration.ofSeconds(1))) instanceof Response.LogList;
+  }
+
+  /** Runs {@code update} on the loop that owns one set of meters. Unlike the other methods, it does not block. */
+  public void updateMeters(Consumer<Meters> update) {
+    Shard shard = shards.getFirst();
+    shard.eventLoop().execute(() -> update.accept(shard.meters()));
   }
 
   public Meters sumMeters() {
