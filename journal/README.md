@@ -35,6 +35,7 @@ the first commit.
 | [37 Retention review](37-retention-review.md) | What `explain` got wrong, and a review of changed tests |
 | [46 Membership changes](46-membership-changes.md) | Joint consensus with emptied and old disks |
 | [47 Read replicas](47-read-replicas.md) | Feeding read replicas without load on the leader |
+| [63 Kafka listener](63-kafka-listener.md) | Translating to native messages; producer sessions, groups, and what the real clients did |
 | [73 HTTP listener](73-http-listener.md) | The server, pooled sessions, and the time of appends and reads |
 | [74 Metrics and log output](74-metrics-and-log-output.md) | Metrics without cost per log, and what the log left unsaid |
 | [75 Web console](75-web-console.md) | Drawing watermarks, 120 consumers and 10,000 logs |

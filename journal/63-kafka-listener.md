@@ -1,0 +1,41 @@
+# 63 The Kafka listener
+
+## Problem
+
+Services in other languages need clients, and Kafka's exist. A study of those clients against a mock server showed that
+ordinary broker behaviour breaks the promises silently: `OFFSET_OUT_OF_RANGE` makes all of them skip records, and
+errors 45 and 59 or an accepted epoch bump make several store a batch twice. The listener must choose its errors by what
+clients do with them, and must not become a second implementation of sessions, visibility or rights.
+
+## Options
+
+None of the alternatives was built, so this section has reasons and no numbers.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| Codec | A reader and a writer for the fixed layouts, with kafka-clients as the oracle in tests | Its generated classes at run time: an 11 MB jar whose protocol packages are unsupported and move between releases, and which no longer encodes every version that librdkafka needs advertised |
+| Reaching the log | Native messages over an in-process `Connection`, behind the same rights check | Calling replicas directly, which repeats validation, routing and rights |
+| Fetch | A native subscription per connection and log, which runs up to two fetches ahead | Parking each fetch on the replica's loop: two thread handoffs per fetch on the busiest loop, and a second catch-up path |
+| Producer ids | Blocks of 2^20, numbered by the index of an entry in the metadata log | An entry per producer: every run of kcat would write there. Random ids: an expired one could not be remembered in bounded space |
+| Expired producers | The highest expired id of each block | One watermark for all blocks: a node with an old block would have all its new producers refused. The price of the choice is that a producer which first writes to a log after a younger one of its block expired there is refused too |
+| Coordinator | The leader of the metadata log, with membership in memory | The leader of a log: a group can read several. The price is that groups, unlike reads and appends, need the metadata log |
+| Fencing of commits | Joining opens the consumer, and commits carry its epoch | Commits without an epoch: a member's next automatic commit would undo an operator's rewind |
+
+`allow-non-idempotent` is off because such a producer's retries are stored twice. librdkafka and kafkajs default to
+that mode, so their users meet the refusal once.
+
+## What the real clients showed
+
+- kafkajs sorts timestamps as text to find a batch's maximum, so the native check of that field refused a valid batch.
+  Nothing reads the field, and repairing it would change the producer's bytes, so Kafka batches skip that check.
+- The first refusal of transactions was error 42 with a message. Java showed it, but librdkafka retried until its timeout
+  and reported only that. With error 31 both stop at once and show the message.
+- `kafka-topics` rejects unknown configuration names before it connects, so three of Kafka's names are mapped.
+- The history checker passed in its first run with all five clients.
+
+## Cost
+
+In a CPU profile of the leader at 150,000 records/s, on a busy machine, request handling in the listener took 178 of
+3,120 samples. Validating and hashing the batches was 87 of those. Socket writes, most of them to followers, took 954.
+In that run a reader that committed no offsets fell 512 MiB behind while the JVMs warmed up, and got error 44 as designed.
+The comparison with Kafka therefore lets readers commit, on both sides.
