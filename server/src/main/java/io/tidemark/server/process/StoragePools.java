@@ -26,6 +26,8 @@ final class StoragePools implements AutoCloseable {
    */
   private static final int MAX_MAINTENANCE_THREADS = 64;
   private static final int MAX_READ_THREADS = 4;
+  /** Keeps the pools small where many nodes share a machine, each limited to one processor. */
+  private static final int MAX_THREADS_PER_PROCESSOR = 8;
   private static final long IDLE_SECONDS = 30;
 
   private final ExecutorService writePool;
@@ -67,6 +69,7 @@ final class StoragePools implements AutoCloseable {
 
   /** Creates a pool that uses an idle thread if there is one, then grows to its maximum, and only then queues. */
   static ExecutorService createPool(String threadNamePrefix, int maxThreads, Consumer<Throwable> onUncaughtException) {
+    int threadLimit = Math.min(maxThreads, MAX_THREADS_PER_PROCESSOR * Runtime.getRuntime().availableProcessors());
     // ThreadPoolExecutor grows only when its queue refuses a task.
     var queue = new LinkedTransferQueue<Runnable>() {
       @Override
@@ -77,7 +80,7 @@ final class StoragePools implements AutoCloseable {
     ThreadFactory threadFactory = Thread.ofPlatform().daemon().name(threadNamePrefix, 0)
         .uncaughtExceptionHandler((_, failure) -> onUncaughtException.accept(failure)).factory();
     // The one core thread never exits, so a queued task always finds a thread.
-    return new ThreadPoolExecutor(1, maxThreads, IDLE_SECONDS, TimeUnit.SECONDS, queue, threadFactory, (task, pool) -> {
+    return new ThreadPoolExecutor(1, threadLimit, IDLE_SECONDS, TimeUnit.SECONDS, queue, threadFactory, (task, pool) -> {
       if (!pool.isShutdown()) {
         queue.put(task);
       }

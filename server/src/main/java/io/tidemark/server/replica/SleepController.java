@@ -32,7 +32,7 @@ final class SleepController {
   private long term;
   private int leaderId;
   private long lastIndex;
-  private long lastActivityNanos;
+  private long earliestSleepNanos;
   private boolean peerChanged;
 
   /** {@code requestDrain} must lead to a call of {@link #updateState}. */
@@ -40,6 +40,7 @@ final class SleepController {
     this.config = config;
     this.monitor = monitor;
     this.eventLoop = eventLoop;
+    earliestSleepNanos = eventLoop.getNanoTime();
     onAnnouncementChanged = () -> eventLoop.execute(requestDrain);
     onPeerChanged = () -> eventLoop.execute(() -> {
       peerChanged = true;
@@ -67,8 +68,11 @@ final class SleepController {
     if (isTick || roleChanged) {
       watchPeers(raft);
     }
-    if (roleChanged || peerChanged || raft.getTail().getIndex() != lastIndex) {
-      recordActivity(raft);
+    if (roleChanged || peerChanged) {
+      // The leader takes this long to find out which followers still answer.
+      recordActivity(raft, config.electionTimeoutNanos());
+    } else if (raft.getTail().getIndex() != lastIndex) {
+      recordActivity(raft, 2 * config.heartbeatNanos());
     }
     Leader leader = raft.getLeader();
     if (leader != null) {
@@ -90,7 +94,7 @@ final class SleepController {
 
   /** A round of heartbeats for a reader runs the clock, but does not withdraw the announcement. */
   private boolean updateLeader(RaftReplica raft, Leader leader) {
-    if (getNanoTime() - lastActivityNanos <= config.electionTimeoutNanos() || !raft.isIdle()
+    if (getNanoTime() - earliestSleepNanos <= 0 || !raft.isIdle()
         || !leader.getFollowers().stream().allMatch(this::isCurrentOrDown)) {
       return false;
     }
@@ -121,11 +125,11 @@ final class SleepController {
     }
   }
 
-  private void recordActivity(RaftReplica raft) {
+  private void recordActivity(RaftReplica raft, long awakeNanos) {
     term = raft.getTerm();
     leaderId = raft.getLeaderId();
     lastIndex = raft.getTail().getIndex();
-    lastActivityNanos = getNanoTime();
+    earliestSleepNanos = getNanoTime() + Math.max(awakeNanos, earliestSleepNanos - getNanoTime());
     peerChanged = false;
     withdrawAnnouncement();
   }

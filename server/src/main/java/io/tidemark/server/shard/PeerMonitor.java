@@ -37,7 +37,7 @@ public final class PeerMonitor {
   private boolean timerScheduled;
   private boolean closed;
 
-  /** A peer is down after {@code timeout} of silence, plus at most a quarter of that. */
+  /** A peer is down after {@code timeout} of silence, plus at most a third of that. */
   public PeerMonitor(Shard shard, Duration timeout) {
     this.shard = shard;
     eventLoop = shard.eventLoop();

@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** What a {@link PeerMonitor} knows about one other node. Changed only on the monitor's event loop. */
 final class PeerState {
   /** The heartbeat intervals without a message after which a peer is down. */
-  static final int MAX_MISSED_INTERVALS = 4;
+  static final int MAX_MISSED_INTERVALS = 3;
   /** Keeps a heartbeat within the size limit of a message. */
   private static final int MAX_ANNOUNCEMENTS_PER_HEARTBEAT = 4096;
 
