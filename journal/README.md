@@ -33,6 +33,10 @@ the first commit.
 | [35 Maintenance backlog](35-maintenance-backlog.md) | Why 60 small logs stalled and refused appends |
 | [36 Paced deletion](36-paced-deletion.md) | Deletion and snapshot downloads that stalled the disk |
 | [37 Retention review](37-retention-review.md) | What `explain` got wrong, and a review of changed tests |
+| [39 Compression](39-compression.md) | Codecs, their limits, and what they gain on JSON events |
+| [40 Fan-out](40-fan-out.md) | The loopback limit, coalesced pushes and `sendfile` |
+| [41 Catch-up](41-catch-up.md) | Shared and paced disk reads for readers and replicas that are behind |
+| [42 Log size](42-log-size.md) | Restart time and heap against bytes and segment count |
 | [46 Membership changes](46-membership-changes.md) | Joint consensus with emptied and old disks |
 | [47 Read replicas](47-read-replicas.md) | Feeding read replicas without load on the leader |
 | [63 Kafka listener](63-kafka-listener.md) | Translating to native messages; producer sessions, groups, and what the real clients did |
