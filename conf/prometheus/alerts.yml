@@ -118,3 +118,10 @@ groups:
         annotations:
           summary: The file system of {{ $labels.instance }} has less than 2% free
           runbook: docs/monitoring.md#tidemarkdiskalmostfull
+
+      - alert: TidemarkCertificateExpiring
+        expr: tidemark_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires within 14 days
+          runbook: docs/monitoring.md#tidemarkcertificateexpiring

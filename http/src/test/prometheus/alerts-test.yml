@@ -287,3 +287,20 @@ tests:
             exp_annotations:
               summary: The file system of a has less than 2% free
               runbook: docs/monitoring.md#tidemarkdiskalmostfull
+
+  - name: TidemarkCertificateExpiring
+    interval: 1m
+    input_series:
+      - series: tidemark_certificate_expiry_timestamp_seconds{job="tidemark",instance="a"}
+        values: 1209750x9
+      - series: tidemark_certificate_expiry_timestamp_seconds{job="tidemark",instance="b"}
+        values: Inf Inf Inf Inf
+    alert_rule_test:
+      - {alertname: TidemarkCertificateExpiring, eval_time: 2m, exp_alerts: []}
+      - alertname: TidemarkCertificateExpiring
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: tidemark, severity: warning, instance: a}
+            exp_annotations:
+              summary: The certificate of a expires within 14 days
+              runbook: docs/monitoring.md#tidemarkcertificateexpiring

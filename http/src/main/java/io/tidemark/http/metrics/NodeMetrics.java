@@ -23,6 +23,9 @@ import io.tidemark.server.metrics.KafkaRefusal;
 import io.tidemark.server.metrics.LatencyHistogram;
 import io.tidemark.server.metrics.Meters;
 import io.tidemark.server.metrics.ReplicaSample;
+import io.tidemark.server.security.ConnectionLimiter;
+import io.tidemark.server.security.NodeSecurity;
+import io.tidemark.transport.tls.TlsContext;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.FileStore;
@@ -47,15 +50,13 @@ final class NodeMetrics {
 
   private NodeMetrics() {}
 
-  static void writeMetrics(OutputStream output, NodeConfig config, Meters meters, long refusalCount,
-      List<ReplicaSample> samples)
-      throws IOException {
+  static void writeMetrics(OutputStream output, NodeConfig config, Meters meters, NodeSecurity security,
+      List<ReplicaSample> samples) throws IOException {
     List<MetricSnapshot> metrics = new ArrayList<>();
     PROCESS_REGISTRY.scrape().forEach(metrics::add);
     collectNode(config, metrics::add);
     collectMeters(meters, metrics::add);
-    metrics.add(createCounter("tidemark_refused_requests", "The failed authentications and denied requests.",
-        Map.of(Labels.EMPTY, refusalCount)));
+    collectSecurity(security, metrics::add);
     ReplicaMetrics.collectGauges(samples, metrics::add);
     PrometheusTextFormatWriter.create().write(output, new MetricSnapshots(metrics));
   }
@@ -70,6 +71,19 @@ final class NodeMetrics {
     new GaugeFamilies<>(List.of(disk), _ -> Labels.EMPTY, sink)
         .addGauge("tidemark_disk_size_bytes", "The size of the data directory's file system.", _ -> sizeBytes)
         .addGauge("tidemark_disk_free_bytes", "The free space of the data directory's file system.", _ -> freeBytes);
+  }
+
+  private static void collectSecurity(NodeSecurity security, Consumer<MetricSnapshot> sink) {
+    sink.accept(createCounter("tidemark_refused_requests", "The failed authentications and denied requests.",
+        Map.of(Labels.EMPTY, security.getRefusalCount())));
+    double expirySeconds = security.getTls().flatMap(TlsContext::getCertificate)
+        .map(certificate -> (double) certificate.getNotAfter().toInstant().getEpochSecond())
+        .orElse(Double.POSITIVE_INFINITY);
+    new GaugeFamilies<>(List.of(security.getConnectionLimiter()), _ -> Labels.EMPTY, sink)
+        .addGauge("tidemark_client_connections", "The connections that count toward max-connections.",
+            ConnectionLimiter::getClientCount)
+        .addGauge("tidemark_certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
+            _ -> expirySeconds);
   }
 
   private static void collectMeters(Meters meters, Consumer<MetricSnapshot> sink) {
