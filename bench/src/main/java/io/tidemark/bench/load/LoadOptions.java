@@ -14,4 +14,11 @@ import java.util.function.Consumer;
  * @param notices receives warnings and the first violations of each kind, from any thread
  */
 public record LoadOptions(String bootstrap, Credentials credentials, String logPrefix, Map<String, String> logSettings,
-    Duration timeout, boolean readEveryReplica, Consumer<String> notices) {}
+    Duration timeout, boolean readEveryReplica, Consumer<String> notices, int readReplicaCount) {
+
+  /** Creates the options of a run without read replicas. */
+  public LoadOptions(String bootstrap, Credentials credentials, String logPrefix, Map<String, String> logSettings,
+      Duration timeout, boolean readEveryReplica, Consumer<String> notices) {
+    this(bootstrap, credentials, logPrefix, logSettings, timeout, readEveryReplica, notices, 0);
+  }
+}

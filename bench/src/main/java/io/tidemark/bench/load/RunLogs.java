@@ -50,6 +50,10 @@ final class RunLogs {
     long startNanos = System.nanoTime();
     createLogs(context.logs.stream().map(BenchLog::name).toList());
     creationTime = Duration.ofNanos(System.nanoTime() - startNanos);
+    if (context.options.readReplicaCount() > 0) {
+      ReadReplicaSetup.addReadReplicas(client, context.logs.stream().map(BenchLog::name).toList(),
+          context.options.readReplicaCount(), context.options.timeout());
+    }
     initialTermSum = sumTerms();
   }
 

@@ -37,7 +37,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param notices receives progress, faults, warnings and violations, from any thread
  */
 public record Benchmark(Workload workload, Map<String, String> logSettings, Duration timeout, Writer latencyOutput,
-    Consumer<String> notices) {
+    Consumer<String> notices, int readReplicaCount) {
   /** Small enough that retention runs within seconds at the peak rate. */
   private static final long DEFAULT_DISK_CAPACITY_BYTES = 2L << 30;
   private static final int PROGRESS_INTERVAL_SECONDS = 10;
@@ -107,7 +107,8 @@ public record Benchmark(Workload workload, Map<String, String> logSettings, Dura
 
   private LoadOptions createLoadOptions(String bootstrap, Credentials credentials, boolean readEveryReplica) {
     String logPrefix = "bench-" + HexFormat.of().toHexDigits(new SecureRandom().nextInt());
-    return new LoadOptions(bootstrap, credentials, logPrefix, logSettings, timeout, readEveryReplica, notices);
+    return new LoadOptions(bootstrap, credentials, logPrefix, logSettings, timeout, readEveryReplica, notices,
+        readReplicaCount);
   }
 
   /** Takes a sample every second until the duration has passed, and then stops the load. */

@@ -48,15 +48,22 @@ public final class BenchCommand extends TemporaryClusterCommand {
   @Option(names = "--log-set", paramLabel = "KEY=VALUE", description = "A setting of the run's logs. Repeatable.")
   private List<String> logAssignments = new ArrayList<>();
 
+  @Option(names = "--read-replicas", paramLabel = "COUNT",
+      description = "Read replicas of each log, on nodes without a voter. Default: 0.")
+  private int readReplicaCount;
+
   @Override
   protected void run() throws IOException, InterruptedException {
+    if (readReplicaCount < 0) {
+      throw new IllegalArgumentException("--read-replicas " + readReplicaCount + " is negative");
+    }
     Workload workload = readWorkload(workloadFile, this::printNotice);
     Map<String, String> logSettings = parseAssignments(logAssignments);
     Benchmark.checkLogSettings(workload, logSettings);
     ObjectNode result;
     try (Writer latencyOutput = latencyFile == null ? Writer.nullWriter() : Files.newBufferedWriter(latencyFile)) {
       Benchmark benchmark = new Benchmark(workload, logSettings, getTimeout(DEFAULT_TIMEOUT), latencyOutput,
-          this::printNotice);
+          this::printNotice, readReplicaCount);
       Optional<String> bootstrap = findBootstrap();
       result = bootstrap.isPresent() ? runOnExistingCluster(benchmark, bootstrap.get()) : runOnNewCluster(benchmark);
     }
