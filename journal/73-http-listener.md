@@ -23,6 +23,12 @@ found while writing it, and have tests. A pooled named session may say "duplicat
 created again, so any apparent duplicate reopens the session. One oversized record would fail every request that shares
 the anonymous session, so sizes are checked before anything is submitted.
 
+**Cost.** An unused listener added one thread to a node, and no measurable memory. The first scrape added about 11 MB.
+
+**Retries.** Eight producers with named sessions sent each request to a random node while the leader was killed five
+times. After 802 retries, each of the 26,360 records was in the log once and in order. No retry met a stored record in
+that run, so only the tests exercise the duplicate answer.
+
 ## Timing
 
 Five nodes and a Python client on one 32-core machine that other builds shared (load 8 to 17), one request at a time,

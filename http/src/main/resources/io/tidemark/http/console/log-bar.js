@@ -138,17 +138,17 @@ function drawConsumers(consumers, filterText, { right, getX }) {
     ? getX(consumer.checkpoint_offset) : right - COLUMN_WIDTH * getColumnIndex(consumer));
   const placeName = createLabelLayout(NAME_ROW_COUNT, right);
   const isNamed = (consumer) => selected.length <= MAX_NAMED_CONSUMERS || getColumnIndex(consumer) > 1;
+  const names = selected.filter(isNamed).slice(0, MAX_NAMED_CONSUMERS).map((consumer) => {
+    const x = getColumnX(consumer);
+    const lag = consumer.state === 'evicted' ? 'evicted' : formatDuration(consumer.lag_millis);
+    const text = `${shortenText(consumer.name, 24)} · ${lag}`;
+    return { x, text, label: placeName(x, text) };
+  }).filter(({ label }) => label);
   return createSvg('g', { id: 'checkpoints' },
     drawText(0, BAR_BOTTOM + 22, 'row-title', 'Checkpoints'),
     drawText(0, BAR_BOTTOM + 38, 'muted', consumers ? formatCount(selected.length, 'consumer') : 'unknown'),
-    createSvg('g', {}, selected.filter(isNamed).slice(0, MAX_NAMED_CONSUMERS).toReversed().map((consumer) => {
-      const x = getColumnX(consumer);
-      const lag = consumer.state === 'evicted' ? 'evicted' : formatDuration(consumer.lag_millis);
-      const text = `${shortenText(consumer.name, 24)} · ${lag}`;
-      const label = placeName(x, text);
-      return label && [drawLine(x, BAR_BOTTOM + 10, NAME_TOP + 16 * label.row + 2, 'name-line'),
-        drawText(label.x, NAME_TOP + 16 * label.row, 'name', text, label.anchor)];
-    })),
+    createSvg('g', {}, names.map(({ x, label }) => drawLine(x, BAR_BOTTOM + 10, NAME_TOP + 16 * label.row + 2, 'name-line')),
+      names.map(({ text, label }) => drawText(label.x, NAME_TOP + 16 * label.row, 'name', text, label.anchor))),
     createSvg('g', {}, selected.map((consumer) => drawLine(getX(consumer.checkpoint_offset), BAR_BOTTOM - 8,
       BAR_BOTTOM + 3, `tick ${getConsumerClass(consumer)}`))),
     [...columns.values()].map((members) => drawDots(members, getColumnX(members[0]))));
