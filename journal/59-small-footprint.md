@@ -1,0 +1,14 @@
+# A small footprint, and a benchmark for many machines
+
+**Problem.** A default node has up to 8 event loops, G1's threads and two compilers. Under 500 logs, compiling took 38% of five
+nodes' CPU in their first 45 s, and hundreds of processes would each repeat it.
+
+**Choice.** The footprint is ordinary node settings plus a JVM options file, which a local cluster writes at creation. The server
+has no mode of its own, so a scale run tests the production code. Nodes are formatted in the command's process, not in one
+JVM each. Storage pools are limited to 8 threads per processor: the first run showed 75 to 85 threads per node, about 50 of them
+started by the creation of its replicas.
+
+The benchmark's processes meet through a log of the cluster under test. That needs no remote shell, shared directory or
+port of its own. Each process owns its logs, because verification needs a log's whole history in one place; histograms are
+merged, not their percentiles. The controller's work cannot be told from a replica's within one process, so the benchmark can
+drain the metadata nodes first.
