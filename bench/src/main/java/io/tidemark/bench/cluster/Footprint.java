@@ -12,14 +12,14 @@ import java.util.Map;
 public enum Footprint {
   /** The production defaults. */
   STANDARD,
-  /** One event loop, small buffers and a JVM without the optimizing compiler. Too slow to measure peak rates. */
+  /** One event loop, small buffers, fewer heartbeats and no optimizing compiler. Too slow to measure peak rates. */
   SMALL;
 
   /** The highest number of nodes on one machine that get the standard footprint by default. */
   public static final int MAX_STANDARD_NODE_COUNT = 16;
   private static final Map<NodeSetting, String> SMALL_SETTINGS = Map.of(NodeSetting.EVENT_LOOPS, "1",
       NodeSetting.TAIL_CACHE_BYTES, "4MiB", NodeSetting.MAX_UNFLUSHED_BYTES, "8MiB", NodeSetting.SCRUB_BYTES_PER_SECOND,
-      "1MiB");
+      "1MiB", NodeSetting.HEARTBEAT_INTERVAL, "150ms", NodeSetting.ELECTION_TIMEOUT, "500ms");
 
   public static Footprint chooseDefault(int nodeCount) {
     return nodeCount > MAX_STANDARD_NODE_COUNT ? SMALL : STANDARD;

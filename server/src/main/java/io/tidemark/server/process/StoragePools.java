@@ -80,10 +80,11 @@ final class StoragePools implements AutoCloseable {
     ThreadFactory threadFactory = Thread.ofPlatform().daemon().name(threadNamePrefix, 0)
         .uncaughtExceptionHandler((_, failure) -> onUncaughtException.accept(failure)).factory();
     // The one core thread never exits, so a queued task always finds a thread.
-    return new ThreadPoolExecutor(1, threadLimit, IDLE_SECONDS, TimeUnit.SECONDS, queue, threadFactory, (task, pool) -> {
-      if (!pool.isShutdown()) {
-        queue.put(task);
-      }
-    });
+    return new ThreadPoolExecutor(1, threadLimit, IDLE_SECONDS, TimeUnit.SECONDS, queue, threadFactory,
+        (task, pool) -> {
+          if (!pool.isShutdown()) {
+            queue.put(task);
+          }
+        });
   }
 }

@@ -12,6 +12,7 @@ import io.tidemark.server.read.CatchUpBudget;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Shard {
   /** Begins the actor of every command that a node issues itself. */
   public static final String NODE_ACTOR_PREFIX = "node:";
+  private static final Duration MIN_PEER_TIMEOUT = Duration.ofSeconds(1);
 
   private final NodeConfig config;
   private final Network network;
@@ -50,7 +52,7 @@ public final class Shard {
         .actor(NODE_ACTOR_PREFIX + config.nodeId()).build();
     client = new AsyncClient(network, eventLoop, List.of(config.getOwnNode().address()), options, random.split(),
         config::getDialAddress);
-    Duration peerTimeout = config.electionTimeout().multipliedBy(10).dividedBy(3);
+    Duration peerTimeout = Collections.max(List.of(MIN_PEER_TIMEOUT, config.electionTimeout().multipliedBy(2)));
     peerMonitor = lane == 0 ? new PeerMonitor(this, peerTimeout) : earlierShards.getFirst().peerMonitor;
     catchUpBudget = lane == 0
         ? new CatchUpBudget(config.catchUpBytesPerSecond(), eventLoop.getNanoTime())
