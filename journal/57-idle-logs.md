@@ -24,7 +24,9 @@ own intervals, so a node that was paused does not report all its peers as down.
 
 - A leader that waited for a hung deletion counted as idle, so the timeout that replaces it never ran. An existing scenario
   found it. A pending deletion now keeps the leader awake.
-- Two of three mutants first survived. The controller of that time polled every log, and each poll woke a replica.
+- Two of three mutants first survived. The controller of that time polled every log, and each poll woke a replica. One
+  survived without the polls too, until its scenario left the leader's connections working: a link that gets no receipts closes,
+  which also wakes the followers.
 - With 4 heartbeats a second to each of about 13 peers, an idle small-footprint node used 5.0% of a core on a machine with a
   load average of 20. The profile was flat: about 250 µs for each message, in a thread that wakes with cold caches. The
   expectation had been 25 µs. The rate is now 3 a second; a lower one would not fail over within 2 s.

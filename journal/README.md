@@ -39,6 +39,9 @@ the first commit.
 | [42 Log size](42-log-size.md) | Restart time and heap against bytes and segment count |
 | [46 Membership changes](46-membership-changes.md) | Joint consensus with emptied and old disks |
 | [47 Read replicas](47-read-replicas.md) | Feeding read replicas without load on the leader |
+| [57 Idle logs](57-idle-logs.md) | Stopping a replica's clock, and heartbeats per pair of nodes |
+| [58 Shared flush](58-shared-flush.md) | A write-ahead log for quiet logs against a flush per log |
+| [59 Small footprint](59-small-footprint.md) | Hundreds of nodes on one machine, and the scale benchmark |
 | [63 Kafka listener](63-kafka-listener.md) | Translating to native messages; producer sessions, groups, and what the real clients did |
 | [73 HTTP listener](73-http-listener.md) | The server, pooled sessions, and the time of appends and reads |
 | [74 Metrics and log output](74-metrics-and-log-output.md) | Metrics without cost per log, and what the log left unsaid |

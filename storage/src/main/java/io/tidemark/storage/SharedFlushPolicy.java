@@ -7,7 +7,7 @@ package io.tidemark.storage;
  */
 final class SharedFlushPolicy {
   /** A log with at least this fraction of the node's bytes flushes its own segment. */
-  private static final int HOT_SHARE_DIVISOR = Integer.getInteger("x.hot", 32);
+  private static final int HOT_SHARE_DIVISOR = 32;
   private static final long SHARE_WINDOW_BYTES = 8 << 20;
   private static final long MAX_UNWRITTEN_BYTES = Blocks.MAX_TRANSFER_BYTES / 2;
 

@@ -104,11 +104,13 @@ class IdleLogTest extends Scenario {
 
   @Test
   void replacesLeaderThatStepsDownWhileItsNodeStaysUp() {
-    filter.isolateNodes(nodeA);
+    long term = getStatus(nodeA).term();
+    // The leader's own connections stay healthy, so only its announcement can wake the followers.
+    filter.holdMessagesTo(nodeA, ConsensusMessage.Progress.class);
 
     sendRequest(nodeA, new LogRequest.Inspect(logId, new Query.GetOffsets()));
 
-    awaitOtherLeader(FAILOVER_LIMIT);
+    cluster.runUntil("an election", () -> getStatus(nodeB).term() > term, FAILOVER_LIMIT);
   }
 
   @Test
