@@ -9,6 +9,7 @@ import io.tidemark.server.metadata.MetadataService;
 import io.tidemark.server.metrics.NodeSampler;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
+import io.tidemark.server.replica.ShutdownHandover;
 import io.tidemark.server.security.NodeSecurity;
 import io.tidemark.server.shard.NodeDirectory;
 import io.tidemark.server.shard.Shard;
@@ -113,7 +114,7 @@ public final class Node {
     return replicas.getShard(LogDescriptor.METADATA_LOG_ID).client();
   }
 
-  /** Returns a handler for one client's requests. It checks no rights: wrap it in {@link NodeSecurity#guardRequests}. */
+  /** Returns a handler for one client's requests. To check rights, wrap it in {@link NodeSecurity#guardRequests}. */
   public ConnectionListener createClientListener() {
     return new ClientConnection(replicas, metadata);
   }
@@ -124,6 +125,11 @@ public final class Node {
 
   public NodeDirectory getNodeDirectory() {
     return replicas.getNodeDirectory();
+  }
+
+  /** Hands over every leadership that has a successor, and returns the number of logs that this node still leads. */
+  public CompletableFuture<Integer> transferLeaderships() {
+    return ShutdownHandover.transferLeaderships(replicas);
   }
 
   /** Stops the replicas and releases the data directory. The caller closes the network afterwards. */

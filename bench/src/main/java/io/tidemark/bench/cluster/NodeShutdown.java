@@ -14,7 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Sends signals to nodes and waits for them to exit. */
 final class NodeShutdown {
-  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(25);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 

@@ -55,11 +55,14 @@ public final class FaultInjector {
 
   /** Sends SIGKILL and waits for the exit. */
   public void killNode(int nodeId) throws IOException {
-    synchronized (this) {
-      checkNode(nodeId);
-      killedNodeIds.add(nodeId);
-    }
+    expectExit(nodeId);
     cluster.getNode(nodeId).kill();
+  }
+
+  /** Sends SIGTERM and waits for the exit. */
+  public void terminateNode(int nodeId) throws IOException {
+    expectExit(nodeId);
+    cluster.getNode(nodeId).stop();
   }
 
   /** Starts a killed node, and returns once it answers requests. */
@@ -157,6 +160,11 @@ public final class FaultInjector {
     } finally {
       lock.unlock();
     }
+  }
+
+  private synchronized void expectExit(int nodeId) throws IOException {
+    checkNode(nodeId);
+    killedNodeIds.add(nodeId);
   }
 
   private void checkNode(int nodeId) throws IOException {

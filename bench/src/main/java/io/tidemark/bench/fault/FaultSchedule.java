@@ -115,6 +115,10 @@ public final class FaultSchedule {
     if (nodeIds.isEmpty()) {
       return;
     }
+    if (fault.kind() == Fault.Kind.RESTART) {
+      restartInTurn(fault, nodeIds);
+      return;
+    }
     String kindName = fault.kind().name().toLowerCase(Locale.ROOT);
     synchronized (this) {
       injectedCounts.merge(kindName, 1L, Long::sum);
@@ -135,6 +139,21 @@ public final class FaultSchedule {
       TaskGroup.runForEach(nodeIds, nodeId -> () -> stopProcess(fault, nodeId, new SplittableRandom(seed + nodeId)));
     }
     printNotice(kindName + " has ended on nodes " + nodeIds);
+  }
+
+  /** Counts each node that became ready again while the load ran. */
+  private void restartInTurn(Fault fault, List<Integer> nodeIds) throws IOException, InterruptedException {
+    var restart = new PlannedRestart(run.getClient().getClusterAdmin(), injector, clock, this::printNotice);
+    for (int nodeId : nodeIds) {
+      if (!restart.restartNode(nodeId, fault.durationNanos())) {
+        printNotice("the load stopped before node " + nodeId + " was restarted and ready");
+        return;
+      }
+      synchronized (this) {
+        injectedCounts.merge("restart", 1L, Long::sum);
+      }
+      printNotice("node " + nodeId + " is ready");
+    }
   }
 
   private void stallFlushes(Fault fault, List<Integer> nodeIds) throws IOException, InterruptedException {
@@ -161,6 +180,8 @@ public final class FaultSchedule {
       waitFor(fault.copyAgeNanos());
       injector.killNode(nodeId);
       injector.restoreDisk(nodeId, copy);
+    } else if (fault.kind() == Fault.Kind.TERMINATE) {
+      injector.terminateNode(nodeId);
     } else {
       injector.killNode(nodeId);
     }

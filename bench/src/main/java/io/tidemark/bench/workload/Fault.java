@@ -16,7 +16,7 @@ public record Fault(long startNanos, Kind kind, Target target, int count, long d
 
   /** What happens to the nodes. */
   public enum Kind {
-    KILL, PAUSE, PARTITION, FLUSH_STALL, WIPE_DISK, RESTORE_OLD_DISK, CORRUPT_FILE, TRANSFER;
+    KILL, PAUSE, PARTITION, FLUSH_STALL, WIPE_DISK, RESTORE_OLD_DISK, CORRUPT_FILE, TRANSFER, TERMINATE, RESTART;
 
     /** Returns whether the fault changes the data directory while the node is down. */
     public boolean isDiskDamage() {

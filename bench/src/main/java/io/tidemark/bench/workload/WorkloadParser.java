@@ -149,8 +149,9 @@ public final class WorkloadParser {
     Fault.Kind kind = fields.getEnum("kind", Fault.Kind.KILL);
     Fault.Target target = fields.getEnum("target", Fault.Target.ANY);
     long periodNanos = fields.getNanos("every_s", 0, MIN_PERIOD_SECONDS);
-    long durationNanos = fields.has("for_s") || kind.isDiskDamage() ? fields.getNanos("for_s", 0, 0)
-        : kind == Fault.Kind.FLUSH_STALL ? TimeUnit.MILLISECONDS.toNanos(300) : Fault.UNTIL_END;
+    long durationNanos =
+        fields.has("for_s") || kind.isDiskDamage() || kind == Fault.Kind.RESTART ? fields.getNanos("for_s", 0, 0)
+            : kind == Fault.Kind.FLUSH_STALL ? TimeUnit.MILLISECONDS.toNanos(300) : Fault.UNTIL_END;
     if (periodNanos > 0 && durationNanos >= periodNanos) {
       throw fields.createException("for_s", "less than every_s=" + periodNanos / 1e9);
     }

@@ -18,10 +18,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The leader of one term: appends entries, moves the commit point and confirms that it still leads. */
 public final class Leader {
+  /** Appends stop until the successor has every entry, so it may lag the commit point by no more than this. */
+  private static final int MAX_SUCCESSOR_LAG_ENTRIES = 64;
+  /** A restarted JVM is still compiling the data path for about this long. */
+  private static final long WARM_UP_MILLIS = Duration.ofSeconds(30).toMillis();
+
   private record ReadRequest(int nodeId, long nonce, long requestId, long round) {}
 
   private final ConsensusContext context;
@@ -33,6 +39,7 @@ public final class Leader {
   private final Deque<ReadRequest> readRequests = new ArrayDeque<>();
   /** A follower that this leader reaches may be unable to win an election, so repeated transfers change the target. */
   private final Map<Integer, Integer> failedTransferCounts = new TreeMap<>();
+  private final Map<Integer, Long> restartMillisByFollower = new TreeMap<>();
   private final MembershipChange membershipChange;
   private final long termStartIndex;
 
@@ -140,6 +147,31 @@ public final class Leader {
     return target.isPresent();
   }
 
+  /**
+   * Returns the voter to which a planned transfer should go: one that is current and, if possible, has not just
+   * restarted.
+   *
+   * @param rotation selects among equally good voters
+   */
+  public Optional<Integer> chooseSuccessor(Set<Integer> eligibleIds, long rotation) {
+    List<Integer> currentIds = listUsableVoters().stream().map(FollowerStatus::nodeId)
+        .filter(nodeId -> eligibleIds.contains(nodeId) && !isCatchingUp(nodeId)).toList();
+    long warmBeforeMillis = context.host().getTimeMillis() - WARM_UP_MILLIS;
+    List<Integer> warmIds = currentIds.stream()
+        .filter(nodeId -> restartMillisByFollower.getOrDefault(nodeId, Long.MIN_VALUE) < warmBeforeMillis).toList();
+    return warmIds.isEmpty()
+        ? currentIds.stream().min(Comparator.comparing(restartMillisByFollower::get))
+        : Optional.of(warmIds.get(Math.floorMod(rotation, warmIds.size())));
+  }
+
+  /** Returns whether the node answers, but is so far behind that a transfer to it would delay appends. */
+  public boolean isCatchingUp(int nodeId) {
+    long requiredIndex = log.getCommittedPrefix().index() - MAX_SUCCESSOR_LAG_ENTRIES;
+    return findFollower(nodeId)
+        .filter(follower -> follower.responsive() && follower.durable().getIndex() < requiredIndex)
+        .isPresent();
+  }
+
   /** Appends an entry without records, and returns its index. */
   long appendPayload(EntryType type, byte[] payload) {
     return appendEntry(type, false, 0, allocateFrame(payload.length).writeBytes(payload)).index();
@@ -235,6 +267,7 @@ public final class Leader {
     if (replicator.getNonce() != 0 && replicator.getNonce() != envelope.senderNonce()) {
       // Nothing that an earlier run reported says anything about the disk of this one.
       replicator.close();
+      restartMillisByFollower.put(senderId, context.host().getTimeMillis());
       replicator = new Replicator(context, senderId, true);
       replicators.put(senderId, replicator);
     }

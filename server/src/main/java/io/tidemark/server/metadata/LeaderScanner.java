@@ -1,7 +1,6 @@
 package io.tidemark.server.metadata;
 
 import io.netty.buffer.Unpooled;
-import io.tidemark.core.consensus.FollowerStatus;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.replica.Replica;
@@ -114,12 +113,7 @@ final class LeaderScanner {
 
   /** The log id picks the successor, which spreads the node's logs. After a failed attempt the next one is tried. */
   private static void handOver(long logId, LogReplica logReplica, Leader leader, LedLog log, Set<Integer> nodeIds) {
-    List<Integer> candidates = leader.getFollowers().stream()
-        .filter(follower -> follower.active() && follower.responsive()).map(FollowerStatus::nodeId)
-        .filter(nodeIds::contains).toList();
-    if (!candidates.isEmpty()) {
-      int nodeId = candidates.get(Math.floorMod(logId + log.handoverCount++, candidates.size()));
-      logReplica.submitRequest(new LogRequest.TransferLeadership(logId, nodeId), Unpooled.EMPTY_BUFFER, (_, _) -> {});
-    }
+    leader.chooseSuccessor(nodeIds, logId + log.handoverCount++).ifPresent(nodeId -> logReplica
+        .submitRequest(new LogRequest.TransferLeadership(logId, nodeId), Unpooled.EMPTY_BUFFER, (_, _) -> {}));
   }
 }

@@ -26,12 +26,13 @@ public final class NodeProcess implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
   /** A stalled disk must not keep the process alive; an unfinished stop is as safe as a crash. */
   private static final long STOP_TIMEOUT_SECONDS = 10;
+  private static final long HANDOVER_TIMEOUT_SECONDS = 10;
 
   private final int nodeId;
   private final Node node;
   private final Network network;
   private final StoragePools pools;
-  private final Thread shutdownHook = new Thread(this::stopNode, "tidemark-shutdown");
+  private final Thread shutdownHook = new Thread(this::shutDown, "tidemark-shutdown");
   private final CountDownLatch terminated = new CountDownLatch(1);
 
   private NodeProcess(int nodeId, Node node, Network network, StoragePools pools) {
@@ -85,7 +86,26 @@ public final class NodeProcess implements AutoCloseable {
     terminated.await();
   }
 
-  /** Stops the node, and releases its port and its data directory. */
+  /** Hands over the node's leaderships and then stops it, which sends its readers to other replicas. */
+  public synchronized void shutDown() {
+    if (terminated.getCount() == 0) {
+      return;
+    }
+    LOGGER.info("node {} is shutting down and hands over its leaderships", nodeId);
+    try {
+      int ledCount = node.transferLeaderships().orTimeout(HANDOVER_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+      if (ledCount > 0) {
+        LOGGER.info("node {} found no successor for {} logs, whose other voters are down or behind", nodeId, ledCount);
+      }
+    } catch (CompletionException _) {
+      LOGGER.warn("node {} still leads logs after {}s; they will hold elections. Use 'tidemark node drain' before "
+          + "stopping a node", nodeId, HANDOVER_TIMEOUT_SECONDS);
+    } finally {
+      stopNode();
+    }
+  }
+
+  /** Stops the node without a handover, and releases its port and its data directory. */
   @Override
   public void close() {
     stopNode();

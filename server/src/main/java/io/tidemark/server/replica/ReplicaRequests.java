@@ -122,6 +122,10 @@ final class ReplicaRequests {
     if (leader == null) {
       return replica.createNotLeaderFailure();
     }
+    if (leader.isCatchingUp(nodeId)) {
+      return Failure.of(ErrorCode.OVERLOADED, "node " + nodeId + " is still catching up with log "
+          + context.descriptor().name() + "; retry after 'tidemark node wait-ready " + nodeId + "'");
+    }
     if (nodeId == context.config().nodeId() || leader.startTransfer(nodeId, "an operator asked for it")) {
       return Response.DONE;
     }
