@@ -9,7 +9,8 @@ import picocli.CommandLine;
 /** The entry point of {@code bin/tidemark}. */
 public final class Main {
   private static final Set<String> LOGGING_SUBCOMMANDS = Set.of("server", "bench", "demo");
-  private static final Set<String> OPTIONS_WITH_VALUES = Set.of("--timeout", "--cluster", "--bootstrap");
+  private static final Set<String> OPTIONS_WITH_VALUES = Set.of("--timeout", "--cluster", "--bootstrap", "--tls-ca",
+      "--tls-certificate", "--tls-key", "--token-file");
 
   private Main() {}
 
@@ -31,6 +32,7 @@ public final class Main {
     var reporter = new FailureReporter(output);
     return commandLine
         .setExpandAtFiles(false)
+        .setHelpFactory(CommandHelp::new)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(28)
         .setParameterExceptionHandler((failure, _) -> reporter.reportUsageError(failure))

@@ -51,7 +51,8 @@ final class RootCommand {
       BenchCommand.class,
       ScaleCommands.class,
       RetentionDayCommand.class,
-      DemoCommand.class);
+      DemoCommand.class,
+      CompletionCommand.class);
 
   private final Output output;
 
