@@ -60,6 +60,13 @@ final class ClientConnection implements ConnectionListener {
           moveToIngestLoop(connection, append.logId());
           submitAppend(replica, append, payload, responder);
         } else if (request instanceof LogRequest.Subscribe subscribe) {
+          if (Boolean.getBoolean("x.subs") && !moveRequested) {
+            moveRequested = true;
+            var target = replicas.getShard(request.logId()).eventLoop();
+            connection.moveTo(target, () -> true);
+            target.schedule(200_000_000, () -> connection.getEventLoop().execute(() -> openSubscription(replica, connection, requestId, subscribe)));
+            return;
+          }
           openSubscription(replica, connection, requestId, subscribe);
         } else {
           replica.submitRequest(request, payload.retain(), responder);
@@ -85,7 +92,7 @@ final class ClientConnection implements ConnectionListener {
   }
 
   private static void submitAppend(LogReplica replica, LogRequest.Append append, ByteBuf batch, Responder responder) {
-    int largestRecordBytes;
+    int largestRecordBytes; long t = System.nanoTime();
     try {
       largestRecordBytes = RecordBatches.validateBatch(batch);
       if (append.logId() == LogDescriptor.METADATA_LOG_ID) {
@@ -95,7 +102,7 @@ final class ClientConnection implements ConnectionListener {
       responder.respond(Failure.of(ErrorCode.MALFORMED_REQUEST, Objects.requireNonNull(e.getMessage())));
       return;
     }
-    replica.submitBatch(new Proposal.Batch(append, batch.retain(), largestRecordBytes, responder::respond));
+    replica.submitBatch(new Proposal.Batch(append, batch.retain(), largestRecordBytes, x -> { io.tidemark.protocol.P.r("srv", t); responder.respond(x); }));
   }
 
   private void openSubscription(LogReplica replica, Connection connection, long requestId,

@@ -31,12 +31,29 @@ final class PeerReceiver implements ConnectionListener {
     this.replicas = replicas;
   }
 
+  static class Order { long next = 1; java.util.TreeMap<Long, Runnable> held = new java.util.TreeMap<>(); }
+  static final java.util.Map<Integer, Order> ORDERS = new java.util.concurrent.ConcurrentHashMap<>();
   PeerMessage.Hello getHello() {
     return hello;
   }
 
   @Override
   public void onMessage(Connection connection, long requestId, Message message, ByteBuf payload) {
+    if (requestId > 0 && hello.lane() % 100 == 1) {
+      Order o = ORDERS.computeIfAbsent(hello.senderId(), k -> new Order());
+      synchronized (o) {
+        Message m = message; payload.retain();
+        o.held.put(requestId, () -> { onMessage(connection, 0, m, payload); payload.release(); });
+        while (!o.held.isEmpty() && (o.held.firstKey() <= o.next || o.held.size() > 200)) { var e = o.held.pollFirstEntry(); o.next = Math.max(o.next, e.getKey() + 1); e.getValue().run(); }
+      }
+      return;
+    }
+    int senderId = hello.senderId();
+    if (message instanceof PeerMessage.Relay relay) {
+      message = relay.message();
+      var shard = replicas.getShard(relay.message().logId());
+      for (int t : relay.targetIds()) { payload.retain(); shard.eventLoop().dispatch(() -> shard.links().get(t).send(new PeerMessage.Relayed(hello.senderId(), relay.message()), List.of(payload))); }
+    } else if (message instanceof PeerMessage.Relayed relayed) { message = relayed.message(); senderId = relayed.originId(); }
     if (!(message instanceof PeerMessage.Consensus envelope)) {
       throw new MalformedDataException("node " + hello.senderId() + " sent " + message.getClass().getSimpleName());
     }
@@ -54,10 +71,10 @@ final class PeerReceiver implements ConnectionListener {
       connection.moveTo(replicas.getShard(envelope.logId()).eventLoop(), () -> true);
     }
     int size = payload.readableBytes();
-    ByteBuf frames = size == 0 || size >= MIN_SHARED_PAYLOAD_BYTES ? payload.retain() : payload.copy();
+    ByteBuf frames = size == 0 || size >= Integer.getInteger("x.share", MIN_SHARED_PAYLOAD_BYTES) ? payload.retain() : payload.copy();
     try {
       List<Entry> entries = Entry.readAll(frames);
-      replica.submitPeerMessage(hello.senderId(), envelope, entries, frames.retain());
+      replica.submitPeerMessage(senderId, envelope, entries, frames.retain());
     } finally {
       frames.release();
     }

@@ -19,7 +19,7 @@ final class BlockWriter {
   private final ByteBufAllocator allocator;
   /** The file's bytes from the last block boundary up to {@link #position}. */
   private final byte[] partialBlock = new byte[BLOCK_BYTES];
-  private long position;
+  private long position; long zeroed; static final int ZERO = Integer.getInteger("x.zero", 0) << 10;
 
   BlockWriter(FileHandle file, ByteBufAllocator allocator, long position) throws IOException {
     this.file = file;
@@ -44,6 +44,10 @@ final class BlockWriter {
     long endPosition = position;
     for (ByteBuffer part : parts) {
       endPosition += part.remaining();
+    }
+    if (ZERO > 0 && !preserveRest && endPosition > zeroed && endPosition - position < ZERO / 16) {
+      ByteBuf z = Blocks.allocateAligned(allocator, ZERO); z.setZero(0, ZERO);
+      file.write(z.nioBuffer(0, ZERO), Blocks.alignUp(endPosition)); z.release(); zeroed = Blocks.alignUp(endPosition) + ZERO;
     }
     long bufferPosition = Blocks.alignDown(position);
     int capacity = (int) Math.min(Blocks.alignUp(endPosition) - bufferPosition, Blocks.MAX_TRANSFER_BYTES);

@@ -51,9 +51,9 @@ final class SegmentAppender implements Closeable {
   /** Writes the buffered entries and makes them durable. */
   void flush() throws IOException {
     if (!unwrittenParts.isEmpty()) {
-      blocks.appendBytes(unwrittenParts);
-      unwrittenParts.clear();
-      file.flush();
+      long t = System.nanoTime(); blocks.appendBytes(unwrittenParts);
+      unwrittenParts.clear(); t = io.tidemark.protocol.P.r("write", t);
+      file.flush(); io.tidemark.protocol.P.r("sync", t);
     }
   }
 

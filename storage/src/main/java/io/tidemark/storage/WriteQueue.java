@@ -51,20 +51,24 @@ final class WriteQueue implements Closeable {
   }
 
   private void writeBatch() throws IOException {
+    do {
     List<WriteOperation> batch = takeStarted();
     try {
       writer.writeBatch(batch);
     } finally {
       batch.forEach(WriteOperation::releaseEntries);
-    }
+    } } while (LOOP && more());
   }
 
   /** Returns whether the operations begin a new batch. */
   private synchronized boolean addStarted(List<WriteOperation> operations) {
     started.addAll(operations);
+    if (LOOP) { boolean r = !running; running = true; return r; }
     return started.size() == operations.size();
   }
 
+  static final boolean LOOP = Boolean.getBoolean("x.loop"); boolean running;
+ synchronized boolean more() { return running = !started.isEmpty() && !scope.isStopped(); }
   private synchronized List<WriteOperation> takeStarted() {
     List<WriteOperation> batch = started;
     started = new ArrayList<>();

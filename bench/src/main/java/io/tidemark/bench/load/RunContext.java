@@ -33,7 +33,8 @@ final class RunContext {
   final List<BenchLog> logs = new CopyOnWriteArrayList<>();
 
   private final Network network = NettyNetwork.create("bench-client",
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6));
+      Integer.getInteger("x.pl", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6)));
+ private final Network readerNetwork = Integer.getInteger("x.rl", 0) == 0 ? network : NettyNetwork.create("bench-reader", Integer.getInteger("x.rl"));
   private final List<TidemarkClient> clients = new CopyOnWriteArrayList<>();
   private final Map<String, LongAdder> errorCounts = new ConcurrentHashMap<>();
   private final List<String> failures = new CopyOnWriteArrayList<>();
@@ -51,7 +52,7 @@ final class RunContext {
   /** Returns a client with connections of its own. No append times out, so an outage shows as latency. */
   TidemarkClient createClient(String rack) {
     TidemarkClient client = TidemarkClient.connect(options.bootstrap(),
-        ClientOptions.builder().network(network).rack(rack).actor("bench").requestTimeout(options.timeout())
+        ClientOptions.builder().network(rack.isEmpty() ? network : readerNetwork).rack(rack).actor("bench").requestTimeout(options.timeout())
             .appendTimeout(options.timeout().plusNanos(workload.durationNanos())).build());
     clients.add(client);
     return client;

@@ -66,12 +66,16 @@ final class AppendBuffer {
     int previousSize = batch.getSize();
     CompletableFuture<Long> future = batch.addRecord(number, timestampMillis, key, value, headers);
     bufferedBytes += batch.getSize() - previousSize + RECORD_FUTURE_BYTES;
+    if (batch.getSize() >= wakeBytes) { wakeBytes = Long.MAX_VALUE; context.loop.execute(sendTask); }
     return future;
   }
 
   /** Removes the first batch. With {@code onlyIfFull}, a batch that is still accepting records stays. */
-  synchronized @Nullable PendingBatch pollBatch(boolean onlyIfFull) {
-    if (batches.isEmpty() || onlyIfFull && batches.size() == 1) {
+  synchronized @Nullable PendingBatch pollBatch(boolean onlyIfFull) { return pollBatch(onlyIfFull ? 1 : 0); }
+ static final int PIPE = Integer.getInteger("x.pipe", 1<<24); long wakeBytes;
+ synchronized PendingBatch pollBatch(int inFlight) {
+ wakeBytes = (long) inFlight * PIPE;
+    if (batches.isEmpty() || batches.size() == 1 && batches.getFirst().getSize() < wakeBytes) {
       return null;
     }
     previousBatchBytes = batches.getFirst().getSize();
@@ -79,6 +83,7 @@ final class AppendBuffer {
   }
 
   synchronized @Nullable PendingBatch peekBatch() {
+    wakeBytes = 0;
     return batches.peekFirst();
   }
 
@@ -126,7 +131,7 @@ final class AppendBuffer {
     batches.addLast(batch);
     lastCompletion = batch.completion;
     bufferedBytes += batch.getSize();
-    context.loop.execute(sendTask);
+    if (last != null) context.loop.execute(sendTask);
     return batch;
   }
 }

@@ -119,7 +119,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       }
     }
     while (failure == null && window.size() < Limits.SESSION_WINDOW_BATCHES) {
-      PendingBatch batch = buffer.pollBatch(window.size() >= context.options.getBatchesInFlight());
+      PendingBatch batch = buffer.pollBatch(window.size());
       if (batch == null) {
         return;
       }
@@ -130,7 +130,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   }
 
   private void sendBatch(PendingBatch batch, NodeInfo leader) {
-    batch.sendNanos = context.loop.getNanoTime();
+    batch.sendNanos = io.tidemark.protocol.P.r("wait", batch.creationNanos);
     batch.attempt = context.connections.send(leader.address(), batch.createRequest(location.logId(), sessionId),
         batch.retainPayload(), (response, unused) -> handleResponse(batch, leader, response));
   }
@@ -138,7 +138,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private void handleResponse(PendingBatch batch, NodeInfo node, Response response) {
     batch.attempt = null;
     if (response instanceof Response.Appended appended) {
-      batch.baseOffset = appended.baseOffset();
+      io.tidemark.protocol.P.r("rtt", batch.sendNanos); batch.baseOffset = appended.baseOffset();
       progressFrameCount = context.connections.getFrameCount();
       backoff.reset();
     } else {

@@ -203,7 +203,7 @@ final class ReplicaLog {
     bytesSinceFlushStart = 0;
     storage.flush(() -> {
       PendingFlush flush = pendingFlushes.removeFirst();
-      unflushedBytes -= flush.sizeBytes;
+      io.tidemark.protocol.P.r("flush", flush.startNanos); unflushedBytes -= flush.sizeBytes;
       durableHardState = flush.hardState;
       watermarks.advanceDurable(new DurablePoint(flush.position));
       onDurable.run();

@@ -49,6 +49,7 @@ public final class Replica {
     return raft;
   }
 
+  public long getDeadline() { long d = raft.getDeadlineNanos(); return sequencer != null && sequencer.waiting && sequencer.nextRound > System.nanoTime() - 50000 ? Math.min(d, sequencer.nextRound) : d; }
   public long getNonce() {
     return config.nonce();
   }

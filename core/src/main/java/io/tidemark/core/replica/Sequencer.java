@@ -33,7 +33,8 @@ final class Sequencer {
    * Proposals that arrive while this many rounds are uncommitted share the next round. More rounds shorten the wait
    * and cost more system calls; see journal/09.
    */
-  private static final int MAX_ROUNDS_IN_FLIGHT = 4;
+  private static final int MAX_ROUNDS_IN_FLIGHT = Integer.getInteger("x.rounds", 4);
+ static final long GAP = 1000L*Integer.getInteger("x.gap", 0); long nextRound; boolean waiting;
   /** A round of this size starts without waiting, so that a long round trip does not limit throughput. */
   private static final int FULL_ROUND_BYTES = 512 << 10;
   private static final int MAX_ENTRY_BYTES = 1 << 20;
@@ -55,7 +56,7 @@ final class Sequencer {
 
   private @Nullable SessionTable speculativeSessions;
   private long segmentStartPosition;
-  private long queuedBytes;
+  private long queuedBytes; final Deque<Long> rt = new ArrayDeque<>();
   private int openBatchBytes;
   private int openRecordCount;
 
@@ -87,6 +88,9 @@ final class Sequencer {
         || (roundEndIndexes.size() >= MAX_ROUNDS_IN_FLIGHT && queuedBytes < FULL_ROUND_BYTES)) {
       return;
     }
+    waiting = GAP > 0 && !roundEndIndexes.isEmpty() && System.nanoTime() < nextRound && queuedBytes < FULL_ROUND_BYTES;
+    if (waiting) return;
+    nextRound = System.nanoTime() + GAP;
     if (speculativeSessions == null) {
       speculativeSessions = SessionTable.decode(state.getSessions().encode());
       segmentStartPosition = raft.getSegments().getLastStart().bytePosition();
@@ -104,7 +108,7 @@ final class Sequencer {
     }
     appendOpenBatches();
     if (leader.getTail().getIndex() > previousIndex) {
-      roundEndIndexes.add(leader.getTail().getIndex());
+      rt.add(System.nanoTime()); roundEndIndexes.add(leader.getTail().getIndex());
     }
   }
 
@@ -114,7 +118,7 @@ final class Sequencer {
       answer.onResponse().accept(Objects.requireNonNullElse(answer.response(), entryResponse));
     }
     while (!roundEndIndexes.isEmpty() && roundEndIndexes.getFirst() <= header.index()) {
-      roundEndIndexes.removeFirst();
+      roundEndIndexes.removeFirst(); io.tidemark.protocol.P.r("commit", rt.remove());
     }
   }
 

@@ -8,6 +8,8 @@ public sealed interface PeerMessage extends Message {
   @WireTag(200)
   record Hello(String clusterId, int senderId, int receiverId, int lane) implements PeerMessage {}
 
+  @WireTag(202) record Relay(java.util.List<Integer> targetIds, Consensus message) implements PeerMessage {}
+  @WireTag(203) record Relayed(int originId, Consensus message) implements PeerMessage {}
   /**
    * A message between two replicas of a log.
    *

@@ -28,7 +28,7 @@ public final class FanOut {
    * Each push costs a system call and a wakeup per reader, so commits that follow one closely share the next. The first
    * commit after a pause is pushed at once. See journal/09.
    */
-  private static final long PUBLISH_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long PUBLISH_INTERVAL_NANOS = Duration.ofMillis(Integer.getInteger("x.push", 2)).toNanos();
 
   private final ReplicaContext context;
   private final Replica replica;

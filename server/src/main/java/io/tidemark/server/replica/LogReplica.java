@@ -118,6 +118,7 @@ public final class LogReplica {
   public void submitPeerMessage(int senderId, PeerMessage.Consensus envelope, List<Entry> entries, ByteBuf frames) {
     submit(current -> {
       try {
+        current.relay.onMessage(senderId, envelope.body());
         current.getReplica().getRaft().onMessage(senderId, envelope, entries);
       } finally {
         frames.release();

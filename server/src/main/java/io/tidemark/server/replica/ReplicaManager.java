@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /** The replicas of a node, by log id. Thread-safe. */
 public final class ReplicaManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaManager.class);
-  private static final int INGEST_LOOPS_PER_LOG = 2;
+  private static final int INGEST_LOOPS_PER_LOG = Integer.getInteger("x.ingest", 2);
 
   private final AtomicInteger ingestConnectionCount = new AtomicInteger();
   private final NodeConfig config;
@@ -57,6 +57,7 @@ public final class ReplicaManager {
    * others are used, so that one wakeup serves the acknowledgements of many connections.
    */
   public EventLoop chooseIngestLoop(long logId) {
+    if (INGEST_LOOPS_PER_LOG == 0) return getShard(logId).eventLoop();
     int loopCount = Math.clamp(shards.size() - 1, 1, INGEST_LOOPS_PER_LOG);
     return getShard(logId + 1 + Math.floorMod(ingestConnectionCount.getAndIncrement(), loopCount)).eventLoop();
   }

@@ -44,7 +44,7 @@ final class ReplicaRun implements ReplicaHost {
   private final FanOut fanOut;
   private final ReplicaRequests requests;
 
-  private boolean closed;
+  private boolean closed; final io.tidemark.server.shard.RackRelay relay; static final boolean RELAY = Boolean.getBoolean("x.relay");
   private boolean failed;
   private boolean drainQueued;
   private EventLoop.@Nullable Timer timer;
@@ -56,6 +56,7 @@ final class ReplicaRun implements ReplicaHost {
     this.setup = setup;
     eventLoop = setup.shard().eventLoop();
     NodeConfig config = setup.config();
+    relay = new io.tidemark.server.shard.RackRelay(eventLoop, (n, m, p) -> setup.shard().links().get(n).send(m, p), n -> config.nodes().get(n - 1).rack(), 150_000_000);
     LogDescriptor descriptor = setup.descriptor();
     ConsensusConfig consensusConfig = new ConsensusConfig(descriptor.logId(), config.nodeId(), descriptor.voters(),
         setup.shard().random().nextLong() | 1, config.heartbeatInterval().toNanos(), config.electionTimeout().toNanos(),
@@ -147,7 +148,7 @@ final class ReplicaRun implements ReplicaHost {
     if (link == null) {
       payload.forEach(ByteBuf::release);
     } else {
-      link.send(message, payload);
+      if (RELAY) relay.send(nodeId, message, payload); else link.send(message, payload);
     }
   }
 
@@ -196,7 +197,7 @@ final class ReplicaRun implements ReplicaHost {
 
   /** A follower's deadline moves with every message, so an early timer is left to fire rather than replaced. */
   private void scheduleTimer() {
-    long deadlineNanos = replica.getRaft().getDeadlineNanos();
+    long deadlineNanos = replica.getDeadline();
     long dueNanos = deadlineNanos - nextTickNanos < 0 ? deadlineNanos : nextTickNanos;
     if (timer != null && timerNanos - dueNanos <= 0) {
       return;

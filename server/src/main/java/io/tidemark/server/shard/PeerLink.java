@@ -52,7 +52,14 @@ public final class PeerLink implements ConnectionListener {
   }
 
   /** Takes over one reference to each payload buffer. */
-  public void send(PeerMessage.Consensus message, List<ByteBuf> payload) {
+  public void send(PeerMessage message, List<ByteBuf> payload) {
+    if (STRIPES == 1) { send(0, message, payload); return; }
+    if (stripes == null) { stripes = new PeerLink[STRIPES]; for (int i = 0; i < STRIPES; i++) stripes[i] = new PeerLink(network, eventLoop, address, new PeerMessage.Hello(hello.clusterId(), hello.senderId(), hello.receiverId(), hello.lane() + 100 * i)); }
+    if (payload.isEmpty()) { stripes[0].send(0, message, payload); return; }
+    ++seq; stripes[(int) (seq % STRIPES)].send(seq, message, payload);
+  }
+  static final int STRIPES = Integer.getInteger("x.stripes", 1); PeerLink[] stripes; long seq;
+  void send(long sequence, PeerMessage message, List<ByteBuf> payload) {
     long now = eventLoop.getNanoTime();
     if (connection != null && awaitingReceipt && now - receiptDeadlineNanos > 0) {
       reportFailure("it has confirmed no message for " + Units.formatDuration(Duration.ofNanos(RECEIPT_TIMEOUT_NANOS)));
@@ -72,7 +79,7 @@ public final class PeerLink implements ConnectionListener {
       awaitingReceipt = true;
       receiptDeadlineNanos = now + RECEIPT_TIMEOUT_NANOS;
     }
-    connection.send(0, message, payload);
+    connection.send(sequence, message, payload);
   }
 
   @Override

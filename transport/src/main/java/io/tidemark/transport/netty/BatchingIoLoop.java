@@ -19,7 +19,7 @@ final class BatchingIoLoop extends SingleThreadIoEventLoop {
   private static final long TASK_PHASE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
-  private int remainingInitialTaskCount;
+  private int remainingInitialTaskCount; String name;
   private long taskPhaseStartNanos;
 
   BatchingIoLoop(ThreadFactory threadFactory, IoHandlerFactory ioHandlerFactory) {
@@ -51,8 +51,12 @@ final class BatchingIoLoop extends SingleThreadIoEventLoop {
   @Override
   protected void afterRunningAllTasks() {
     super.afterRunningAllTasks();
+    if (flushTasks.isEmpty()) return;
+    long t = System.nanoTime();
     while (!flushTasks.isEmpty()) {
       safeExecute(flushTasks.remove());
     }
+    if (name == null) name = Thread.currentThread().getName().startsWith("node") ? "out" + Thread.currentThread().getName().substring(4) : "outc";
+    io.tidemark.protocol.P.r(name, t);
   }
 }

@@ -93,7 +93,7 @@ final class NettyConnection implements Connection {
 
   @Override
   public void moveTo(EventLoop target, BooleanSupplier isAllowed) {
-    if (!moving && !target.equals(eventLoop) && target instanceof NettyEventLoop nettyTarget) {
+    if (!Boolean.getBoolean("x.nomove") && !moving && !target.equals(eventLoop) && target instanceof NettyEventLoop nettyTarget) {
       moving = true;
       eventLoop.execute(() -> detachChannel(nettyTarget, isAllowed));
     }
