@@ -128,6 +128,11 @@ public final class DataDirectory implements Closeable {
     return descriptors;
   }
 
+  /** Records that every log with an id above {@code logId} is created after this directory was opened. */
+  public void recordNewestLog(long logId) throws IOException {
+    history.recordFounding(logId);
+  }
+
   /** Returns the ids of the logs that have a replica here, readable or not, or a tombstone. */
   public List<Long> listLogIds() throws IOException {
     return context.fileSystem().listDirectory(logsPath).stream().map(name -> name.split("\\.", 2)[0])

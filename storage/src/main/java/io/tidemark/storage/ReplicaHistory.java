@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * Tells a replica that a data directory never had from one that it has lost, by the log ids that it has held. Without
  * this, a crash of most voters while a log is created would make them all lost, and the log could never elect a leader.
- * A directory that started empty knows nothing until it founds a log: every later log is newer than its loss. An old
+ * A directory that started empty knows nothing until it founds a log or reads the catalog: every later
+ * log is newer than its loss. An old
  * copy of the directory takes a lost replica for a new one, which is no worse than any other rollback.
  */
 final class ReplicaHistory {
@@ -42,7 +43,7 @@ final class ReplicaHistory {
     return logId > content.highestLogId() || content.skippedLogIds().contains(logId);
   }
 
-  /** Records that the log is being created while this process runs. */
+  /** Records that every log with a higher id is created after this process has started. */
   synchronized void recordFounding(long logId) throws IOException {
     if (content.highestLogId() == UNKNOWN) {
       writeContent(new Content(Math.max(logId, highestOpenedLogId), List.of()));

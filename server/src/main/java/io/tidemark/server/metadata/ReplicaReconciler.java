@@ -20,6 +20,7 @@ final class ReplicaReconciler {
   /** The logs that have a directory or a tombstone on this node. */
   private final Set<Long> localLogIds;
   private final Set<Long> retiringLogIds = new HashSet<>();
+  private boolean hasSeenCatalog;
   private boolean active;
 
   ReplicaReconciler(ReplicaManager replicas, Catalog catalog, long processNonce, Collection<Long> storedLogIds) {
@@ -36,6 +37,10 @@ final class ReplicaReconciler {
     if (active) {
       changes.logIds().forEach(this::reconcileLog);
       return;
+    }
+    if (!hasSeenCatalog) {
+      hasSeenCatalog = true;
+      replicas.recordNewestLog(catalog.getNextOffset());
     }
     NodeInfo ownNode = replicas.getConfig().getOwnNode();
     active = catalog.findNode(ownNode.nodeId()).filter(entry -> entry.node().address().equals(ownNode.address()))

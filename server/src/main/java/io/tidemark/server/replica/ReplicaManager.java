@@ -170,6 +170,22 @@ public final class ReplicaManager {
     });
   }
 
+  /**
+   * Notes that every log with an id above {@code logId} is newer than this process. Without that, a node that crashes
+   * before it has created its first replica would take itself to have lost it.
+   */
+  public synchronized void recordNewestLog(long logId) {
+    if (!stopped) {
+      environment.storage().maintenanceExecutor().execute(() -> {
+        try {
+          dataDirectory.recordNewestLog(logId);
+        } catch (IOException e) {
+          LOGGER.warn("cannot store the id of the newest log: {}", e.toString());
+        }
+      });
+    }
+  }
+
   public synchronized CompletableFuture<Void> stopAll() {
     stopped = true;
     return CompletableFuture.allOf(replicas.values().stream().map(LogReplica::stop).toArray(CompletableFuture[]::new));

@@ -85,6 +85,7 @@ final class RecoveryCheck {
               new NodeRequest.SetNodeState(node.node().nodeId(), NodeState.ACTIVE, "operator"), TIMEOUT);
         }
       }
+      cluster.getCommittedLogs().stream().filter(this::needsOperator).forEach(other -> trustDisks(other.getLogId()));
       boolean isQuiet = moves.moves().isEmpty() && moves.pendingCount() == 0 && unsettled.isEmpty()
           && nodes.nodes().size() == cluster.getNodes().size();
       quietCount = isQuiet ? quietCount + 1 : 0;
@@ -195,8 +196,7 @@ final class RecoveryCheck {
         String goal = "the replicas of log " + logId + " to become active";
         cluster.runUntil(goal, () -> hasRecovered.getAsBoolean() || needsOperator(other), TIMEOUT);
         if (needsOperator(other)) {
-          cluster.getNodes().forEach(node -> client.getAsyncClient().callNode(node.getInfo(),
-              new LogRequest.TrustDisk(logId, "operator", "the log has no entries"), TIMEOUT));
+          trustDisks(logId);
           cluster.runUntil(goal, hasRecovered, TIMEOUT);
         }
       }
@@ -213,6 +213,11 @@ final class RecoveryCheck {
     return other.getCommitIndex() == 0 && voters.stream().allMatch(node -> node.findReplica(logId).isPresent())
         && voters.stream().filter(node -> node.getLastDamageNanos() >= 0
             && node.findStatus(logId).orElseThrow().state() == ReplicaStatus.State.LOST).count() > voters.size() / 2;
+  }
+
+  private void trustDisks(long logId) {
+    cluster.getNodes().forEach(node -> client.getAsyncClient().callNode(node.getInfo(),
+        new LogRequest.TrustDisk(logId, "operator", "the log has no entries"), TIMEOUT));
   }
 
   private void checkDecisions() {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -137,6 +138,25 @@ class ControllerTest {
     assertThat(cluster.awaitResult(client.commitCommand(resolved, new Command.Trim(Long.MAX_VALUE))))
         .isInstanceOfSatisfying(Response.Trimmed.class, trimmed -> assertThat(trimmed.floorOffset()).isEqualTo(1));
     assertThat(cluster.findLeader(METADATA_LOG_ID)).isEmpty();
+  }
+
+  @Test
+  void firstLogOfJoinedNodesRecoversWhenAllLosePowerBeforeTheyCreateIt() {
+    startCluster(5, Map.of());
+    List<SimulatedNode> joined = IntStream.range(0, 5).mapToObj(_ -> cluster.addNode()).toList();
+    waitUntil("the nodes have joined", () -> listNodes().nodes().size() == 10);
+    cluster.runFor(Duration.ofMillis(200));
+    joined.forEach(SimulatedNode::stallMaintenance);
+    CompletableFuture<Response.LogLocation> creation = cluster.getClient().getAsyncClient().createLog("orders",
+        SETTINGS, TIMEOUT);
+    waitUntil("the log is recorded", () -> getSummary(joined.getFirst()).replicaCount() == 1);
+    for (SimulatedNode node : joined) {
+      node.losePower();
+      node.resumeDisk();
+      node.start();
+    }
+
+    cluster.awaitConvergence(cluster.awaitResult(creation).logId());
   }
 
   @Test
