@@ -9,9 +9,9 @@ import java.util.List;
 /**
  * Tells a replica that a data directory never had from one that it has lost, by the log ids that it has held. Without
  * this, a crash of most voters while a log is created would make them all lost, and the log could never elect a leader.
- * A directory that started empty knows nothing until it founds a log or reads the catalog: every later
- * log is newer than its loss. An old
- * copy of the directory takes a lost replica for a new one, which is no worse than any other rollback.
+ * A directory that started empty knows nothing until it founds a log or reads the catalog: every later log is newer
+ * than its loss. An old copy of the directory takes a lost replica for a new one, which is no worse than any other
+ * rollback.
  */
 final class ReplicaHistory {
   private static final FileFormat<Content> FORMAT = new FileFormat<>("TMRH", Content.class);
