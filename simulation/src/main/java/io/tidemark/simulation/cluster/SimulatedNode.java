@@ -82,7 +82,9 @@ public final class SimulatedNode implements NodeDisk {
     diskTiming = new DiskTiming(world.scheduler(), world.parameters().maxDiskLatencyNanos);
     world.network().assignAddress(config.nodeId(), config.listenAddress());
     try {
-      Node.format(config, createStorage(new SimulatedProcess(world.scheduler(), clock, Runnable::run)));
+      if (config.seeds().isEmpty()) {
+        Node.format(config, createStorage(new SimulatedProcess(world.scheduler(), clock, Runnable::run)));
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
