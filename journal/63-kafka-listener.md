@@ -38,4 +38,4 @@ that mode, so their users meet the refusal once.
 In a CPU profile of the leader at 150,000 records/s, on a busy machine, request handling in the listener took 178 of
 3,120 samples. Validating and hashing the batches was 87 of those. Socket writes, most of them to followers, took 954.
 In that run a reader that committed no offsets fell 512 MiB behind while the JVMs warmed up, and got error 44 as designed.
-The comparison with Kafka therefore lets readers commit, on both sides.
+In the comparison with Kafka, the readers therefore commit on Tidemark.
