@@ -31,7 +31,9 @@ that mode, so their users meet the refusal once.
 - The first refusal of transactions was error 42 with a message. Java showed it, but librdkafka retried until its timeout
   and reported only that. With error 31 both stop at once and show the message.
 - `kafka-topics` rejects unknown configuration names before it connects, so three of Kafka's names are mapped.
-- The history checker passed in its first run with all five clients.
+- The history checker passed in its first run with all five clients. With the answer to a retried batch removed, so that
+  it was stored again, the checker reported 2,151 violations of at-most-once.
+- That run also showed a defect of the harness: on a shared pipe, a log line of librdkafka landed within a record.
 
 ## Cost
 

@@ -2,6 +2,7 @@ package io.tidemark.faulttests.kafka;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +13,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -51,14 +54,18 @@ public final class ClientProcess implements AutoCloseable {
       throw new IllegalStateException(INSTALL_DIRECTORY + " is missing; run fault-tests/kafka-clients/install");
     }
     this.command = command;
-    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().put("NODE_PATH", INSTALL_DIRECTORY.resolve("node_modules").toString());
     try {
       process = builder.start();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    Thread.ofPlatform().daemon().start(() -> readOutput(source));
+    // On one pipe, a log line of librdkafka's own threads could land within a record.
+    Executor newThread = task -> Thread.ofPlatform().daemon().start(task);
+    CompletableFuture.allOf(CompletableFuture.runAsync(() -> readOutput(process.getInputStream(), source), newThread),
+        CompletableFuture.runAsync(() -> readOutput(process.getErrorStream(), source), newThread))
+        .whenComplete((_, _) -> lines.add(END));
   }
 
   /** Returns the command that runs a main class or source file with Kafka's libraries. */
@@ -131,16 +138,14 @@ public final class ClientProcess implements AutoCloseable {
     return String.join(" ", command) + "\n" + String.join("\n", transcript);
   }
 
-  private void readOutput(LineSource source) {
+  private void readOutput(InputStream stream, LineSource source) {
     try (
-        var output = new BufferedReader(new InputStreamReader(process.getInputStream(), StandardCharsets.ISO_8859_1))) {
+        var output = new BufferedReader(new InputStreamReader(stream, StandardCharsets.ISO_8859_1))) {
       for (String line; (line = source.readLine(output)) != null;) {
         addLine(line);
       }
     } catch (IOException e) {
       addLine("cannot read the output: " + e);
-    } finally {
-      lines.add(END);
     }
   }
 

@@ -178,7 +178,7 @@ class StockClientsSuite {
     assertThat(runTool("TopicCommand", "--list")).contains(log);
     runTool("ConsoleProducer", "--topic " + log + " --command-property acks=all", "first", "second", "third");
     assertThat(runTool("consumer.ConsoleConsumer", "--topic " + log + " --max-messages 3"))
-        .contains("first\nsecond\nthird\n");
+        .containsSubsequence("first\n", "second\n", "third\n");
     assertThat(admin.listConsumers(log)).as("the consumers after a tool has only looked").isEmpty();
 
     long snapshotId = trimLog(1);
