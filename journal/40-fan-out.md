@@ -58,3 +58,6 @@ and the benchmark's CRC-32C of each record; record parsing is a small part and a
 and more than half of its load is the readers, which a deployment runs elsewhere.
 
 `io_uring` was not tried.
+
+With the chosen coalescing and the append path of that day, 60 s runs gave an append p99 of 6.5 ms at 30,000/s and 8.4 ms at
+50,000/s, with a delivery p99 of 13.6 and 15.8 ms.
