@@ -67,6 +67,17 @@ class SessionTableTest {
     assertThat(checkBatch(namedId, 0)).isNull();
   }
 
+  @Test
+  void refusesNewSessionNameBeyondLimitButReopensExistingOne() {
+    for (int count = 0; count < SessionTable.MAX_NAMED_SESSIONS; count++) {
+      openSession("name-" + count, 0);
+    }
+    EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0);
+
+    assertRefused(table.applyCommand(entry, 0, new Command.OpenSession("extra"), 1024), ErrorCode.LIMIT_EXCEEDED);
+    assertThat(checkBatch(openSession("name-0", 0).sessionId(), 0)).isNull();
+  }
+
   private Response.SessionOpened openSession(String name, long token) {
     EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0);
     return (Response.SessionOpened) table.applyCommand(entry, token, new Command.OpenSession(name), 1024);

@@ -32,6 +32,9 @@ public final class PeerLink implements ConnectionListener {
   /** After a partition, TCP can take minutes to retransmit; a new connection works as soon as the network does. */
   private static final long RECEIPT_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
   private static final long MAX_QUEUED_BYTES = 64 << 20;
+  /** A TLS link that sends this much between two receipts is worth a thread handoff per message. */
+  private static final long MIN_OFFLOAD_BYTES = 16 << 20;
+  private static final int MAX_OFFLOAD_LOOPS = 5;
 
   private final Network network;
   private final EventLoop eventLoop;
@@ -46,6 +49,7 @@ public final class PeerLink implements ConnectionListener {
   private long lastReceiptNanos;
   private boolean awaitingReceipt;
   private long receiptDeadlineNanos;
+  private long bytesSinceReceipt;
 
   PeerLink(Network network, EventLoop eventLoop, Supplier<Optional<Address>> addressLookup, PeerMessage.Hello hello) {
     this.network = network;
@@ -78,16 +82,29 @@ public final class PeerLink implements ConnectionListener {
       awaitingReceipt = true;
       receiptDeadlineNanos = now + RECEIPT_TIMEOUT_NANOS;
     }
+    for (ByteBuf buffer : payload) {
+      bytesSinceReceipt += buffer.readableBytes();
+    }
     connection.send(0, message, payload);
   }
 
   @Override
   public void onMessage(Connection source, long requestId, Message message, ByteBuf payload) {
+    eventLoop.dispatch(() -> handleMessage(source, message));
+  }
+
+  @Override
+  public void onClosed(Connection source, String reason) {
+    eventLoop.dispatch(() -> handleClose(source, reason));
+  }
+
+  private void handleMessage(Connection source, Message message) {
     if (message instanceof Failure failure) {
       reportFailure(Names.quote(failure.message()));
     } else if (source.equals(connection)) {
       lastReceiptNanos = eventLoop.getNanoTime();
       awaitingReceipt = false;
+      offloadEncryption(source);
       if (failureReported) {
         failureReported = false;
         LOGGER.atLevel(selectLevel(Level.INFO)).log("connected to node {} at {}", hello.receiverId(),
@@ -96,8 +113,21 @@ public final class PeerLink implements ConnectionListener {
     }
   }
 
-  @Override
-  public void onClosed(Connection source, String reason) {
+  /**
+   * Moves a busy TLS connection to another event loop, so that a leader's loop does not encrypt every entry once per
+   * follower. The loops before this one are used, because those after it serve the log's producers.
+   */
+  private void offloadEncryption(Connection source) {
+    if (bytesSinceReceipt >= MIN_OFFLOAD_BYTES && source.getEventLoop().equals(eventLoop)
+        && network.getCredentials().tls().isPresent()) {
+      List<EventLoop> loops = network.getEventLoops();
+      int distance = 1 + hello.receiverId() % Math.clamp(loops.size() - 1, 1, MAX_OFFLOAD_LOOPS);
+      source.moveTo(loops.get(Math.floorMod(hello.lane() - distance, loops.size())), () -> true);
+    }
+    bytesSinceReceipt = 0;
+  }
+
+  private void handleClose(Connection source, String reason) {
     if (source.equals(connection)) {
       connection = null;
       nextConnectNanos = eventLoop.getNanoTime() + RECONNECT_DELAY_NANOS;
