@@ -6,7 +6,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
 /** {@code tidemark completion}. */
-@Command(name = "completion", description = "Print the completion script for bash and zsh.",
+@Command(name = "completion", description = "Print the completion script for bash.",
     footer = "%nTo use it in this shell: source <(tidemark completion)")
 final class CompletionCommand extends BaseCommand {
   @Override

@@ -24,10 +24,7 @@ final class FailureReporter {
   }
 
   int reportUsageError(ParameterException failure) {
-    String suggestion = failure instanceof UnmatchedArgumentException unmatched && !unmatched.getSuggestions().isEmpty()
-        ? "; the most similar is '" + unmatched.getSuggestions().getFirst() + "'"
-        : "";
-    printFailure("USAGE", failure.getMessage() + suggestion + ". See '"
+    printFailure("USAGE", failure.getMessage() + describeAlternatives(failure) + ". See '"
         + failure.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
     return ExitCode.USAGE;
   }
@@ -60,6 +57,15 @@ final class FailureReporter {
       }
     }
     return ExitCode.SOFTWARE;
+  }
+
+  private static String describeAlternatives(ParameterException failure) {
+    if (failure instanceof UnmatchedArgumentException unmatched && !unmatched.getSuggestions().isEmpty()) {
+      return "; the most similar is '" + unmatched.getSuggestions().getFirst() + "'";
+    }
+    return "Missing required subcommand".equals(failure.getMessage())
+        ? "; use one of " + String.join(", ", failure.getCommandLine().getSubcommands().keySet())
+        : "";
   }
 
   /** The message of these exceptions is only a path. */

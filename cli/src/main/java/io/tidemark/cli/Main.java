@@ -4,6 +4,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 
 /** The entry point of {@code bin/tidemark}. */
@@ -27,6 +28,10 @@ public final class Main {
 
   /** Runs one command line and returns its exit status. */
   static int executeCommand(Output output, String... arguments) {
+    if (arguments.length > 0 && arguments[0].equals("help")) {
+      return executeCommand(output,
+          Stream.concat(Arrays.stream(arguments).skip(1), Stream.of("--help")).toArray(String[]::new));
+    }
     var commandLine = new CommandLine(new RootCommand(output));
     RootCommand.addSubcommands(commandLine, findSubcommandName(arguments));
     var reporter = new FailureReporter(output);

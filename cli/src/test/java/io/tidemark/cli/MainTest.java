@@ -50,6 +50,34 @@ class MainTest {
   }
 
   @Test
+  void missingSubcommandListsTheChoices() {
+    assertThat(executeCommand("snapshot")).isEqualTo(2);
+
+    assertThat(standardError.toString(UTF_8)).hasLineCount(1).contains("publish", "fetch");
+  }
+
+  @Test
+  void completionScriptCoversNestedCommandsAndTheirOptions() {
+    assertThat(executeCommand("completion")).isZero();
+
+    assertThat(standardOutput.toString(UTF_8)).contains("complete -F", "ok-to-stop", "--from-time");
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', textBlock = """
+      data-directory=$HOME/data                                          | 1 | variables
+      data-directory=d;tls-ca-file=a;tls-certificate-file=b;tls-key-file=c | 1 | does not exist
+      data-directory=first\\ ;  -second                                   | 0 | first-second
+      """)
+  void checksAConfigurationAsPeopleWriteIt(String lines, int expectedStatus, String expectedText) throws IOException {
+    Path file = Files.writeString(directory.resolve("node.properties"),
+        ("cluster-id=test;node-id=1;nodes=1@a@127.0.0.1:7400;" + lines).replace(';', '\n'));
+
+    assertThat(executeCommand("server", "--check", "--json", "--config", file.toString())).isEqualTo(expectedStatus);
+    assertThat(standardOutput.toString(UTF_8)).contains(expectedText);
+  }
+
+  @Test
   void reportsAFailureAsOneLineOnStandardError() {
     assertThat(executeCommand("cluster", "status", "--directory", directory.toString())).isEqualTo(1);
 

@@ -5,6 +5,7 @@ import io.tidemark.http.HttpListener;
 import io.tidemark.kafka.KafkaListener;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.process.NodeProcess;
+import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -16,13 +17,14 @@ public final class ServerCommand extends ConfiguredCommand {
       + "encrypted nor authenticated.")
   private boolean insecure;
 
-  @Option(names = "--check", description = "Validate the configuration, print the effective settings and exit.")
+  @Option(names = "--check", description = "Validate the configuration and its TLS files, print the settings and exit.")
   private boolean checkOnly;
 
   @Override
   protected void run() throws IOException, InterruptedException {
     NodeConfig config = loadConfig(insecure);
     if (checkOnly) {
+      NodeTls.loadCredentials(config);
       getOutput().printJson(JsonObject.fromRecord(config));
       return;
     }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes node settings in the format of {@link Properties}, encoded in UTF-8. */
@@ -35,6 +36,8 @@ public final class ConfigFile {
     } catch (CharacterCodingException e) {
       throw new IllegalArgumentException("the file is not valid UTF-8; save it in that encoding", e);
     }
+    // A space after a backslash is invisible, and would end the value instead of continuing it.
+    text = text.lines().map(String::stripTrailing).collect(Collectors.joining("\n"));
     Map<String, String> settings = new TreeMap<>();
     // Properties.load lets a repeated key replace the earlier value, so the entries are intercepted.
     new Properties() {

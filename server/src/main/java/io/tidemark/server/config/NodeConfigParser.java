@@ -180,8 +180,9 @@ final class NodeConfigParser {
       throw new IllegalArgumentException("expected a path");
     }
     // Either would silently select a directory other than the intended one.
-    if (text.startsWith("\"") || text.startsWith("'") || text.startsWith("~") || text.contains(" #")) {
-      throw new IllegalArgumentException("write the path without quotes, '~' or a trailing comment");
+    if (text.startsWith("\"") || text.startsWith("'") || text.startsWith("~") || text.contains("$")
+        || text.contains(" #")) {
+      throw new IllegalArgumentException("write the path without quotes, '~', variables or a trailing comment");
     }
     return baseDirectory.resolve(Names.requireValidText("path", text)).toAbsolutePath().normalize();
   }
