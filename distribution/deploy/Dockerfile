@@ -3,7 +3,7 @@
 FROM eclipse-temurin:25-jre
 
 RUN groupadd --gid 7400 tidemark \
-    && useradd --uid 7400 --gid 7400 --no-create-home --home-dir /var/lib/tidemark tidemark \
+    && useradd --uid 7400 --gid 7400 --no-create-home --home-dir /nonexistent tidemark \
     && install --directory --owner tidemark --group tidemark --mode 0700 /var/lib/tidemark
 
 COPY bin /opt/tidemark/bin
