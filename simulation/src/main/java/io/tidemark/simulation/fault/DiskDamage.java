@@ -19,8 +19,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Empties, rolls back and corrupts disks, so that at most a minority of any set of voters is faulty at any time. A
- * node with an emptied or old disk is faulty until it has rejoined or left every log; one with a damaged file stays faulty.
+ * Empties, rolls back and corrupts disks, so that at most a minority of any set of voters is faulty at any time. A node
+ * with an emptied or old disk is faulty until it has rejoined or left every log; one with a damaged file stays faulty.
  */
 final class DiskDamage {
   private static final int MAX_POSITION_DRAWS = 20;

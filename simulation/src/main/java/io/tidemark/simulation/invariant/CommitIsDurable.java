@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * When an entry or a stored snapshot commits, a power loss on every node would leave it on a majority of the voters' disks. A
- * disk that was damaged after it could have received the data counts as holding it.
+ * When an entry or a stored snapshot commits, a power loss on every node would leave it on a majority of the voters'
+ * disks. A disk that was damaged after it could have received the data counts as holding it.
  */
 final class CommitIsDurable extends Invariant {
   private static final int SEGMENT_HEADER_BYTES = 128;
