@@ -45,6 +45,8 @@ the first commit.
 | [58 Shared flush](58-shared-flush.md) | A write-ahead log for quiet logs against a flush per log |
 | [59 Small footprint](59-small-footprint.md) | Hundreds of nodes on one machine, and the scale benchmark |
 | [63 Kafka listener](63-kafka-listener.md) | Translating to native messages; producer sessions, groups, and what the real clients did |
+| [68 Identities and rights](68-identities-and-rights.md) | One rights check for three listeners, stale copies and quick refusals |
+| [69 The cost of TLS](69-tls-cost.md) | Measured latency and CPU, and encryption off the leader's event loop |
 | [73 HTTP listener](73-http-listener.md) | The server, pooled sessions, and the time of appends and reads |
 | [74 Metrics and log output](74-metrics-and-log-output.md) | Metrics without cost per log, and what the log left unsaid |
 | [75 Web console](75-web-console.md) | Drawing watermarks, 120 consumers and 10,000 logs |
