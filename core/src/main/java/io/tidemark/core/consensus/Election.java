@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Election {
   private static final int MAX_BACKOFF_SHIFT = 3;
+  /** The consecutive pre-vote rounds that are repeated without backoff. An ordinary failover needs one or two. */
+  private static final int FAST_PRE_VOTE_COUNT = 4;
 
   private enum Phase {
     IDLE, PRE_VOTE, VOTE
@@ -40,6 +42,8 @@ final class Election {
   private boolean transferring;
   private long deadlineNanos;
   private int failedCampaignCount;
+  /** The pre-vote rounds since a leader was last known. */
+  private long preVoteCount;
   /** The vote of the current term, possibly for this replica, until it is durable. */
   private @Nullable HeldVote heldVote;
 
@@ -74,6 +78,7 @@ final class Election {
   void onLeaderKnown() {
     phase = Phase.IDLE;
     failedCampaignCount = 0;
+    preVoteCount = 0;
     restartTimeout();
   }
 
@@ -96,9 +101,14 @@ final class Election {
     deadlineNanos = context.getNanoTime() + config.heartbeatNanos() * (1 + 8 * rank) / 25;
   }
 
+  /**
+   * Starts a round, which invalidates the replies to the previous one. The interval doubles while rounds fail, so that
+   * overloaded voters get fewer requests and more time to reply.
+   */
   void startPreVote(boolean transfer) {
-    deadlineNanos = context.getNanoTime() + config.heartbeatNanos()
-        + context.host().nextRandom(config.heartbeatNanos());
+    long intervalNanos = config.heartbeatNanos() << Math.clamp(preVoteCount + 1 - FAST_PRE_VOTE_COUNT, 0,
+        MAX_BACKOFF_SHIFT);
+    deadlineNanos = context.getNanoTime() + intervalNanos + context.host().nextRandom(intervalNanos);
     if (log.getFlushAgeNanos() > config.electionTimeoutNanos() || log.getReadAgeNanos() > config.leaderStallNanos()) {
       // A replica that cannot record its own vote, or read what its followers lack, would only disturb the others.
       return;
@@ -112,8 +122,9 @@ final class Election {
     transferring = transfer;
     ballot = new Ballot(log.getMembership());
     addOwnGrant();
-    var request = new ConsensusMessage.PreVoteRequest(++round, last.index(), last.term(), transfer);
-    listPeers().forEach(peer -> context.outbox().send(peer, request));
+    round++;
+    preVoteCount++;
+    listPeers().forEach(this::sendPreVoteRequest);
     startCampaignIfViable();
   }
 
@@ -127,6 +138,11 @@ final class Election {
     }
     context.outbox().send(senderId, new ConsensusMessage.PreVoteReply(envelope.senderNonce(), request.round(), granted,
         log.getHardState().lost(), history.getToken()));
+    if (phase == Phase.PRE_VOTE && !ballot.hasGrant(senderId) && ballot.getVoters().contains(senderId)
+        && !isAtLeastAsCurrent(request.lastIndex(), request.lastTerm())) {
+      // The sender is reachable, has no leader and cannot get this vote, so it need not wait for the next round.
+      sendPreVoteRequest(senderId);
+    }
   }
 
   void onPreVoteReply(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.PreVoteReply reply) {
@@ -169,6 +185,11 @@ final class Election {
     } else if (phase == Phase.VOTE) {
       addOwnGrant();
     }
+  }
+
+  private void sendPreVoteRequest(int peer) {
+    LogPosition last = log.getTail().position();
+    context.outbox().send(peer, new ConsensusMessage.PreVoteRequest(round, last.index(), last.term(), transferring));
   }
 
   private void startCampaignIfViable() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.simulation.cluster.SimulatedNode;
+import io.tidemark.simulation.network.MessageRule;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +51,31 @@ class LeadershipTest extends Scenario {
     assertThat(producer.awaitAcknowledgements()).isLessThan(OBSERVATION_TIME);
     assertThat(leader).isNotSameAs(nodeA);
     assertThat(getStatus(leader).term()).isEqualTo(term);
+  }
+
+  @Test
+  void backsOffPreVotesWithoutDelayingElectionWhenVoterReturns() {
+    nodeE.kill();
+    producer.appendFor(ofMillis(100));
+    producer.awaitAcknowledgements();
+    nodeC.kill();
+    nodeD.kill();
+    filter.isolateNodes(nodeA);
+    cluster.runFor(OBSERVATION_TIME);
+    filter.removePartition();
+    MessageRule requests = filter.holdMessages(ConsensusMessage.PreVoteRequest.class,
+        frame -> frame.senderId() == nodeA.getNodeId() && frame.receiverId() == nodeB.getNodeId());
+    cluster.runFor(OBSERVATION_TIME);
+    int requestCount = requests.getMatchCount();
+    assertThat(requestCount).isBetween(3, 8);
+
+    // Node A has just begun a round, and only node A can win: node B's requests are dropped, and node E is behind.
+    filter.holdMessagesFrom(nodeB, ConsensusMessage.PreVoteRequest.class);
+    runUntil("the next round", () -> requests.getMatchCount() > requestCount);
+    requests.deliverMessages();
+    startNode(nodeE);
+
+    cluster.runUntil("the election of node A", () -> isLeader(nodeA), ofMillis(250));
   }
 
   @Test
