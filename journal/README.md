@@ -30,6 +30,10 @@ the first commit.
 | [22 Simulator design](22-simulator-design.md) | The design of the seeded simulator |
 | [23 History checker](23-history-checker.md) | Checking the guarantees from a client's history of real processes |
 | [24 Scenarios and mutants](24-scenarios-and-mutants.md) | Scripted fault scenarios, and the planted defects that they must detect |
+| [25 Append path](25-append-path.md) | Latency by stage, the CPU roofline, client pipelining and rounds |
+| [26 Replication topology](26-replication-topology.md) | Direct sends against relays; one connection against several |
+| [27 Runtime choices](27-runtime-choices.md) | G1 and ZGC, polling, io_uring, the page cache |
+| [28 Failover time](28-failover-time.md) | What a killed leader and a planned transfer cost |
 | [35 Maintenance backlog](35-maintenance-backlog.md) | Why 60 small logs stalled and refused appends |
 | [36 Paced deletion](36-paced-deletion.md) | Deletion and snapshot downloads that stalled the disk |
 | [37 Retention review](37-retention-review.md) | What `explain` got wrong, and a review of changed tests |

@@ -4,6 +4,7 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.shard.RackRelay;
 import io.tidemark.storage.WalOptions;
 import io.tidemark.transport.tls.TlsFiles;
 import java.net.InetAddress;
@@ -73,8 +74,8 @@ final class NodeConfigParser {
         parseValue(NodeSetting.SCRUB_BYTES_PER_SECOND, Units::parseSize),
         parseValue(NodeSetting.DIRECT_IO, NodeConfigParser::parseBoolean),
         parseValue(NodeSetting.REUSE_SEGMENTS, NodeConfigParser::parseBoolean),
-        parseValue(NodeSetting.SHARED_FLUSH, NodeConfigParser::parseSharedFlush),
-        parseValue(NodeSetting.RACK_RELAY, NodeConfigParser::parseBoolean),
+        parseValue(NodeSetting.SHARED_FLUSH, text -> parseMode(text, WalOptions.Mode.values())),
+        parseValue(NodeSetting.RACK_RELAY, text -> parseMode(text, RackRelay.Mode.values())),
         buildControllerConfig(),
         parseValue(NodeSetting.TRUST_DISKS_AFTER, NodeConfigParser::parseOptionalDuration),
         parseValue(NodeSetting.HTTP_LISTEN_ADDRESS,
@@ -264,8 +265,8 @@ final class NodeConfigParser {
     return duration;
   }
 
-  private static WalOptions.Mode parseSharedFlush(String text) {
-    return Arrays.stream(WalOptions.Mode.values()).filter(mode -> mode.name().equalsIgnoreCase(text)).findAny()
+  private static <T extends Enum<T>> T parseMode(String text, T[] modes) {
+    return Arrays.stream(modes).filter(mode -> mode.name().equalsIgnoreCase(text)).findAny()
         .orElseThrow(() -> new IllegalArgumentException(Names.quote(text) + " is not auto, always or off"));
   }
 

@@ -43,13 +43,7 @@ public enum NodeSetting {
   LEADER_BALANCE_INTERVAL("30s"),
   CATALOG_SNAPSHOT_RECORDS("1000"),
   SHARED_FLUSH("auto"),
-
-  /**
-   * Sends entries once per rack, which lowers a leader's egress from four copies to three or two, and the copies that
-   * cross racks to two. It is off because the relayed follower is one hop later, which raises the latency. Turn it on
-   * where the leader's network or the links between racks are the limit. See journal/26-replication-topology.md.
-   */
-  RACK_RELAY("false"),
+  RACK_RELAY("auto"),
 
   /**
    * Lets a log resume without an operator when three hosts reboot together while another stays away. It is off because

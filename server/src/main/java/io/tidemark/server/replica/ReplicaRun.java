@@ -49,7 +49,7 @@ final class ReplicaRun implements ReplicaHost {
   private final LeaderSampler sampler;
   private final FanOut fanOut;
   private final ReplicaRequests requests;
-  private final @Nullable RackRelay relay;
+  private final RackRelay relay;
 
   private final SleepController sleep;
   private final Runnable scrubTurn;
@@ -67,10 +67,7 @@ final class ReplicaRun implements ReplicaHost {
     this.setup = setup;
     eventLoop = setup.shard().eventLoop();
     NodeConfig config = setup.config();
-    relay = config.rackRelay()
-        ? new RackRelay(eventLoop, setup.shard()::sendToPeer, setup.shard().nodeDirectory()::findNode,
-            3 * config.heartbeatInterval().toNanos())
-        : null;
+    relay = new RackRelay(setup.shard(), config.rackRelay(), 3 * config.heartbeatInterval().toNanos());
     LogDescriptor descriptor = setup.descriptor();
     ConsensusConfig consensusConfig = new ConsensusConfig(descriptor.logId(), config.nodeId(), descriptor.membership(),
         setup.shard().random().nextLong() | 1, config.heartbeatInterval().toNanos(), config.electionTimeout().toNanos(),
@@ -119,9 +116,7 @@ final class ReplicaRun implements ReplicaHost {
   }
 
   void handlePeerMessage(int senderId, PeerMessage.Consensus envelope, List<Entry> entries) {
-    if (relay != null) {
-      relay.onMessage(senderId, envelope.body());
-    }
+    relay.onMessage(senderId, envelope.body());
     replica.getRaft().onMessage(senderId, envelope, entries);
   }
 
@@ -186,11 +181,7 @@ final class ReplicaRun implements ReplicaHost {
 
   @Override
   public void sendMessage(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload) {
-    if (relay == null) {
-      setup.shard().sendToPeer(nodeId, message, payload);
-    } else {
-      relay.send(nodeId, message, payload);
-    }
+    relay.send(nodeId, message, payload);
   }
 
   @Override

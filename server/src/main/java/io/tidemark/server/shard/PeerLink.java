@@ -33,7 +33,9 @@ public final class PeerLink implements ConnectionListener {
   private static final long RECEIPT_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
   private static final long MAX_QUEUED_BYTES = 64 << 20;
   /** A TLS link that sends this much between two receipts is worth a thread handoff per message. */
-  private static final long MIN_OFFLOAD_BYTES = 16 << 20;
+  private static final long TLS_OFFLOAD_BYTES = 16 << 20;
+  /** The same without TLS: 200 MB/s. See journal/25. */
+  private static final long PLAINTEXT_OFFLOAD_BYTES = 180_000_000;
   private static final int MAX_OFFLOAD_LOOPS = 5;
 
   private final Network network;
@@ -88,6 +90,11 @@ public final class PeerLink implements ConnectionListener {
     connection.send(0, message, payload);
   }
 
+  /** Returns the bytes that the network has not yet accepted. */
+  long getQueuedBytes() {
+    return connection == null ? 0 : connection.getQueuedBytes();
+  }
+
   @Override
   public void onMessage(Connection source, long requestId, Message message, ByteBuf payload) {
     eventLoop.dispatch(() -> handleMessage(source, message));
@@ -104,7 +111,7 @@ public final class PeerLink implements ConnectionListener {
     } else if (source.equals(connection)) {
       lastReceiptNanos = eventLoop.getNanoTime();
       awaitingReceipt = false;
-      offloadEncryption(source);
+      chooseSocketLoop(source);
       if (failureReported) {
         failureReported = false;
         LOGGER.atLevel(selectLevel(Level.INFO)).log("connected to node {} at {}", hello.receiverId(),
@@ -114,15 +121,18 @@ public final class PeerLink implements ConnectionListener {
   }
 
   /**
-   * Moves a busy TLS connection to another event loop, so that a leader's loop does not encrypt every entry once per
-   * follower. The loops before this one are used, because those after it serve the log's producers.
+   * Keeps a busy connection on another event loop, so that a leader's loop does not copy or encrypt every entry once
+   * per follower. The loops before this one are used, because those after it serve the log's producers.
    */
-  private void offloadEncryption(Connection source) {
-    if (bytesSinceReceipt >= MIN_OFFLOAD_BYTES && source.getEventLoop().equals(eventLoop)
-        && network.getCredentials().tls().isPresent()) {
-      List<EventLoop> loops = network.getEventLoops();
-      int distance = 1 + hello.receiverId() % Math.clamp(loops.size() - 1, 1, MAX_OFFLOAD_LOOPS);
-      source.moveTo(loops.get(Math.floorMod(hello.lane() - distance, loops.size())), () -> true);
+  private void chooseSocketLoop(Connection source) {
+    long offloadBytes = network.getCredentials().tls().isPresent() ? TLS_OFFLOAD_BYTES : PLAINTEXT_OFFLOAD_BYTES;
+    List<EventLoop> loops = network.getEventLoops();
+    int distance = bytesSinceReceipt < offloadBytes
+        ? 0
+        : 1 + hello.receiverId() % Math.clamp(loops.size() - 1, 1, MAX_OFFLOAD_LOOPS);
+    EventLoop target = loops.get(Math.floorMod(hello.lane() - distance, loops.size()));
+    if (!target.equals(source.getEventLoop())) {
+      source.getEventLoop().dispatch(() -> source.moveTo(target, () -> true));
     }
     bytesSinceReceipt = 0;
   }

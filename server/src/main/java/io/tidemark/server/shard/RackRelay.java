@@ -4,14 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.NodeInfo;
-import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntFunction;
+import java.util.Set;
 
 /**
  * Sends a leader's entries once per rack. When followers of one rack are due the same entries, the first gets them and
@@ -23,38 +23,67 @@ import java.util.function.IntFunction;
  */
 public final class RackRelay {
   private static final long SUSPENSION_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long CONGESTED_LINK_BYTES = 256 << 10;
+  /** One or two congested links are slow followers. This many are the leader's own network. */
+  private static final int CONGESTED_LINK_COUNT = 3;
 
-  /** Sends a message to a node, and takes over one reference to each payload buffer. */
-  public interface Sender {
-    void send(int nodeId, PeerMessage message, List<ByteBuf> payload);
+  /** When entries are relayed. */
+  public enum Mode {
+    /** From the moment that the leader's links are congested, until its replica restarts. */
+    AUTO, ALWAYS, OFF
   }
 
   private record Delivery(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload, List<Integer> targetIds) {}
 
-  private final EventLoop eventLoop;
-  private final Sender sender;
-  private final IntFunction<Optional<NodeInfo>> findNode;
+  private final Shard shard;
   private final long replyTimeoutNanos;
   private final List<Delivery> deliveries = new ArrayList<>();
   private final Map<Integer, Long> lastReplyNanos = new HashMap<>();
   private final Map<Integer, Long> lastRejectionNanos = new HashMap<>();
+  private final Set<Integer> congestedNodeIds = new HashSet<>();
+  private Mode mode;
 
   /** A follower that has been silent for {@code replyTimeoutNanos} relays nothing. */
-  public RackRelay(EventLoop eventLoop, Sender sender, IntFunction<Optional<NodeInfo>> findNode,
-      long replyTimeoutNanos) {
-    this.eventLoop = eventLoop;
-    this.sender = sender;
-    this.findNode = findNode;
+  public RackRelay(Shard shard, Mode mode, long replyTimeoutNanos) {
+    this.shard = shard;
+    this.mode = mode;
     this.replyTimeoutNanos = replyTimeoutNanos;
   }
 
-  /** Takes over one reference to each payload buffer. Entries leave after the current task. */
+  /** Takes over one reference to each payload buffer. Entries that may be relayed leave after the current task. */
   public void send(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload) {
-    if (payload.isEmpty() || !(message.body() instanceof ConsensusMessage.AppendEntries)) {
-      sender.send(nodeId, message, payload);
-      return;
+    boolean hasEntries = !payload.isEmpty() && message.body() instanceof ConsensusMessage.AppendEntries;
+    if (hasEntries && mode == Mode.AUTO) {
+      checkCongestion(nodeId);
     }
+    if (hasEntries && mode == Mode.ALWAYS) {
+      addDelivery(nodeId, message, payload);
+    } else {
+      shard.sendToPeer(nodeId, message, payload);
+    }
+  }
+
+  /** Learns from a received message whether its sender can relay, or has missed entries. */
+  public void onMessage(int senderId, ConsensusMessage message) {
+    if (mode == Mode.ALWAYS && message instanceof ConsensusMessage.Progress) {
+      lastReplyNanos.put(senderId, shard.eventLoop().getNanoTime());
+    } else if (mode == Mode.ALWAYS && message instanceof ConsensusMessage.AppendRejected) {
+      lastRejectionNanos.put(senderId, shard.eventLoop().getNanoTime());
+    }
+  }
+
+  private void checkCongestion(int nodeId) {
+    PeerLink link = shard.findLink(nodeId);
+    if (link == null || link.getQueuedBytes() < CONGESTED_LINK_BYTES) {
+      congestedNodeIds.remove(nodeId);
+    } else if (congestedNodeIds.add(nodeId) && congestedNodeIds.size() == CONGESTED_LINK_COUNT) {
+      mode = Mode.ALWAYS;
+    }
+  }
+
+  private void addDelivery(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload) {
     for (Delivery delivery : deliveries) {
+      // Within a term, the same number of entries after the same position are the same entries.
       if (delivery.payload().size() == payload.size() && delivery.message().equals(message)
           && canRelay(delivery.nodeId(), nodeId)) {
         delivery.targetIds().add(nodeId);
@@ -63,36 +92,31 @@ public final class RackRelay {
       }
     }
     if (deliveries.isEmpty()) {
-      eventLoop.execute(this::sendDeliveries);
+      shard.eventLoop().execute(this::sendDeliveries);
     }
     deliveries.add(new Delivery(nodeId, message, payload, new ArrayList<>()));
   }
 
-  /** Learns from a received message whether its sender can relay, or has missed entries. */
-  public void onMessage(int senderId, ConsensusMessage message) {
-    if (message instanceof ConsensusMessage.Progress) {
-      lastReplyNanos.put(senderId, eventLoop.getNanoTime());
-    } else if (message instanceof ConsensusMessage.AppendRejected) {
-      lastRejectionNanos.put(senderId, eventLoop.getNanoTime());
-    }
+  private boolean canRelay(int relayId, int targetId) {
+    return isWithin(lastReplyNanos, relayId, replyTimeoutNanos)
+        && !isWithin(lastRejectionNanos, targetId, SUSPENSION_NANOS) && findRack(relayId).equals(findRack(targetId));
   }
 
-  private boolean canRelay(int relayId, int targetId) {
-    return findNode.apply(relayId).map(NodeInfo::rack).equals(findNode.apply(targetId).map(NodeInfo::rack))
-        && isWithin(lastReplyNanos, relayId, replyTimeoutNanos)
-        && !isWithin(lastRejectionNanos, targetId, SUSPENSION_NANOS);
+  private Optional<String> findRack(int nodeId) {
+    return shard.nodeDirectory().findNode(nodeId).map(NodeInfo::rack);
   }
 
   private boolean isWithin(Map<Integer, Long> times, int nodeId, long durationNanos) {
     Long timeNanos = times.get(nodeId);
-    return timeNanos != null && eventLoop.getNanoTime() - timeNanos < durationNanos;
+    return timeNanos != null && shard.eventLoop().getNanoTime() - timeNanos < durationNanos;
   }
 
   private void sendDeliveries() {
     for (Delivery delivery : deliveries) {
-      sender.send(delivery.nodeId(), delivery.targetIds().isEmpty()
+      PeerMessage message = delivery.targetIds().isEmpty()
           ? delivery.message()
-          : new PeerMessage.Relay(delivery.targetIds(), delivery.message()), delivery.payload());
+          : new PeerMessage.Relay(delivery.targetIds(), delivery.message());
+      shard.sendToPeer(delivery.nodeId(), message, delivery.payload());
     }
     deliveries.clear();
   }

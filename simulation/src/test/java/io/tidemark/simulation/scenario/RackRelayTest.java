@@ -1,0 +1,107 @@
+package io.tidemark.simulation.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.simulation.cluster.SimulatedCluster;
+import io.tidemark.simulation.cluster.SimulatedNode;
+import io.tidemark.simulation.network.Envelope;
+import io.tidemark.simulation.network.NetworkConditions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+/** Node 3 is alone in its rack. Nodes 1 and 4 share a rack, and so do nodes 2 and 5. */
+class RackRelayTest {
+  private abstract static class RelayScenario extends Scenario {
+    final List<Envelope> framesWithEntries = new ArrayList<>();
+
+    RelayScenario(String mode) {
+      super(SimulatedCluster.builder().nodeSetting("rack-relay", mode));
+      transferLeadership(cluster.getNode(3));
+      cluster.runFor(ofSeconds(6));
+      producer.appendFor(ofMillis(200));
+      producer.awaitOutcomes();
+      cluster.getNetwork().addObserver(frame -> {
+        if (frame.message() instanceof PeerMessage && frame.payload().readableBytes() >= 5000) {
+          framesWithEntries.add(frame);
+        }
+      });
+    }
+
+    /** Appends one record, and returns the hops that it took. */
+    List<String> traceAppend() {
+      framesWithEntries.clear();
+      cluster.awaitResult(producer.startAppend(5000));
+      cluster.runFor(ofMillis(20));
+      return framesWithEntries.stream().map(frame -> frame.senderId() + ">" + frame.receiverId()).toList();
+    }
+  }
+
+  @Nested
+  class Always extends RelayScenario {
+    Always() {
+      super("always");
+    }
+
+    @Test
+    void sendsEntriesOncePerRack() {
+      assertThat(traceAppend()).containsExactlyInAnyOrder("3>1", "1>4", "3>2", "2>5");
+    }
+
+    @Test
+    void commitsWithoutDelayWhileBothRelaysCannotFlush() {
+      Stream.of(1, 2).map(cluster::getNode).forEach(SimulatedNode::stallDisk);
+
+      producer.appendFor(ofMillis(300));
+
+      assertThat(producer.awaitAcknowledgements()).isLessThan(NORMAL_LATENCY);
+    }
+
+    @Test
+    void bypassesPausedRelaysWithoutElection() {
+      Stream.of(1, 2).map(cluster::getNode).forEach(SimulatedNode::pause);
+
+      producer.appendFor(ofSeconds(8));
+
+      assertThat(producer.awaitAcknowledgements()).isLessThan(ofMillis(200));
+      assertThat(isLeader(cluster.getNode(3))).isTrue();
+    }
+
+    @Test
+    void servesFollowersDirectlyThatTheirRelaysCannotReach() {
+      cluster.getNetwork().cutLink(1, 4);
+      cluster.getNetwork().cutLink(2, 5);
+
+      producer.appendFor(ofMillis(500));
+
+      assertThat(traceAppend()).containsExactlyInAnyOrder("3>1", "3>4", "3>2", "3>5");
+    }
+  }
+
+  @Nested
+  class Auto extends RelayScenario {
+    Auto() {
+      super("auto");
+    }
+
+    @Test
+    void relaysOnlyAfterLinksWereCongested() {
+      assertThat(traceAppend()).containsExactlyInAnyOrder("3>1", "3>4", "3>2", "3>5");
+
+      cluster.getNetwork().setConditions(new NetworkConditions(ofMillis(20).toNanos(), 1 << 16, 0, 0, 0, 0));
+      IntStream.range(0, 16).forEach(_ -> producer.startAppend(600_000));
+      producer.awaitOutcomes();
+      cluster.getNetwork().setConditions(NetworkConditions.RELIABLE);
+      producer.appendFor(ofSeconds(6));
+      producer.awaitOutcomes();
+
+      assertThat(traceAppend()).containsExactlyInAnyOrder("3>1", "1>4", "3>2", "2>5");
+    }
+  }
+}
