@@ -59,8 +59,10 @@ final class FlushRouter implements Closeable {
       operation.releaseEntries();
       return;
     }
-    if (operation instanceof WriteOperation.Truncate && wal.hasLogged(logId)) {
-      epoch = epoch.createSuccessor();
+    boolean discardsEntries =
+        operation instanceof WriteOperation.Truncate || operation instanceof WriteOperation.Install;
+    if (discardsEntries && wal.hasLogged(logId)) {
+      epoch = wal.createUnusedEpoch(epoch);
       unflushed.add(new WriteOperation.SaveWalEpoch(directory, epoch));
     }
     unflushed.add(operation);

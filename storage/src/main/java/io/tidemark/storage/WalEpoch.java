@@ -4,7 +4,8 @@ import java.io.IOException;
 
 /**
  * Tells which of a replica's entries in the write-ahead log are still part of its log: those with the current number.
- * The number changes durably before entries are truncated, so that recovery cannot bring them back.
+ * The number changes durably before entries are truncated or replaced by a checkpoint, so that recovery cannot bring
+ * them back. An unreadable file reads as 0, so a new number comes from {@link WriteAheadLog#createUnusedEpoch}.
  */
 record WalEpoch(int number) {
   private static final FileFormat<WalEpoch> FORMAT = new FileFormat<>("TMWE", WalEpoch.class);
@@ -13,10 +14,6 @@ record WalEpoch(int number) {
   static WalEpoch readFile(ReplicaDirectory directory) throws IOException {
     return FORMAT.readFile(directory.context().fileSystem(), directory.path().resolve(FILE_NAME))
         .orElse(new WalEpoch(0));
-  }
-
-  WalEpoch createSuccessor() {
-    return new WalEpoch(number + 1);
   }
 
   void writeFile(ReplicaDirectory directory) throws IOException {

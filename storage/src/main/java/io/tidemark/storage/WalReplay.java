@@ -29,12 +29,10 @@ final class WalReplay {
         replica = directory.recoverFiles(descriptor);
       }
     }
-    if (replica.log().hardState().lost()) {
-      // The files of the write-ahead log may hold entries of an earlier replica of this log, under any earlier epoch.
+    // The files may hold entries of an earlier replica of a lost log, or entries after a write that did not finish.
+    // Neither may continue, or hide, the entries that the log gets at their indexes.
+    if (replica.log().hardState().lost() || count < later.size()) {
       wal.createUnusedEpoch(epoch).writeFile(directory);
-    } else if (count < later.size()) {
-      // The rest follows a write that did not finish, and must not continue whatever the log gets in its place.
-      epoch.createSuccessor().writeFile(directory);
     }
     wal.releaseEntries(descriptor.logId(), Integer.MAX_VALUE);
     return replica;

@@ -157,7 +157,7 @@ final class WriteAheadLog implements Closeable {
 
   /** Returns an epoch after {@code current} and after that of every entry in the files, released ones included. */
   synchronized WalEpoch createUnusedEpoch(WalEpoch current) {
-    return new WalEpoch(Math.max(highestEpochNumber, current.number())).createSuccessor();
+    return new WalEpoch(Math.max(highestEpochNumber, current.number()) + 1);
   }
 
   /** Forgets up to {@code count} of the log's oldest entries, which are durable in a segment or no longer needed. */

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogTail;
+import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.storage.fs.FileSystem;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +49,35 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void recoversEntriesAfterCheckpointReplacedLongerLog() throws IOException {
+    fixture.appendSegments(LogTail.START, 1, 2 * ENTRY_COUNT, PAYLOAD_BYTES);
+    LogTail base = new LogTail(new LogPosition(2, 2, 7), 5000, 0);
+    fixture.store.installCheckpoint(StorageFixture.createCheckpoint(base));
+    fixture.awaitCompletion(fixture.store::flush);
+    List<Entry> entries = appendEntries(base, 2, true);
+
+    assertThat(fixture.restartHost().tail()).isEqualTo(entries.getLast().header().getTailAfter());
+    assertThat(fixture.readRange(3, 2 + ENTRY_COUNT)).isEqualTo(describeEntries(entries));
+  }
+
+  @Test
+  void recoversEntriesAfterEpochFileWasLost() throws IOException {
+    LogTail base = fixture.appendSegments(LogTail.START, 1, 1, PAYLOAD_BYTES).getFirst().header().getTailAfter();
+    for (int term = 2; term <= 3; term++) {
+      appendEntries(base, term, false);
+      fixture.store.truncateAfter(base);
+      fixture.awaitCompletion(fixture.store::flush);
+    }
+    fixture.disk.killProcess();
+    fixture.disk.delete(fixture.listFiles("wal-epoch").getFirst());
+    fixture.restartProcess();
+    fixture.store.truncateAfter(base);
+    List<Entry> entries = appendEntries(base, 4, false);
+
+    assertThat(fixture.restartHost().tail()).isEqualTo(entries.getLast().header().getTailAfter());
+  }
+
+  @Test
   void keepsEveryEntryWhileTheFilesAreReused() throws IOException {
     for (int entryCount = 60; entryCount < 200; entryCount += 7) {
       StorageFixture other = StorageFixture.createWithSharedFlush(0);
@@ -70,5 +101,16 @@ class WriteAheadLogTest {
     fixture.appendSegments(LogTail.START, 1, 2 * ENTRY_COUNT, PAYLOAD_BYTES);
 
     assertThat(fixture.restartHost().tail().getIndex()).isEqualTo(2 * ENTRY_COUNT);
+  }
+
+  /** Flushes each entry by itself, so that all but the first go to the write-ahead log. */
+  private List<Entry> appendEntries(LogTail start, long term, boolean startsSegment) {
+    List<Entry> entries = new ArrayList<>();
+    for (LogTail tail = start; entries.size() < ENTRY_COUNT; tail = entries.getLast().header().getTailAfter()) {
+      entries.add(StorageFixture.createEntry(tail, term, startsSegment && entries.isEmpty(), PAYLOAD_BYTES));
+      fixture.store.appendEntry(entries.getLast());
+      fixture.awaitCompletion(fixture.store::flush);
+    }
+    return entries;
   }
 }
