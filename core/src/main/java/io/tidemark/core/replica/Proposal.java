@@ -1,11 +1,11 @@
 package io.tidemark.core.replica;
 
 import io.netty.buffer.ByteBuf;
-import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.RecordBatches;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A request that waits for its place in the log. Its callback is called exactly once. */
 public sealed interface Proposal {
@@ -27,11 +27,12 @@ public sealed interface Proposal {
     }
   }
 
-  /** An encoded command. */
-  record Control(EntryType type, byte[] payload, Consumer<Response> onResponse) implements Proposal {
+  /** An encoded command: a client's {@code request}, or the leader's own if that is null. */
+  record Control(LogRequest.@Nullable Control request, byte[] payload,
+      Consumer<Response> onResponse) implements Proposal {
     /** Proposes a client's command. */
     public static Control ofRequest(LogRequest.Control request, Consumer<Response> onResponse) {
-      return new Control(EntryType.CLIENT_COMMAND, LogState.CONTROL_CODEC.encode(request), onResponse);
+      return new Control(request, LogState.CONTROL_CODEC.encode(request), onResponse);
     }
 
     @Override

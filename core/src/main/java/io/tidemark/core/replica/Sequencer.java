@@ -209,9 +209,7 @@ final class Sequencer {
 
   private void appendControl(Proposal.Control control, SessionTable sessions) {
     appendOpenBatches();
-    LogRequest.Control request = control.type() == EntryType.CLIENT_COMMAND
-        ? LogState.CONTROL_CODEC.decode(control.payload())
-        : null;
+    LogRequest.Control request = control.request();
     if (request != null && !state.remembersToken(request.token())) {
       Optional<Failure> refusal = state.getRetention().checkCommand(raft.getSegments(), leader.getTail().bytePosition(),
           request.command());
@@ -221,7 +219,7 @@ final class Sequencer {
       }
     }
     ByteBuf frame = leader.allocateFrame(control.getSize()).writeBytes(control.payload());
-    EntryHeader header = appendEntry(control.type(), 0, frame);
+    EntryHeader header = appendEntry(request == null ? EntryType.LEADER_COMMAND : EntryType.CLIENT_COMMAND, 0, frame);
     heldAnswers.add(new HeldAnswer(header.index(), null, control.onResponse()));
     if (request != null && request.command() instanceof Command.SessionCommand command) {
       sessions.applyCommand(header, request.token(), command, 0);

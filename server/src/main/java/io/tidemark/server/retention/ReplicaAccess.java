@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
-import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.replica.Proposal;
 import io.tidemark.core.retention.LeaderCommand;
@@ -75,7 +74,7 @@ record ReplicaAccess(ReplicaContext context) {
 
   void proposeCommand(LeaderCommand command, Consumer<Response> onResponse) {
     context.replica().propose(
-        new Proposal.Control(EntryType.LEADER_COMMAND, RetentionState.encodeLeaderCommand(command), onResponse));
+        new Proposal.Control(null, RetentionState.encodeLeaderCommand(command), onResponse));
   }
 
   /** Runs {@code task} in a later turn of the event loop, unless the replica has stopped by then. */

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends a leader's entries once per rack. When followers of one rack are due the same entries, the first gets them and
@@ -22,6 +24,7 @@ import java.util.Set;
  * one, and from then on it is served directly for a while. Used on the replica's event loop.
  */
 public final class RackRelay {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RackRelay.class);
   private static final long SUSPENSION_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long CONGESTED_LINK_BYTES = 256 << 10;
   /** One or two congested links are slow followers. This many are the leader's own network. */
@@ -54,7 +57,7 @@ public final class RackRelay {
   public void send(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload) {
     boolean hasEntries = !payload.isEmpty() && message.body() instanceof ConsensusMessage.AppendEntries;
     if (hasEntries && mode == Mode.AUTO) {
-      checkCongestion(nodeId);
+      checkCongestion(nodeId, message.logId());
     }
     if (hasEntries && mode == Mode.ALWAYS) {
       addDelivery(nodeId, message, payload);
@@ -72,12 +75,14 @@ public final class RackRelay {
     }
   }
 
-  private void checkCongestion(int nodeId) {
+  private void checkCongestion(int nodeId, long logId) {
     PeerLink link = shard.findLink(nodeId);
     if (link == null || link.getQueuedBytes() < CONGESTED_LINK_BYTES) {
       congestedNodeIds.remove(nodeId);
     } else if (congestedNodeIds.add(nodeId) && congestedNodeIds.size() == CONGESTED_LINK_COUNT) {
       mode = Mode.ALWAYS;
+      LOGGER.info("log with id {}: the links to nodes {} are congested, so entries are now relayed within racks", logId,
+          congestedNodeIds);
     }
   }
 
