@@ -31,3 +31,9 @@ Commit `231e33e` spreads a follower's entries over three connections and reorder
 of 10.4 and a p99 of 21 ms in one run, within the range of one connection. A leader already uses four streams, and the
 machines' limit for four streams is their total limit. It would need sequence numbers and recovery across connections,
 so it stays in history. It could pay on links whose bandwidth-delay product exceeds the socket buffers.
+
+## The default, measured
+
+With `auto`, one run each: 16 / 58 ms at 40,000/s, and 35 / 216 ms at 100,000/s with one reader. The second shows that the
+switch happens, since direct sends did not finish at that rate. The first is as slow as the relayed runs above. We do not
+know whether the ramp-up tripped the switch or the machines were slow. The node now logs the switch.
