@@ -41,3 +41,14 @@ In a CPU profile of the leader at 150,000 records/s, on a busy machine, request 
 3,120 samples. Validating and hashing the batches was 87 of those. Socket writes, most of them to followers, took 954.
 In that run a reader that committed no offsets fell 512 MiB behind while the JVMs warmed up, and got error 44 as designed.
 In the comparison with Kafka, the readers therefore commit on Tidemark.
+
+## Against Kafka
+
+The figures are in [performance.md](../docs/performance.md#kafka-clients); each is one run. The goal was half the append
+p99 of Kafka without fsync. Without stalls it was met, at 8.6 ms against 116. With stalls it was missed, at 31.8 against
+35.0. Computing the stall schedule afterwards showed three nodes overlapping for 92 ms, 30.6 s after a common start. That
+fits the observed gap of 117 ms, which is 0.8% of the 15 s that were measured; the gap's time was not recorded. A longer
+run would show whether that is the whole cause. Kafka's own p99 varied from 35 to 116 ms, and stalls do not affect that mode.
+
+At 300,000 records/s the readers' p99 was 2.5 s, against 140 ms on Kafka. The cause was not found. One candidate is that
+a reader which leaves the tail cache is paced as a catch-up reader.
