@@ -12,7 +12,7 @@ final class CompletionCommand extends BaseCommand {
   @Override
   protected void run() {
     var root = new CommandLine(new RootCommand(getOutput()));
-    RootCommand.addSubcommands(root, "");
+    RootCommand.SUBCOMMANDS.forEach(root::addSubcommand);
     String script = AutoComplete.bash("tidemark", root);
     getOutput().printResult(new JsonObject().put("script", script), script);
   }

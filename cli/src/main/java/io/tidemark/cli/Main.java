@@ -2,7 +2,9 @@ package io.tidemark.cli;
 
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -16,11 +18,15 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    if (!LOGGING_SUBCOMMANDS.contains(findSubcommandName(arguments)) && System.getenv("TIDEMARK_LOG_LEVEL") == null) {
+    List<String> words = listWords(arguments);
+    if ((words.isEmpty() || !LOGGING_SUBCOMMANDS.contains(words.getFirst()))
+        && System.getenv("TIDEMARK_LOG_LEVEL") == null) {
       // Initializing Logback takes longer than most commands do.
       System.setProperty("slf4j.provider", "org.slf4j.helpers.NOP_FallbackServiceProvider");
       System.setProperty("slf4j.internal.verbosity", "WARN");
     }
+    // Options of these types have their own converters, and picocli would load the classes by reflection.
+    System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
     // Unlike System.out, this stream reports a failed write.
     var output = new Output(new FileOutputStream(FileDescriptor.out), System.err, hasJsonOption(arguments));
     System.exit(executeCommand(output, arguments));
@@ -33,7 +39,7 @@ public final class Main {
           Stream.concat(Arrays.stream(arguments).skip(1), Stream.of("--help")).toArray(String[]::new));
     }
     var commandLine = new CommandLine(new RootCommand(output));
-    RootCommand.addSubcommands(commandLine, findSubcommandName(arguments));
+    CommandTree.addNamedCommands(commandLine, RootCommand.SUBCOMMANDS, listWords(arguments));
     var reporter = new FailureReporter(output);
     return commandLine
         .setExpandAtFiles(false)
@@ -51,11 +57,14 @@ public final class Main {
         .anyMatch(argument -> argument.equals("--json") || argument.equalsIgnoreCase("--json=true"));
   }
 
-  private static String findSubcommandName(String[] arguments) {
-    int index = 0;
-    while (index < arguments.length && arguments[index].startsWith("-")) {
-      index += OPTIONS_WITH_VALUES.contains(arguments[index]) ? 2 : 1;
+  /** Returns the arguments that are neither options nor the values of common options. Command names come first. */
+  private static List<String> listWords(String[] arguments) {
+    List<String> words = new ArrayList<>();
+    for (int index = 0; index < arguments.length; index += OPTIONS_WITH_VALUES.contains(arguments[index]) ? 2 : 1) {
+      if (!arguments[index].startsWith("-")) {
+        words.add(arguments[index]);
+      }
     }
-    return index < arguments.length ? arguments[index] : "";
+    return words;
   }
 }

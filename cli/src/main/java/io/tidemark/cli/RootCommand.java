@@ -20,9 +20,7 @@ import io.tidemark.cli.stream.ReadCommand;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Mixin;
@@ -34,7 +32,7 @@ import picocli.CommandLine.ScopeType;
     description = "A durable replicated log that deletes old entries only when that is provably safe.",
     footer = "%nExit status: 0 success, 1 failure, 2 usage error.")
 final class RootCommand {
-  private static final List<Class<?>> SUBCOMMANDS = List.of(
+  static final List<Class<?>> SUBCOMMANDS = List.of(
       ClusterCommands.class,
       FormatCommand.class,
       ServerCommand.class,
@@ -86,13 +84,6 @@ final class RootCommand {
 
   RootCommand(Output output) {
     this.output = output;
-  }
-
-  /** Adds only the named subcommand if there is one, because picocli inspects each by reflection at start-up. */
-  static void addSubcommands(CommandLine root, String name) {
-    List<Class<?>> matches = SUBCOMMANDS.stream()
-        .filter(type -> Objects.requireNonNull(type.getAnnotation(Command.class)).name().equals(name)).toList();
-    (matches.isEmpty() ? SUBCOMMANDS : matches).forEach(root::addSubcommand);
   }
 
   Output getOutput() {
