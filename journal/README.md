@@ -54,3 +54,5 @@ the first commit.
 | [73 HTTP listener](73-http-listener.md) | The server, pooled sessions, and the time of appends and reads |
 | [74 Metrics and log output](74-metrics-and-log-output.md) | Metrics without cost per log, and what the log left unsaid |
 | [75 Web console](75-web-console.md) | Drawing watermarks, 120 consumers and 10,000 logs |
+| [78 Planned restarts](78-planned-restarts.md) | Handing over on SIGTERM, and choosing a successor |
+| [79 Install and start time](79-install-and-start-time.md) | What following the manual found; where a command's first second goes |
