@@ -8,6 +8,7 @@ import io.tidemark.core.log.WitnessStore;
 import io.tidemark.core.watermark.CommitPoint;
 import io.tidemark.protocol.model.LogPosition;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a replica is active. A disk restored from an old copy passes every checksum, so a started replica
@@ -23,6 +24,8 @@ final class RestartGuard {
   private final WitnessStore witnessStore;
 
   private boolean active;
+  /** The proof that the replica has, until it is active. */
+  private @Nullable ReplicaEvent proof;
   /** A witness would carry the trust into the next run, which does not know that it has yet to be recorded. */
   private boolean trustUnrecorded;
   private long unanimousEntryIndex = NONE;
@@ -59,7 +62,7 @@ final class RestartGuard {
 
   /** Returns whether only missing snapshots keep the replica from becoming active. */
   boolean isWaitingForSnapshots() {
-    return !active && log.getWatermarks().getDurable().getIndex() >= committedRejoinIndex;
+    return !active && proof == null && log.getWatermarks().getDurable().getIndex() >= committedRejoinIndex;
   }
 
   void onEntryAppended(Entry entry) {
@@ -87,10 +90,12 @@ final class RestartGuard {
   void refresh() {
     if (active) {
       writeWitness();
+    } else if (proof != null) {
+      acceptProof(proof);
     } else if (log.getWatermarks().getDurable().getIndex() >= unanimousEntryIndex) {
-      activate(ReplicaEvent.ACTIVE_BY_UNANIMOUS_ELECTION);
+      acceptProof(ReplicaEvent.ACTIVE_BY_UNANIMOUS_ELECTION);
     } else if (isWaitingForSnapshots() && host.holdsRequiredSnapshots()) {
-      activate(ReplicaEvent.ACTIVE_BY_REJOIN);
+      acceptProof(ReplicaEvent.ACTIVE_BY_REJOIN);
     }
   }
 
@@ -107,12 +112,29 @@ final class RestartGuard {
     host.requestDrain();
   }
 
-  private void activate(ReplicaEvent event) {
-    active = true;
+  /**
+   * Activates the replica once its disk no longer marks it as lost. Otherwise a learner could become a voter and be
+   * lost again after a crash, in addition to the minority of voters that may be faulty.
+   */
+  private void acceptProof(ReplicaEvent event) {
+    proof = event;
+    clearLostFlag();
+    if (!log.getDurableHardState().lost()) {
+      activate(event);
+    }
+  }
+
+  private void clearLostFlag() {
     HardState state = log.getHardState();
     if (state.lost()) {
       log.saveHardState(new HardState(state.term(), state.voted(), false));
+      host.requestDrain();
     }
+  }
+
+  private void activate(ReplicaEvent event) {
+    active = true;
+    clearLostFlag();
     writeWitness();
     host.reportEvent(event, "the replica counts toward quorums; it is durable to offset "
         + log.getWatermarks().getDurable().position().endOffset());

@@ -57,6 +57,19 @@ class MembershipTest extends MoveScenario {
   }
 
   @Test
+  void learnerThatWasActiveIsNotLostAfterPowerLoss() {
+    SimulatedNode learner = findSpareBeside(nodeE);
+    startMove(replaceVoters(nodeE));
+    runUntil("the activation of the learner", () -> learner.isActive(logId));
+
+    learner.losePower();
+    filter.isolateNodes(learner);
+    startNode(learner);
+
+    assertThat(getStatus(learner).state()).isEqualTo(ReplicaStatus.State.RECOVERING);
+  }
+
+  @Test
   void commitsNothingOnIsolatedLeaderThatAddsNodes() {
     transferLeadership(keptVoter);
     filter.isolateGroups(List.of(distantVoters));
