@@ -1,5 +1,6 @@
 package io.tidemark.core.placement;
 
+import io.tidemark.core.retention.SpaceDivision;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -43,9 +44,9 @@ public final class NodeLoad {
     return incomingCount;
   }
 
-  /** Returns whether the node's free budget covers the log's required bytes. */
+  /** Returns whether the node's free budget covers the required bytes and the overhead of one more log. */
   public boolean hasRoomFor(long logRequiredBytes) {
-    return requiredBytes + logRequiredBytes <= node.capacityBytes();
+    return requiredBytes + logRequiredBytes + logIds.size() * SpaceDivision.LOG_OVERHEAD_BYTES <= node.capacityBytes();
   }
 
   long getFixedBytes() {
