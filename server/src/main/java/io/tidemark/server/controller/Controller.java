@@ -18,6 +18,7 @@ final class Controller {
   private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
 
   private final ControllerContext context;
+  private final long epoch;
   private final NodeRegistry nodes;
   private final TrackedLogs logs;
   private final BudgetController budgets;
@@ -30,6 +31,7 @@ final class Controller {
   /** The catalog must include this controller's first record, whose offset plus 1 is {@code epoch}. */
   Controller(ControllerContext context, long epoch) {
     this.context = context;
+    this.epoch = epoch;
     nodes = new NodeRegistry(context);
     logs = new TrackedLogs(context);
     budgets = new BudgetController(context, logs, epoch);
@@ -71,6 +73,11 @@ final class Controller {
   }
 
   void onCatalogChanged(Catalog.Changes changes) {
+    if (context.catalog.getControllerEpoch() != epoch) {
+      // The records of a successor may name nodes that this controller does not know.
+      context.close();
+      return;
+    }
     changes.logIds().forEach(logId -> trackLog(logId, false));
     if (!changes.logIds().isEmpty()) {
       budgets.requestDivision();

@@ -47,6 +47,7 @@ final class ControllerContext {
   final MetadataLog metadataLog;
   final Catalog catalog;
   final ClusterLayout layout = new ClusterLayout();
+  final UnrecordedMoves unrecordedMoves = new UnrecordedMoves();
   private @Nullable AsyncSession session;
   private boolean closed;
 

@@ -114,8 +114,14 @@ final class MoveScheduler implements MoveDriver.Listener {
     LOGGER.info("log {} moves to nodes {}{} ({})", context.catalog.findById(move.logId()).orElseThrow().getName(),
         move.voters(), move.readReplicas().isEmpty() ? "" : " with read replicas on " + move.readReplicas(),
         move.reason());
+    context.unrecordedMoves.addMove(move);
     return context.appendRecord(new CatalogRecord.MoveStarted(move.logId(), move.voters(), move.readReplicas(),
-        move.reason(), context.eventLoop.getTimeMillis(), actor));
+        move.reason(), context.eventLoop.getTimeMillis(), actor)).whenComplete((_, _) -> context.runGuarded(() -> {
+          context.unrecordedMoves.removeMove(move);
+          // The acknowledgement may arrive after the catalog has recorded the end of the move.
+          context.catalog.findById(move.logId()).ifPresent(logs::putLog);
+          onLogChanged(move.logId(), false);
+        }));
   }
 
   @Override

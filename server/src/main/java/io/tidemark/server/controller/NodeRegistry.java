@@ -148,7 +148,7 @@ final class NodeRegistry {
       NodeEntry entry = Objects.requireNonNull(entries.get(nodeId));
       NodeLoad load = context.layout.getNode(nodeId);
       if (entry.state() == NodeState.DECOMMISSIONING && load.getLogIds().isEmpty()
-          && context.catalog.getReplicaCount(nodeId) == 0) {
+          && context.catalog.getReplicaCount(nodeId) == 0 && !context.unrecordedMoves.hasMoveTo(nodeId)) {
         LOGGER.info("node {} holds no more replicas and is removed from the cluster", nodeId);
         writeEntry(entry.withState(NodeState.REMOVED), "");
       } else if (computeRole(entry) != load.getNode().role()) {

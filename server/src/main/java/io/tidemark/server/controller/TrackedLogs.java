@@ -2,6 +2,7 @@ package io.tidemark.server.controller;
 
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.placement.PlacedLog;
+import io.tidemark.core.placement.PlannedMove;
 import io.tidemark.core.retention.SpaceDivision;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.metadata.LogEntry;
@@ -88,8 +89,12 @@ final class TrackedLogs {
     List<Integer> members = entry.descriptor().membership().listMembers();
     List<Integer> incoming = Stream.concat(entry.getTargetVoters().stream(), entry.getTargetReadReplicas().stream())
         .filter(nodeId -> !members.contains(nodeId)).toList();
-    context.layout.putLog(new PlacedLog(entry.getLogId(), entry.getTargetVoters(), entry.getTargetReadReplicas(),
-        entry.move().isPresent(), incoming, fixedBytes, requiredBytes));
+    PlacedLog placed = new PlacedLog(entry.getLogId(), entry.getTargetVoters(), entry.getTargetReadReplicas(),
+        entry.move().isPresent(), incoming, fixedBytes, requiredBytes);
+    for (PlannedMove move : context.unrecordedMoves.listMoves(entry.getLogId())) {
+      placed = placed.withMove(move);
+    }
+    context.layout.putLog(placed);
   }
 
   void removeLog(long logId) {

@@ -1,17 +1,20 @@
 package io.tidemark.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.MoveInfo;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.protocol.model.NodeSummary;
+import io.tidemark.simulation.network.MessageRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -187,6 +190,72 @@ class ControllerTest {
   }
 
   @Test
+  void deposedControllerIgnoresMoveToNodeThatJoinedUnderItsSuccessor() {
+    startCluster(5, Map.of());
+    Response.LogLocation log = cluster.createLog("orders", SETTINGS);
+    SimulatedNode deposed = cluster.awaitLeader(METADATA_LOG_ID);
+    int successorId = deposed.getNodeId() % 5 + 1;
+    cluster.awaitResult(cluster.getClient().getAsyncClient().callNode(deposed.getInfo(),
+        new LogRequest.TransferLeadership(METADATA_LOG_ID, successorId), TIMEOUT));
+
+    // All this happens before the next tick of the deposed controller.
+    SimulatedNode joined = cluster.addNode();
+    cluster.runUntil("the transfer",
+        () -> cluster.findLeader(METADATA_LOG_ID).filter(node -> node != deposed).isPresent(), TIMEOUT);
+    SimulatedNode successor = cluster.getNode(successorId);
+    var move = new NodeRequest.ChangeReplicas(log.logId(), List.of(), List.of(joined.getNodeId()), List.of(),
+        "operator");
+    for (ControllerRequest request : List.of(new ControllerRequest.RegisterNode(joined.getInfo()), move)) {
+      cluster.awaitResult(cluster.getClient().getAsyncClient().callNode(successor.getInfo(),
+          new LogRequest.CallController(METADATA_LOG_ID, request), TIMEOUT));
+    }
+
+    cluster.awaitMoves(cluster.getClient());
+    assertThat(cluster.getMembers(log.logId())).contains(joined);
+  }
+
+  @Test
+  void keepsDecommissioningNodeWhileMoveToItIsBeingRecorded() {
+    startCluster(5, Map.of());
+    Response.LogLocation log = cluster.createLog("orders", SETTINGS);
+    SimulatedNode leaving = cluster.addNode();
+    waitUntil("the node has joined", () -> listNodes().nodes().size() == 6);
+    cluster.awaitResult(addReadReplica(log, leaving));
+    cluster.awaitMoves(cluster.getClient());
+    callAnyNode(new NodeRequest.SetNodeState(leaving.getNodeId(), NodeState.DECOMMISSIONING, "operator"));
+    cluster.runUntil("the removal of the read replica", () -> !cluster.getMembers(log.logId()).contains(leaving),
+        TIMEOUT);
+    MessageRule moveEnd = holdCatalogRecords();
+    cluster.runUntil("the record that ends the move", () -> moveEnd.getMatchCount() > 0, TIMEOUT);
+    moveEnd.remove();
+    MessageRule moveStart = holdCatalogRecords();
+    CompletableFuture<Response> addition = addReadReplica(log, leaving);
+    cluster.runFor(Duration.ofMillis(50));
+
+    moveEnd.deliverMessages();
+    cluster.runFor(Duration.ofMillis(600));
+    assertThat(getSummary(leaving).replicaCount()).isZero();
+    moveStart.remove();
+    moveStart.deliverMessages();
+
+    assertThat(cluster.awaitResult(addition)).isInstanceOfSatisfying(Response.LogLocation.class,
+        location -> assertThat(location.readReplicaIds()).containsExactly(leaving.getNodeId()));
+    waitUntil("the node is removed", () -> getSummary(leaving).state() == NodeState.REMOVED);
+  }
+
+  @Test
+  void refusesMoveToNodeThatHasRoomForBudgetButNotForOverhead() {
+    startCluster(6, Map.of("disk-capacity", "8MiB"));
+    Response.LogLocation first = cluster.createLog("first", Map.of("max-bytes", "1MiB"));
+    IntStream.range(0, 6).forEach(_ -> cluster.addNode());
+    waitUntil("the nodes have joined", () -> listNodes().nodes().size() == 12);
+    Response.LogLocation second = cluster.createLog("second", Map.of("max-bytes", "1MiB"));
+
+    assertThatThrownBy(() -> cluster.awaitResult(addReadReplica(second, cluster.awaitLeader(first.logId()))))
+        .hasMessageContaining("has no room");
+  }
+
+  @Test
   void busyLogsEndUpWithDifferentLeadersAndDrainedNodeWithNone() {
     startCluster(5, Map.of("leader-balance-interval", "1s"));
     List<Response.LogLocation> logs = createLogs(4);
@@ -219,6 +288,17 @@ class ControllerTest {
     for (int remaining = byteCount; remaining > 0; remaining -= 1 << 16) {
       cluster.awaitResult(session.append("x".repeat(Math.min(remaining, 1 << 16))));
     }
+  }
+
+  private CompletableFuture<Response> addReadReplica(Response.LogLocation log, SimulatedNode node) {
+    return cluster.getClient().getAsyncClient().callAnyNode(
+        new NodeRequest.ChangeReplicas(log.logId(), List.of(), List.of(node.getNodeId()), List.of(), "operator"),
+        TIMEOUT);
+  }
+
+  private MessageRule holdCatalogRecords() {
+    return cluster.getNetwork()
+        .addRule(frame -> frame.message() instanceof LogRequest.Append append && append.logId() == METADATA_LOG_ID);
   }
 
   private Response callAnyNode(NodeRequest request) {
