@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
 /** The options with which a client command proves who it is. A token is never an argument, which ps would show. */
-final class CredentialOptions {
+public final class CredentialOptions {
   @Option(names = "--tls-ca", scope = ScopeType.INHERIT, paramLabel = "FILE",
       description = "Use TLS, and trust this CA. Default: $TIDEMARK_TLS_CA.")
   private @Nullable Path caFile;
@@ -34,7 +34,7 @@ final class CredentialOptions {
    * Loads the credentials. An identity in the options takes precedence over one in the environment, and either over
    * {@code adminFiles}, which a local cluster supplies.
    */
-  Credentials loadCredentials(Optional<TlsFiles> adminFiles) throws IOException {
+  public Credentials loadCredentials(Optional<TlsFiles> adminFiles) throws IOException {
     boolean hasOption = certificateFile != null || keyFile != null || tokenFile != null;
     Optional<Path> certificate = hasOption ? Optional.ofNullable(certificateFile) : readPath("TLS_CERTIFICATE");
     Optional<Path> key = hasOption ? Optional.ofNullable(keyFile) : readPath("TLS_KEY");

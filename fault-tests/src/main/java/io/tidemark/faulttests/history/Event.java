@@ -61,6 +61,9 @@ public sealed interface Event {
   /** After the load stopped, a node served everything from its floor to its end. */
   record FinalRead(Interval time, int nodeId, long endOffset) implements Event {}
 
+  /** The nodes that held a replica after the load stopped, if the log can have moved since {@link Begin}. */
+  record FinalReplicas(Interval time, List<Integer> nodeIds) implements Event {}
+
   /** The answer to a query that a majority has to confirm. */
   record Offsets(Interval time, long floorOffset, long endOffset) implements Event {}
 

@@ -29,7 +29,9 @@ public final class HistoryChecker {
         "expected one Begin and one End event; the recorder did not finish, or files were concatenated");
     Set<Integer> readNodeIds = history.streamEvents(Event.FinalRead.class).map(Event.FinalRead::nodeId)
         .collect(Collectors.toSet());
-    begins.stream().flatMap(begin -> begin.nodeIds().stream()).forEach(nodeId -> report
+    List<Integer> replicaIds = history.streamEvents(Event.FinalReplicas.class).map(Event.FinalReplicas::nodeIds)
+        .findAny().orElseGet(() -> begins.stream().flatMap(begin -> begin.nodeIds().stream()).toList());
+    replicaIds.forEach(nodeId -> report
         .require(readNodeIds.contains(nodeId), Promise.SUFFICIENT_EVIDENCE, "node %d has no final read", nodeId));
 
     report.addStatistic("appends acknowledged", countAppends(history, Event.Outcome.ACKNOWLEDGED),

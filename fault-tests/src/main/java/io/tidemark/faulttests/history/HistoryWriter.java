@@ -14,12 +14,23 @@ import java.util.concurrent.TimeUnit;
 /** Writes events as lines of JSON, and is the clock of their intervals. Thread-safe. */
 public final class HistoryWriter implements Closeable {
   private final BufferedWriter output;
-  private final long originEpochMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-  private final long originNanos = System.nanoTime();
+  private final long originEpochMicros;
+  private final long originNanos;
 
   /** Creates {@code file}, which must not exist: it may be the only evidence of an earlier failure. */
   public HistoryWriter(Path file) throws IOException {
+    this(file, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()), System.nanoTime());
+  }
+
+  private HistoryWriter(Path file, long originEpochMicros, long originNanos) throws IOException {
     output = Files.newBufferedWriter(file, StandardOpenOption.CREATE_NEW);
+    this.originEpochMicros = originEpochMicros;
+    this.originNanos = originNanos;
+  }
+
+  /** Creates another history with the same clock. */
+  public HistoryWriter createSibling(Path file) throws IOException {
+    return new HistoryWriter(file, originEpochMicros, originNanos);
   }
 
   public long getOriginEpochMicros() {

@@ -1,63 +1,96 @@
 package io.tidemark.faulttests.run;
 
 import io.tidemark.client.ClientOptions;
+import io.tidemark.client.ClusterAdmin;
 import io.tidemark.client.LogStatus;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Asks a cluster for the leader of the workload's log, and for the nodes that have rejoined. */
+/** Asks a cluster for the leaders of the workload's logs, and for the nodes that have rejoined. */
 final class ClusterMonitor implements AutoCloseable {
   private static final String METADATA_LOG_NAME = "tidemark.metadata";
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Set<ReplicaStatus.State> SERVING_STATES =
+      Set.of(ReplicaStatus.State.ACTIVE, ReplicaStatus.State.READ_REPLICA);
 
   private final TidemarkClient client;
-  private final String logName;
+  private final List<String> workloadLogNames;
+  private final List<String> logNames;
+  private final int nodeCount;
 
-  ClusterMonitor(Workload workload) {
-    client = TidemarkClient.connect(workload.bootstrap(),
-        ClientOptions.builder().requestTimeout(REQUEST_TIMEOUT).build());
-    logName = workload.logName();
+  ClusterMonitor(Workload workload, List<String> workloadLogNames, int nodeCount) {
+    client = workload.connectClient(ClientOptions.builder().requestTimeout(REQUEST_TIMEOUT));
+    this.workloadLogNames = workloadLogNames;
+    this.nodeCount = nodeCount;
+    logNames = Stream.concat(workloadLogNames.stream(), Stream.of(METADATA_LOG_NAME)).toList();
   }
 
-  /** Returns the leader's node id, or 0 if there is none. */
-  int findLeader() {
-    return findStatus(logName).map(LogStatus::leaderId).orElse(0);
+  /** Returns the names of the workload's logs and of the metadata log. */
+  List<String> getLogNames() {
+    return logNames;
   }
 
-  /** Returns the nodes whose replicas of the workload's log and of the metadata log are both active. */
+  ClusterAdmin getClusterAdmin() {
+    return client.getClusterAdmin();
+  }
+
+  /** Returns the node id of the leader of one of the workload's logs, or 0 if it has none. */
+  int findLeader(RandomGenerator random) {
+    return findLeader(workloadLogNames.get(random.nextInt(workloadLogNames.size())));
+  }
+
+  /** Returns the nodes all of whose replicas serve, that of the metadata log included. */
   Set<Integer> findActiveNodes() {
-    Set<Integer> nodeIds = findActiveReplicas(logName);
-    nodeIds.retainAll(findActiveReplicas(METADATA_LOG_NAME));
+    Set<Integer> nodeIds = IntStream.rangeClosed(1, nodeCount).boxed().collect(Collectors.toCollection(TreeSet::new));
+    for (String logName : logNames) {
+      Optional<LogStatus> logStatus = findStatus(logName);
+      if (logStatus.isEmpty()) {
+        return Set.of();
+      }
+      logStatus.get().replicas().stream()
+          .filter(replica -> replica.status().filter(status -> SERVING_STATES.contains(status.state())).isEmpty())
+          .forEach(replica -> nodeIds.remove(replica.node().nodeId()));
+    }
     return nodeIds;
   }
 
-  /** Returns whether there is a leader and {@code nodeCount} nodes are active before {@code timeout}. */
-  boolean waitUntilActive(int nodeCount, Duration timeout) throws InterruptedException {
-    return waitUntil(timeout, () -> findLeader() != 0 && findActiveNodes().size() >= nodeCount);
+  /** Returns whether every log has a leader and {@code activeCount} nodes are active before {@code timeout}. */
+  boolean waitUntilActive(int activeCount, Duration timeout) throws InterruptedException {
+    return waitUntil(timeout, () -> workloadLogNames.stream().allMatch(logName -> findLeader(logName) != 0)
+        && findActiveNodes().size() >= activeCount);
   }
 
-  /** Returns whether the log commits an entry before {@code timeout}. Opening a session adds no record. */
+  /** Returns whether every log commits an entry before {@code timeout}. Opening a session adds no record. */
   boolean waitUntilCommit(Duration timeout) throws InterruptedException {
     return waitUntil(timeout, () -> {
-      try {
-        client.openSession(logName).close();
-        return true;
-      } catch (TidemarkException _) {
-        return false;
-      }
+      workloadLogNames.forEach(logName -> client.openSession(logName).close());
+      return true;
+    });
+  }
+
+  /** Returns whether all moves finish before {@code timeout}. */
+  boolean waitUntilMoved(Duration timeout) throws InterruptedException {
+    return waitUntil(timeout, () -> {
+      Response.MoveList list = getClusterAdmin().listMoves();
+      return list.moves().isEmpty() && list.pendingCount() == 0;
     });
   }
 
   String describeLogs() {
-    return findStatus(logName) + "\n" + findStatus(METADATA_LOG_NAME);
+    return logNames.stream().map(logName -> logName + ": " + findStatus(logName)).collect(Collectors.joining("\n"));
   }
 
   @Override
@@ -67,7 +100,7 @@ final class ClusterMonitor implements AutoCloseable {
 
   private static boolean waitUntil(Duration timeout, BooleanSupplier condition) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (!condition.getAsBoolean()) {
+    while (!isSatisfied(condition)) {
       if (System.nanoTime() - deadlineNanos > 0) {
         return false;
       }
@@ -76,10 +109,16 @@ final class ClusterMonitor implements AutoCloseable {
     return true;
   }
 
-  private Set<Integer> findActiveReplicas(String name) {
-    return findStatus(name).stream().flatMap(status -> status.replicas().stream())
-        .flatMap(replica -> replica.status().stream()).filter(status -> status.state() == ReplicaStatus.State.ACTIVE)
-        .map(ReplicaStatus::nodeId).collect(Collectors.toCollection(TreeSet::new));
+  private static boolean isSatisfied(BooleanSupplier condition) {
+    try {
+      return condition.getAsBoolean();
+    } catch (TidemarkException _) {
+      return false;
+    }
+  }
+
+  private int findLeader(String logName) {
+    return findStatus(logName).map(LogStatus::leaderId).orElse(0);
   }
 
   private Optional<LogStatus> findStatus(String name) {

@@ -6,7 +6,6 @@ import io.tidemark.bench.cluster.NodeStatus;
 import io.tidemark.bench.fault.FaultInjector;
 import io.tidemark.bench.workload.Fault;
 import io.tidemark.faulttests.history.Event;
-import io.tidemark.faulttests.history.HistoryWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,13 +19,13 @@ import java.util.function.Consumer;
 
 /** Starts faults on given nodes, and records each with the interval during which it was surely in effect. */
 final class FaultActions {
-  private static final int MAJORITY = 3;
+  private static final int MINORITY = 2;
   /** A signal, or bytes that a proxy has already forwarded, can take effect after the call that blocks them. */
   private static final Duration SETTLE_TIME = Duration.ofMillis(100);
 
   private final LocalCluster cluster;
   private final FaultInjector injector;
-  private final HistoryWriter history;
+  private final Recording recording;
   private final Consumer<String> progress;
 
   /** An operation on files or processes. */
@@ -38,10 +37,10 @@ final class FaultActions {
     void run(int nodeId) throws IOException;
   }
 
-  FaultActions(LocalCluster cluster, FaultInjector injector, HistoryWriter history, Consumer<String> progress) {
+  FaultActions(LocalCluster cluster, FaultInjector injector, Recording recording, Consumer<String> progress) {
     this.cluster = cluster;
     this.injector = injector;
-    this.history = history;
+    this.recording = recording;
     this.progress = progress;
   }
 
@@ -55,7 +54,7 @@ final class FaultActions {
   void killNodesWithoutRestart(String description, List<Integer> nodeIds, Action duringFault)
       throws IOException, InterruptedException {
     runInParallel(nodeIds, injector::killNode);
-    recordFault(description + " " + nodeIds, nodeIds.size() >= MAJORITY, duringFault);
+    recordFault(description + " " + nodeIds, leavesNoMajority(nodeIds), duringFault);
   }
 
   /** Starts those of the nodes that do not run. */
@@ -66,7 +65,7 @@ final class FaultActions {
   void pauseNodes(List<Integer> nodeIds, Action duringFault) throws IOException, InterruptedException {
     runInParallel(listRunningNodes(nodeIds), injector::pauseNode);
     Thread.sleep(SETTLE_TIME);
-    recordFault("pause " + nodeIds, nodeIds.size() >= MAJORITY, duringFault);
+    recordFault("pause " + nodeIds, leavesNoMajority(nodeIds), duringFault);
     runInParallel(listRunningNodes(nodeIds), injector::resumeNode);
   }
 
@@ -85,7 +84,7 @@ final class FaultActions {
     for (int nodeId : nodeIds) {
       stalls.add(injector.stallFlushes(nodeId));
     }
-    recordFault("flush stall " + nodeIds, nodeIds.size() >= MAJORITY, duringFault);
+    recordFault("flush stall " + nodeIds, leavesNoMajority(nodeIds), duringFault);
     stalls.forEach(FaultInjector.Stall::end);
   }
 
@@ -100,19 +99,24 @@ final class FaultActions {
 
   void recordDefect(String description) {
     printProgress(description);
-    history.writeEvent(new Event.Defect(history.measureInstant(), description));
+    recording.writeEvent(new Event.Defect(recording.getClock().measureInstant(), description));
   }
 
   void recordFault(String description, boolean majorityDown, Action duringFault)
       throws IOException, InterruptedException {
     printProgress(description);
-    long start = history.getTimeMicros();
+    long start = recording.getClock().getTimeMicros();
     duringFault.run();
-    history.writeEvent(new Event.Fault(history.measureSince(start), description, majorityDown));
+    recording.writeEvent(new Event.Fault(recording.getClock().measureSince(start), description, majorityDown));
+  }
+
+  /** Holds wherever the five voters of a log are. */
+  private boolean leavesNoMajority(List<Integer> affectedNodeIds) {
+    return cluster.getNodes().size() - affectedNodeIds.size() <= MINORITY;
   }
 
   private void printProgress(String message) {
-    progress.accept(String.format(Locale.ROOT, "%7.1f s  %s", history.getTimeMicros() / 1e6, message));
+    progress.accept(String.format(Locale.ROOT, "%7.1f s  %s", recording.getClock().getTimeMicros() / 1e6, message));
   }
 
   private List<Integer> listRunningNodes(List<Integer> nodeIds) throws IOException {

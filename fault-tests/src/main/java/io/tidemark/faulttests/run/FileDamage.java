@@ -51,8 +51,14 @@ record FileDamage(Path file, long position, byte[] damagedBytes) {
     throw new IOException("found only zeros in " + files);
   }
 
-  /** Returns whether the node has rewritten the bytes or deleted the file. */
+  /**
+   * Returns whether an active node no longer depends on the damaged bytes. The files of the write-ahead log matter only
+   * to the next start; any other file has to be rewritten or deleted.
+   */
   boolean isRepaired() {
+    if (getType(file).equals(".wal") || getType(file).equals("wal-epoch")) {
+      return true;
+    }
     try {
       return !Arrays.equals(readBytes(file, position), damagedBytes);
     } catch (NoSuchFileException _) {

@@ -4,22 +4,23 @@ import io.tidemark.bench.cluster.ClusterOptions;
 import io.tidemark.bench.cluster.LocalCluster;
 import io.tidemark.bench.cluster.LocalNode;
 import io.tidemark.bench.fault.TemporaryCluster;
-import io.tidemark.faulttests.history.HistoryWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Records a history of five local nodes under faults.
+ * Records the histories of a local cluster under faults.
  *
- * @param outputDirectory receives the history and the nodes' logs; the nodes' data is in it until the run ends
+ * @param outputDirectory receives the histories and the nodes' logs; the nodes' data is in it until the run ends
+ * @param options with more than five nodes, replicas move between the faults
  */
-record LocalRun(Path outputDirectory, int basePort, long seed, Duration duration, int recordsPerSecond,
-    List<FaultKind> kinds, Consumer<String> progress) {
+record LocalRun(Path outputDirectory, ClusterOptions options, int logCount, long seed, Duration duration,
+    int recordsPerSecond, List<FaultKind> kinds, Consumer<String> progress) {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration WARM_UP = Duration.ofSeconds(1);
   private static final long MIN_DISK_BYTES = 1L << 30;
@@ -35,20 +36,21 @@ record LocalRun(Path outputDirectory, int basePort, long seed, Duration duration
 
   void recordHistory(Map<String, Worker> extraWorkers) throws IOException, InterruptedException {
     Files.createDirectories(outputDirectory);
-    try (HistoryWriter history = new HistoryWriter(getHistoryFile());
+    try (Recording recording = new Recording(getHistoryFile(), logCount);
         PowerLossDisks disks = new PowerLossDisks(Files.createTempDirectory(outputDirectory, "disks-"));
         TemporaryCluster cluster = new TemporaryCluster(outputDirectory)) {
-      ClusterOptions options = ClusterOptions.DEFAULTS.withBasePort(basePort)
-          .withSettings(Map.of("witness-directory", disks.getWitnessDirectory().toString(), "event-loops", "2"));
+      Map<String, String> settings = new HashMap<>(options.settings());
+      settings.put("witness-directory", disks.getWitnessDirectory().toString());
+      settings.putIfAbsent("event-loops", "2");
       cluster.enableFlushStalls(options.nodeCount());
-      cluster.start(options, true, START_TIMEOUT);
+      cluster.start(options.withSettings(settings), true, START_TIMEOUT);
       try {
-        Workload workload = new Workload(cluster.getCluster().getBootstrap(), "faults", recordsPerSecond, seed,
-            START_TIMEOUT);
+        Workload workload = new Workload(cluster.getCluster().getBootstrap(),
+            cluster.getCluster().loadAdminCredentials(), "faults", recordsPerSecond, seed, START_TIMEOUT, false);
         if (kinds.stream().anyMatch(FaultKind::isPowerLoss)) {
           moveToLoopDisks(cluster.getCluster(), disks, workload);
         }
-        runWorkload(cluster, disks, workload, history, extraWorkers);
+        runWorkload(cluster, disks, workload, recording, extraWorkers);
       } finally {
         for (LocalNode node : cluster.getCluster().getNodes()) {
           Files.copy(node.getLogFile(), outputDirectory.resolve("node-" + node.getNodeId() + ".log"));
@@ -57,28 +59,26 @@ record LocalRun(Path outputDirectory, int basePort, long seed, Duration duration
     }
   }
 
-  private void runWorkload(TemporaryCluster cluster, PowerLossDisks disks, Workload workload, HistoryWriter history,
+  private void runWorkload(TemporaryCluster cluster, PowerLossDisks disks, Workload workload, Recording recording,
       Map<String, Worker> extraWorkers) throws IOException, InterruptedException {
-    FaultActions actions = new FaultActions(cluster.getCluster(), cluster.getFaults(), history, progress);
-    Recorder recorder = new Recorder(workload, history);
-    recorder.startLoad();
-    recorder.addWorkers(extraWorkers);
+    FaultActions actions = new FaultActions(cluster.getCluster(), cluster.getFaults(), recording, progress);
+    recording.startLoad(workload, extraWorkers);
     Thread.sleep(WARM_UP);
-    try (ClusterMonitor monitor = new ClusterMonitor(workload)) {
+    try (ClusterMonitor monitor = new ClusterMonitor(workload, recording.getLogNames(), options.nodeCount())) {
       new RandomFaults(cluster, actions, disks, monitor).injectFaults(kinds, seed, duration);
     } catch (IOException e) {
       actions.recordDefect("the fault schedule stopped: " + e.getMessage());
     } finally {
-      recorder.finishHistory();
+      recording.finishHistories();
     }
     cluster.getFaults().takeUnexpectedExits().forEach(actions::recordDefect);
   }
 
-  private static void moveToLoopDisks(LocalCluster cluster, PowerLossDisks disks, Workload workload)
+  private void moveToLoopDisks(LocalCluster cluster, PowerLossDisks disks, Workload workload)
       throws IOException {
     cluster.stop();
     for (LocalNode node : cluster.getNodes()) {
-      disks.attachDisk(node, Math.max(MIN_DISK_BYTES, BUDGETS_PER_DISK * workload.getBudgetBytes()));
+      disks.attachDisk(node, Math.max(MIN_DISK_BYTES, BUDGETS_PER_DISK * logCount * workload.getBudgetBytes()));
     }
     cluster.start(START_TIMEOUT);
   }

@@ -25,6 +25,7 @@ final class RandomFaults {
   private static final int LONG_FAULT_MILLIS = 6_000;
   private static final int MAX_GAP_MILLIS = 1_000;
   private static final int MAJORITY = 3;
+  private static final int MINORITY = 2;
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
 
@@ -33,6 +34,7 @@ final class RandomFaults {
   private final DiskFaults diskFaults;
   private final PowerLossDisks disks;
   private final ClusterMonitor monitor;
+  private final MembershipChanges changes;
   private final List<NodeStatus> nodes;
 
   RandomFaults(TemporaryCluster temporaryCluster, FaultActions actions, PowerLossDisks disks, ClusterMonitor monitor)
@@ -40,6 +42,7 @@ final class RandomFaults {
     cluster = temporaryCluster.getCluster();
     diskFaults = new DiskFaults(cluster, temporaryCluster.getFaults(), disks);
     nodes = cluster.getStatus();
+    changes = new MembershipChanges(monitor, actions, nodes);
     this.actions = actions;
     this.disks = disks;
     this.monitor = monitor;
@@ -63,15 +66,21 @@ final class RandomFaults {
       actions.restartExitedNodes();
       Set<Integer> activeNodeIds = monitor.findActiveNodes();
       diskFaults.updateNodes(activeNodeIds);
+      if (nodes.size() > MAJORITY + MINORITY) {
+        changes.startChanges(random.split());
+      }
       injectOverlappingFaults(remainingKinds.removeLast(),
           activeNodeIds.size() == nodes.size() && !diskFaults.hasFaultyNode(), random.split());
       // Sometimes the next fault hits while nodes are still electing a leader or recovering.
-      int requiredNodeCount = List.of(0, MAJORITY, MAJORITY, nodes.size()).get(random.nextInt(4));
+      int requiredNodeCount =
+          List.of(0, nodes.size() - MINORITY, nodes.size() - MINORITY, nodes.size()).get(random.nextInt(4));
       if (requiredNodeCount > 0 && !waitForRecovery(requiredNodeCount)) {
         return;
       }
     }
-    waitForRecovery(nodes.size());
+    if (waitForRecovery(nodes.size()) && !monitor.waitUntilMoved(RECOVERY_TIMEOUT)) {
+      actions.recordDefect("moves did not finish within " + RECOVERY_TIMEOUT + ":\n" + monitor.describeLogs());
+    }
   }
 
   private boolean waitForRecovery(int nodeCount) throws IOException, InterruptedException {
@@ -89,7 +98,7 @@ final class RandomFaults {
       throws IOException, InterruptedException {
     List<Integer> nodeIds = new ArrayList<>(nodes.stream().map(NodeStatus::nodeId).toList());
     Collections.shuffle(nodeIds, random);
-    int leaderIndex = nodeIds.indexOf(monitor.findLeader());
+    int leaderIndex = nodeIds.indexOf(monitor.findLeader(random.split()));
     Collections.swap(nodeIds, 0, Math.max(0, leaderIndex));
     List<Integer> follower = List.of(nodeIds.getLast());
     FaultActions.Action delayedFault = () -> {
@@ -126,29 +135,31 @@ final class RandomFaults {
     // With the leader left out, it has to notice by itself that it has no majority.
     List<Integer> rotated = new ArrayList<>(nodeIds);
     Collections.rotate(rotated, random.nextBoolean() ? 0 : -1);
-    List<Integer> three = rotated.subList(0, MAJORITY);
+    // Three of five nodes; in a larger cluster, as many as include a majority of every log.
+    List<Integer> majority = rotated.subList(0, rotated.size() - MINORITY);
     switch (kind) {
       case KILL_LEADER -> actions.killNodes("kill leader", leader, requireCommit);
       case KILL_RACK -> actions.killNodes("kill rack",
           listRacks().stream().filter(rack -> rack.contains(rotated.getFirst())).findAny().orElseThrow(),
           requireCommit);
       case KILL_THREE -> {
-        actions.killNodesWithoutRestart("kill", three, sleep);
-        actions.restartNodes(three.subList(0, 1));
-        // The witness lets one restarted node complete the majority.
-        actions.recordFault("still killed " + three.subList(1, MAJORITY), false, requireCommit);
-        actions.restartNodes(three);
+        actions.killNodesWithoutRestart("kill", majority, sleep);
+        actions.restartNodes(majority.subList(0, majority.size() - MINORITY));
+        // The witness lets a restarted node complete the majority.
+        actions.recordFault("still killed " + majority.subList(majority.size() - MINORITY, majority.size()), false,
+            requireCommit);
+        actions.restartNodes(majority);
       }
       case KILL_ALL -> actions.killNodes("kill", nodeIds, sleep);
       case PAUSE_LEADER -> actions.pauseNodes(leader, requireCommit);
-      case PAUSE_THREE -> actions.pauseNodes(three, sleep);
+      case PAUSE_THREE -> actions.pauseNodes(majority, sleep);
       case PARTITION_MINORITY -> actions.isolateGroups(List.of(nodeIds.subList(0, 2)), Fault.Direction.BOTH, false,
           requireCommit);
       case PARTITION_ONE_WAY -> actions.isolateGroups(List.of(leader),
           random.nextBoolean() ? Fault.Direction.INBOUND : Fault.Direction.OUTBOUND, false, requireCommit);
       case PARTITION_RACKS -> actions.isolateGroups(listRacks(), Fault.Direction.BOTH, true, sleep);
       case STALL_LEADER -> actions.stallFlushes(leader, requireCommit);
-      case STALL_THREE -> actions.stallFlushes(three, sleep);
+      case STALL_THREE -> actions.stallFlushes(majority, sleep);
       case EMPTY_DISK, RESTORE_OLD_DISK, CORRUPT_FILES -> damageDisks(kind, rotated, random, sleep);
       case POWER_LOSS_ONE -> losePower(rotated.subList(0, 1), requireCommit);
       case POWER_LOSS_ALL -> losePower(nodeIds, sleep);

@@ -2,8 +2,8 @@ package io.tidemark.faulttests.run;
 
 import io.tidemark.client.LogReader;
 import io.tidemark.client.ReadOptions;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /** The workers that read without holding the floor. */
 final class Readers {
@@ -14,11 +14,11 @@ final class Readers {
   private Readers() {}
 
   /** Follows the end of the log on one node. Every second reader is local, so it sees all that the node exposes. */
-  static Worker createFollower(int nodeId) {
+  static Worker createFollower(IntSupplier nodeId) {
     return (client, isRunning) -> {
       String readerId = client.createId();
       long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(client.random.nextInt(MAX_FOLLOW_MILLIS));
-      try (LogReader reader = client.openReader(readerId, ReadOptions.fromEnd().follow(true), -1, nodeId,
+      try (LogReader reader = client.openReader(readerId, ReadOptions.fromEnd().follow(true), -1, nodeId.getAsInt(),
           client.random.nextBoolean())) {
         while (isRunning.getAsBoolean() && System.nanoTime() - endNanos < 0) {
           client.pollRecords(readerId, reader::poll);
@@ -28,9 +28,9 @@ final class Readers {
   }
 
   /** Asks one node for the end of the log, which a deposed leader or a stale follower must not answer. */
-  static Worker createProbe(int nodeId) {
+  static Worker createProbe(IntSupplier nodeId) {
     return (client, _) -> {
-      client.openReader(client.createId(), ReadOptions.fromEnd(), -1, nodeId, false).close();
+      client.openReader(client.createId(), ReadOptions.fromEnd(), -1, nodeId.getAsInt(), false).close();
       Thread.sleep(client.random.nextInt(MAX_PROBE_GAP_MILLIS));
     };
   }
@@ -44,9 +44,9 @@ final class Readers {
   }
 
   /** Rereads the whole log from random nodes, which after a restart comes from their disks. */
-  static Worker createScanner(List<Integer> nodeIds) {
+  static Worker createScanner(KnownReplicas replicas) {
     return (client, _) -> {
-      client.readToEnd(nodeIds.get(client.random.nextInt(nodeIds.size())), client.random.nextBoolean());
+      client.readToEnd(replicas.selectRandomNode(client.random), client.random.nextBoolean());
       Thread.sleep(client.random.nextInt(MAX_SCAN_GAP_MILLIS));
     };
   }

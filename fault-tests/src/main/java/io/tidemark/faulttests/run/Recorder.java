@@ -8,7 +8,6 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.faulttests.history.Event;
 import io.tidemark.faulttests.history.HistoryWriter;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.model.NodeInfo;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,13 +24,17 @@ final class Recorder {
   private static final Duration LONG_APPEND_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
   private static final int PRODUCER_COUNT = 4;
+  /** Five voters and two more replicas. */
+  private static final int MAX_READ_NODE_COUNT = 7;
+  private static final int MAX_PAUSED_PROBE_GAP_MILLIS = 6_000;
+  private static final String PROBE_PREFIX = "probe";
   private static final Map<String, Integer> CHECKPOINT_GAPS_MILLIS = Map.of("auditor", 300, "indexer", 3_000);
 
   private final Workload workload;
   private final HistoryWriter history;
   private final RetentionOperator operator;
   private final List<Thread> threads = new ArrayList<>();
-  private List<Integer> nodeIds = List.of();
+  private final KnownReplicas replicas = new KnownReplicas();
   private volatile boolean running = true;
 
   Recorder(Workload workload, HistoryWriter history) {
@@ -42,12 +45,13 @@ final class Recorder {
 
   /** Creates the log and its consumers, and starts the load. The cluster has to stay available until this returns. */
   void startLoad() {
-    try (TidemarkClient client = TidemarkClient.connect(workload.bootstrap(),
-        ClientOptions.builder().requestTimeout(workload.finalTimeout()).build())) {
-      nodeIds = client.getAdmin().createLog(workload.logName(), workload.getLogSettings()).replicas().stream()
-          .map(NodeInfo::nodeId).sorted().toList();
+    int nodeCount;
+    try (TidemarkClient client =
+        workload.connectClient(ClientOptions.builder().requestTimeout(workload.finalTimeout()))) {
+      nodeCount = client.getClusterAdmin().listNodes().nodes().size();
+      replicas.initialize(client.getAdmin().createLog(workload.logName(), workload.getLogSettings()), nodeCount);
       history.writeEvent(new Event.Begin(history.measureInstant(), Event.FORMAT_VERSION, history.getOriginEpochMicros(),
-          workload.logName(), nodeIds, Workload.REQUIRED_KIND));
+          workload.logName(), replicas.getNodeIds(), Workload.REQUIRED_KIND));
       for (String name : CHECKPOINT_GAPS_MILLIS.keySet()) {
         long start = history.getTimeMicros();
         client.getAdmin().registerConsumer(workload.logName(), ConsumerRegistration.fromOffset(name, 0));
@@ -59,15 +63,18 @@ final class Recorder {
           new Producer(index < 2 ? "" : "outbox-" + index, (double) workload.recordsPerSecond() / PRODUCER_COUNT));
     }
     Map<String, Worker> workers = new HashMap<>();
-    for (int nodeId : nodeIds) {
-      workers.put("follower" + nodeId, Readers.createFollower(nodeId));
-      workers.put("probe" + nodeId, Readers.createProbe(nodeId));
+    for (int index = 0; index < Math.min(nodeCount, MAX_READ_NODE_COUNT); index++) {
+      workers.put("follower" + index, Readers.createFollower(replicas.createSelector(index)));
+      workers.put(PROBE_PREFIX + index, Readers.createProbe(replicas.createSelector(index)));
+    }
+    if (replicas.canMove()) {
+      workers.put("locator", replicas);
     }
     CHECKPOINT_GAPS_MILLIS.forEach((name, gapMillis) -> workers.put(name, new CheckpointingConsumer(name, gapMillis)));
     workers.put("offsets", Readers.createOffsetQuery());
-    workers.put("scanner", Readers.createScanner(nodeIds));
+    workers.put("scanner", Readers.createScanner(replicas));
     workers.put("lagging", new LaggingConsumer());
-    workers.put("restoring", new RestoringConsumer(nodeIds));
+    workers.put("restoring", new RestoringConsumer(replicas));
     workers.put("operator", operator);
     addWorkers(workers);
   }
@@ -77,9 +84,12 @@ final class Recorder {
     workers.forEach((name, worker) -> startWorker(name, LONG_APPEND_TIMEOUT, worker));
   }
 
-  /** Stops the load, waits for the cluster to serve, and reads its final state from every node. */
-  void finishHistory() throws InterruptedException {
+  void stopLoad() {
     running = false;
+  }
+
+  /** Waits for the stopped load to end and for the cluster to serve, and reads its final state from every replica. */
+  void finishHistory() throws InterruptedException {
     Instant stopDeadline = Instant.now().plus(STOP_TIMEOUT);
     for (Thread thread : threads) {
       if (!thread.join(Duration.between(Instant.now(), stopDeadline))) {
@@ -89,11 +99,15 @@ final class Recorder {
     }
     long deadlineNanos = System.nanoTime() + workload.finalTimeout().toNanos();
     try (RecordingClient client = new RecordingClient("final", workload, history, LONG_APPEND_TIMEOUT)) {
+      if (replicas.canMove()) {
+        retryUntil(deadlineNanos, client, "lookup of the replicas", () -> client.recordResult(
+            () -> replicas.updateNodeIds(client), (time, nodeIds) -> new Event.FinalReplicas(time, nodeIds)));
+      }
       Map<String, Runnable> steps = new LinkedHashMap<>();
       // The commit of a new entry also decides every entry that an earlier leader left uncommitted.
       steps.put("append", () -> appendFinalRecord(client));
-      steps.put("read below the floor", () -> new RestoringConsumer(nodeIds).readBelowFloor(client));
-      nodeIds.forEach(nodeId -> steps.put("read from node " + nodeId, () -> client.recordResult(
+      steps.put("read below the floor", () -> new RestoringConsumer(replicas).readBelowFloor(client));
+      replicas.getNodeIds().forEach(nodeId -> steps.put("read from node " + nodeId, () -> client.recordResult(
           () -> client.readToEnd(nodeId, false), (time, endOffset) -> new Event.FinalRead(time, nodeId, endOffset))));
       steps.put("fetch of snapshots",
           () -> client.listSnapshots().forEach(snapshot -> client.fetchSnapshot(snapshot, false)));
@@ -124,7 +138,7 @@ final class Recorder {
         step.run();
         return;
       } catch (TidemarkException e) {
-        client.recordFailure(e);
+        replicas.recordFailure(client, e);
         if (System.nanoTime() - deadlineNanos > 0) {
           recordDefect("the final " + description + " did not succeed within " + workload.finalTimeout() + ": " + e);
           return;
@@ -139,9 +153,10 @@ final class Recorder {
       try (RecordingClient client = new RecordingClient(name, workload, history, appendTimeout)) {
         while (running) {
           try {
-            worker.runStep(client, () -> running);
+            waitWhilePaused(client);
+            worker.runStep(client, () -> running && !workload.isPaused(history.getTimeMicros()));
           } catch (TidemarkException e) {
-            client.recordFailure(e);
+            replicas.recordFailure(client, e);
             Thread.sleep(RecordingClient.POLL_TIMEOUT);
           }
         }
@@ -149,6 +164,16 @@ final class Recorder {
         recordDefect(name + " stopped with " + e + " at " + Arrays.toString(e.getStackTrace()));
       }
     }));
+  }
+
+  /** A probe sometimes returns early, so that replicas are also asked while they sleep. */
+  private void waitWhilePaused(RecordingClient client) throws InterruptedException {
+    long endMicros = client.name.startsWith(PROBE_PREFIX)
+        ? history.getTimeMicros() + 1_000L * client.random.nextInt(MAX_PAUSED_PROBE_GAP_MILLIS)
+        : Long.MAX_VALUE;
+    while (running && workload.isPaused(history.getTimeMicros()) && history.getTimeMicros() < endMicros) {
+      Thread.sleep(RecordingClient.POLL_TIMEOUT);
+    }
   }
 
   private void recordDefect(String description) {

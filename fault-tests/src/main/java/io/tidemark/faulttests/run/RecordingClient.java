@@ -45,8 +45,8 @@ final class RecordingClient implements AutoCloseable {
     this.history = history;
     logName = workload.logName();
     random = new SplittableRandom(workload.seed() << 32 ^ name.hashCode());
-    client = TidemarkClient.connect(workload.bootstrap(),
-        ClientOptions.builder().actor(name).requestTimeout(REQUEST_TIMEOUT).appendTimeout(appendTimeout).build());
+    client = workload.connectClient(
+        ClientOptions.builder().actor(name).requestTimeout(REQUEST_TIMEOUT).appendTimeout(appendTimeout));
     admin = client.getAdmin();
   }
 

@@ -5,17 +5,16 @@ import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.client.LogReader;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.protocol.model.SnapshotInfo;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Reads just below the floor, and follows the error: registers at the named snapshot, fetches it and reads on. */
 final class RestoringConsumer extends TemporaryConsumer {
   private static final int MAX_GAP_MILLIS = 1_000;
 
-  private final List<Integer> nodeIds;
+  private final KnownReplicas replicas;
 
-  RestoringConsumer(List<Integer> nodeIds) {
-    this.nodeIds = nodeIds;
+  RestoringConsumer(KnownReplicas replicas) {
+    this.replicas = replicas;
   }
 
   @Override
@@ -32,7 +31,7 @@ final class RestoringConsumer extends TemporaryConsumer {
     }
     try {
       client.openReader(client.createId(), ReadOptions.fromOffset(offset), offset,
-          nodeIds.get(client.random.nextInt(nodeIds.size())), false).close();
+          replicas.selectRandomNode(client.random), false).close();
     } catch (BelowFloorException e) {
       client.recordFailure(e);
       e.getSnapshot().ifPresent(snapshot -> restoreSnapshot(client, snapshot));

@@ -1,5 +1,8 @@
 package io.tidemark.faulttests.run;
 
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.transport.Credentials;
 import java.time.Duration;
 import java.util.Map;
 
@@ -8,8 +11,10 @@ import java.util.Map;
  *
  * @param logName a log that the recorder creates
  * @param finalTimeout how long the cluster may take to serve before the load starts and after it stops
+ * @param quiet whether the load pauses every few seconds, so that the log sleeps
  */
-record Workload(String bootstrap, String logName, int recordsPerSecond, long seed, Duration finalTimeout) {
+record Workload(String bootstrap, Credentials credentials, String logName, int recordsPerSecond, long seed,
+    Duration finalTimeout, boolean quiet) {
   /** The kind of snapshot that the log requires for a cut. */
   static final String REQUIRED_KIND = "ledger";
   /** A kind that is published too, and must not permit a cut. */
@@ -18,6 +23,30 @@ record Workload(String bootstrap, String logName, int recordsPerSecond, long see
   private static final int MEAN_RECORD_BYTES = 700;
   private static final int BUDGET_SECONDS = 10;
   private static final long MIN_BUDGET_BYTES = 4 << 20;
+  private static final int QUIET_RECORDS_PER_SECOND = 200;
+  private static final int QUIET_LOAD_MILLIS = 2_000;
+  private static final int QUIET_PERIOD_MILLIS = 5_000;
+
+  /** Returns the workload of a further log. Every second one is quiet. */
+  Workload deriveWorkload(int index) {
+    boolean isQuiet = index % 2 == 1;
+    return new Workload(bootstrap, credentials, logName + "-" + index,
+        isQuiet ? Math.min(recordsPerSecond, QUIET_RECORDS_PER_SECOND) : recordsPerSecond, seed * 1_000 + index,
+        finalTimeout, isQuiet);
+  }
+
+  /** Returns whether the load pauses at this time of the history. */
+  boolean isPaused(long timeMicros) {
+    return quiet && Math.floorMod(timeMicros / 1_000 + seed * 777, QUIET_PERIOD_MILLIS) >= QUIET_LOAD_MILLIS;
+  }
+
+  TidemarkClient connectClient(ClientOptions.Builder options) {
+    credentials.tls().ifPresent(options::tls);
+    if (!credentials.token().isEmpty()) {
+      options.token(credentials.token());
+    }
+    return TidemarkClient.connect(bootstrap, options.build());
+  }
 
   long getBudgetBytes() {
     return Math.max(MIN_BUDGET_BYTES, (long) recordsPerSecond * MEAN_RECORD_BYTES * BUDGET_SECONDS);

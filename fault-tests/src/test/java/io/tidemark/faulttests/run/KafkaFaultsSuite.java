@@ -47,7 +47,8 @@ class KafkaFaultsSuite {
       workers.put(name + ".consumer", new KafkaConsumerWorker(stock, bootstrap, "rack-" + workers.size() % 4));
     });
     List<String> progress = new ArrayList<>();
-    LocalRun run = new LocalRun(directory, basePort, Long.getLong("seed", 1), Duration.ofSeconds(60), 500, KINDS,
+    LocalRun run = new LocalRun(directory, ClusterOptions.DEFAULTS.withBasePort(basePort), 1, Long.getLong("seed", 1),
+        Duration.ofSeconds(60), 500, KINDS,
         progress::add);
     run.recordHistory(workers);
 

@@ -2,6 +2,7 @@ package io.tidemark.faulttests.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.bench.cluster.ClusterOptions;
 import io.tidemark.bench.fault.TemporaryCluster;
 import io.tidemark.faulttests.history.Event;
 import io.tidemark.faulttests.history.History;
@@ -25,7 +26,8 @@ class ProcessFaultsIT {
   void keepsEveryPromiseWhileProcessesAndDisksFail(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws Exception {
     List<String> progress = new ArrayList<>();
-    LocalRun run = new LocalRun(directory, TemporaryCluster.findFreeBasePort(5), 1, Duration.ofSeconds(20), 500, KINDS,
+    LocalRun run = new LocalRun(directory, ClusterOptions.DEFAULTS.withBasePort(TemporaryCluster.findFreeBasePort(5)),
+        1, 1, Duration.ofSeconds(20), 500, KINDS,
         progress::add);
 
     run.recordHistory();
