@@ -40,10 +40,11 @@ final class CommitIsDurable extends Invariant {
         - log.getSegmentStart(entry.getIndex()).bytePosition();
     ByteBuffer content = entry.frame().nioBuffer(SALTED_BYTES, entry.getSize() - SALTED_BYTES);
     Membership membership = log.getMembershipAt(entry.getIndex());
-    // The entries after a joint membership may commit together with the entry that ends it.
+    // Entries after a joint membership need only the new voters once the leader has appended the entry that ends it.
     List<List<Integer>> voterSets = membership.joint() && membership.index() < entry.getIndex()
-        ? List.of(membership.targetVoters())
-        : membership.getVoterSets();
+        && log.getCommitterMembershipIndex() > membership.index()
+            ? List.of(membership.targetVoters())
+            : membership.getVoterSets();
     requireMajority(log, voterSets, entry.header(),
         disk -> disk.getLastEntryLossNanos(log.getLogId()) >= log.getAppendNanos(entry) || disk
             .getFileSystem().containsDurably(disk.getReplicaPath(log.getLogId()), filePosition + SALTED_BYTES, content)

@@ -47,6 +47,7 @@ public final class CommittedLog {
   private final List<Decision> decisions = new ArrayList<>();
   private final Map<Long, SnapshotInfo> publishedSnapshots = new HashMap<>();
   private final NavigableMap<Long, Membership> membershipsByIndex = new TreeMap<>();
+  private long committerMembershipIndex;
   private boolean deleted;
 
   CommittedLog(long logId) {
@@ -122,6 +123,15 @@ public final class CommittedLog {
   /** Returns the last committed membership at or before {@code index}. */
   Membership getMembershipAt(long index) {
     return Objects.requireNonNull(membershipsByIndex.floorEntry(index)).getValue();
+  }
+
+  /** Returns the index of the newest membership in the log of the leader that committed last. */
+  long getCommitterMembershipIndex() {
+    return committerMembershipIndex;
+  }
+
+  void setCommitterMembershipIndex(long index) {
+    committerMembershipIndex = index;
   }
 
   /** The first replica that runs has the membership with which the log was created. */

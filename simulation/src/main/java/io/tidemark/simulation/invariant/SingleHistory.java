@@ -50,6 +50,7 @@ final class SingleHistory extends Invariant {
       added.addFirst(Objects.requireNonNull(entry));
       term = entry.header().previousTerm();
     }
+    log.setCommitterMembershipIndex(replica.membership().index());
     for (Entry entry : added) {
       LogPosition before = entry.header().getTailBefore().position();
       require(log.contains(before), "%s committed %s of log %s, which does not follow the committed %s", replica,

@@ -26,7 +26,7 @@ class StorageCrashTest {
   private static final int ROUND_COUNT = 4;
   private static final int STEP_COUNT = 120;
 
-  @Property(tries = 16, shrinking = ShrinkingMode.OFF, seed = "1")
+  @Property(tries = 20, shrinking = ShrinkingMode.OFF, seed = "1")
   void survivesPowerLossAfterEveryFileOperation(@ForAll long seed, @ForAll boolean sharesFlushes) throws IOException {
     boolean crashed = true;
     for (int operationCount = 0; crashed; operationCount++) {
@@ -81,7 +81,7 @@ class StorageCrashTest {
     assertThat(recoveredIndexes).as("completed, undone and torn truncations").contains(2L, 8L).hasSizeGreaterThan(2);
   }
 
-  @Property(tries = 150, shrinking = ShrinkingMode.OFF, seed = "1")
+  @Property(tries = 300, shrinking = ShrinkingMode.OFF, seed = "1")
   void recoversOnlyDurableDataAfterFailedFlush(@ForAll long seed, @ForAll boolean sharesFlushes) throws IOException {
     StorageFixture fixture = createFixture(seed, sharesFlushes);
     StorageWorkload workload = new StorageWorkload(fixture, seed);
@@ -112,7 +112,7 @@ class StorageCrashTest {
     }
   }
 
-  @Property(tries = 100, shrinking = ShrinkingMode.OFF, seed = "1")
+  @Property(tries = 200, shrinking = ShrinkingMode.OFF, seed = "1")
   void releasesEverythingWhenClosedWithOperationsInProgress(@ForAll long seed, @ForAll boolean sharesFlushes)
       throws IOException {
     StorageFixture fixture = createFixture(seed, sharesFlushes);
