@@ -3,6 +3,7 @@ package io.tidemark.faulttests.run;
 import io.tidemark.bench.cluster.NodeStatus;
 import io.tidemark.client.ClusterAdmin;
 import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.model.NodeInfo;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ final class MembershipChanges {
   private static final int MAX_VOTERS_PER_RACK = 2;
   /** One node beyond the voters stays, so that logs can still move. */
   private static final int MIN_REMAINING_NODE_COUNT = VOTER_COUNT + 1;
+  private static final int FAULTS_PER_DECOMMISSION = 6;
   private static final int MAX_HEAD_START_MILLIS = 400;
 
   private final ClusterMonitor monitor;
@@ -33,21 +35,21 @@ final class MembershipChanges {
   }
 
   void startChanges(SplittableRandom random) throws IOException, InterruptedException {
+    Collections.shuffle(remainingNodes, random);
+    if (remainingNodes.size() > MIN_REMAINING_NODE_COUNT && random.nextInt(FAULTS_PER_DECOMMISSION) == 0) {
+      requestChange("decommission " + remainingNodes.getLast().nodeId(), this::decommissionLastNode);
+    }
     for (String logName : monitor.getLogNames()) {
       Collections.shuffle(remainingNodes, random);
       List<Integer> voters = selectVoters();
-      List<Integer> nodeIds = List.of(remainingNodes.getLast().nodeId());
-      switch (random.nextInt(8)) {
-        case 0, 1, 2 -> requestChange("move " + logName + " to " + voters, () -> admin.moveLog(logName, voters));
-        case 3, 4 -> requestChange("add read replica of " + logName, () -> addReadReplica(logName));
-        case 5 -> requestChange("remove read replicas of " + logName,
+      int choice = random.nextInt(8);
+      if (choice < 3 && voters.size() == VOTER_COUNT) {
+        requestChange("move " + logName + " to " + voters, () -> admin.moveLog(logName, voters));
+      } else if (choice == 3) {
+        requestChange("add read replica of " + logName, () -> addReadReplica(logName));
+      } else if (choice == 4) {
+        requestChange("remove read replicas of " + logName,
             () -> admin.removeReadReplicas(logName, admin.locateLog(logName).readReplicaIds()));
-        default -> {
-          if (remainingNodes.size() > MIN_REMAINING_NODE_COUNT
-              && random.nextInt(4 * monitor.getLogNames().size()) == 0) {
-            requestChange("decommission " + nodeIds, this::decommissionLastNode);
-          }
-        }
       }
     }
     Thread.sleep(random.nextInt(MAX_HEAD_START_MILLIS));
@@ -66,9 +68,17 @@ final class MembershipChanges {
         .ifPresent(nodeId -> admin.addReadReplicas(logName, List.of(nodeId)));
   }
 
-  /** The node is not chosen again even if the request fails, because it may still take effect. */
+  /** Unless the controller refuses, the node is not chosen again, because a failed request may still take effect. */
   private void decommissionLastNode() {
-    admin.decommissionNode(remainingNodes.removeLast().nodeId());
+    NodeStatus node = remainingNodes.removeLast();
+    try {
+      admin.decommissionNode(node.nodeId());
+    } catch (TidemarkException e) {
+      if (e.getCode() == ErrorCode.INVALID_ARGUMENT) {
+        remainingNodes.add(node);
+      }
+      throw e;
+    }
   }
 
   /** The controller may be unavailable after the previous fault, or may refuse a change during another. */
