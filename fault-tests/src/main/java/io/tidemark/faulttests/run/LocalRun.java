@@ -78,7 +78,7 @@ record LocalRun(Path outputDirectory, ClusterOptions options, int logCount, long
       throws IOException {
     cluster.stop();
     for (LocalNode node : cluster.getNodes()) {
-      disks.attachDisk(node, Math.max(MIN_DISK_BYTES, BUDGETS_PER_DISK * logCount * workload.getBudgetBytes()));
+      disks.attachDisk(node, Math.max(MIN_DISK_BYTES, BUDGETS_PER_DISK * workload.getBudgetBytes() * logCount));
     }
     cluster.start(START_TIMEOUT);
   }

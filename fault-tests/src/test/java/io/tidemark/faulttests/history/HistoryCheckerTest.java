@@ -176,6 +176,8 @@ class HistoryCheckerTest {
             history -> history.remove(Event.End.class)),
         new Violation(Promise.SUFFICIENT_EVIDENCE, "no node was read at the end",
             history -> history.remove(Event.FinalRead.class)),
+        new Violation(Promise.SUFFICIENT_EVIDENCE, "a node that the log moved to was not read at the end",
+            history -> history.add(new Event.FinalReplicas(new Event.Interval(2000, 2001), List.of(1, 2, 3)))),
         new Violation(Promise.SUFFICIENT_EVIDENCE, "no read was below the floor",
             history -> history.remove(Event.BelowFloor.class)));
   }

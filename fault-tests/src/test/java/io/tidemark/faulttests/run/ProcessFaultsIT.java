@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,17 +26,30 @@ class ProcessFaultsIT {
   @Test
   void keepsEveryPromiseWhileProcessesAndDisksFail(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws Exception {
+    checkRun(directory, ClusterOptions.DEFAULTS.withBasePort(TemporaryCluster.findFreeBasePort(5)), 1, KINDS);
+  }
+
+  @Test
+  void keepsEveryPromiseWhileLogsMoveSleepAndShareFlushes(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+      throws Exception {
+    checkRun(directory, new ClusterOptions(6, 3, TemporaryCluster.findFreeBasePort(6),
+        Map.of("shared-flush", "always", "rack-relay", "always")), 2,
+        List.of(FaultKind.KILL_ALL, FaultKind.PAUSE_LEADER, FaultKind.PARTITION_MINORITY, FaultKind.EMPTY_DISK));
+  }
+
+  private static void checkRun(Path directory, ClusterOptions options, int logCount, List<FaultKind> kinds)
+      throws Exception {
     List<String> progress = new ArrayList<>();
-    LocalRun run = new LocalRun(directory, ClusterOptions.DEFAULTS.withBasePort(TemporaryCluster.findFreeBasePort(5)),
-        1, 1, Duration.ofSeconds(20), 500, KINDS,
-        progress::add);
+    LocalRun run = new LocalRun(directory, options, logCount, 1, Duration.ofSeconds(20), 500, kinds, progress::add);
 
     run.recordHistory();
 
-    History history = History.readFile(run.getHistoryFile());
-    Report report = HistoryChecker.checkHistory(history);
-    assertThat(report.getViolatedPromises())
-        .as("%s%n%s%n%s", directory, String.join("\n", progress), report.formatText()).isEmpty();
-    assertThat(history.listEvents(Event.Fault.class)).anyMatch(Event.Fault::majorityDown);
+    for (Path file : Recording.listFiles(run.getHistoryFile(), logCount)) {
+      History history = History.readFile(file);
+      Report report = HistoryChecker.checkHistory(history);
+      assertThat(report.getViolatedPromises())
+          .as("%s%n%s%n%s", file, String.join("\n", progress), report.formatText()).isEmpty();
+      assertThat(history.listEvents(Event.Fault.class)).anyMatch(Event.Fault::majorityDown);
+    }
   }
 }
