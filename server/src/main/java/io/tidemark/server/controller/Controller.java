@@ -27,6 +27,8 @@ final class Controller {
   private final LeaderBalancer leaders;
   private final CatalogCompactor compactor;
   private final OperatorRequests operatorRequests;
+  /** Completes once the catalog lists the founders. */
+  private final CompletableFuture<Long> founded;
 
   /** The catalog must include this controller's first record, whose offset plus 1 is {@code epoch}. */
   Controller(ControllerContext context, long epoch) {
@@ -48,8 +50,10 @@ final class Controller {
     context.catalog.getLogs().forEach(log -> trackLog(log.getLogId(), true));
     if (context.catalog.findById(LogDescriptor.METADATA_LOG_ID).isEmpty()) {
       nodes.addFounders();
-      context.appendRecord(
+      founded = context.appendRecord(
           new CatalogRecord.ClusterFounded(MetadataLocator.describeMetadataLog(context.config.nodes()).voters()));
+    } else {
+      founded = CompletableFuture.completedFuture(epoch);
     }
     LOGGER.info("node {} runs the controller for {} nodes and {} logs", context.config.nodeId(),
         context.layout.getMemberCount(), logs.getAll().size());
@@ -65,7 +69,7 @@ final class Controller {
       case ControllerRequest.ReportLogs report -> context.metadataLog
           .awaitOffset(report.catalogOffset(), ControllerContext.CALL_TIMEOUT).thenApply(_ -> recordReports(report));
       case NodeRequest.CreateLog create -> creator.createLog(create).thenApply(this::locateLog);
-      case NodeRequest.ListNodes _ -> CompletableFuture.completedFuture(operatorRequests.listNodes());
+      case NodeRequest.ListNodes _ -> founded.thenApply(_ -> operatorRequests.listNodes());
       case NodeRequest.SetNodeState change -> operatorRequests.setNodeState(change).thenApply(_ -> Response.DONE);
       case NodeRequest.ListMoves _ -> CompletableFuture.completedFuture(moves.listMoves());
       case NodeRequest.ChangeReplicas change -> operatorRequests.changeReplicas(change).thenApply(this::locateLog);

@@ -172,8 +172,11 @@ public final class MetadataService {
       case NodeRequest.ListLogs list -> logLookup.listLogs(list);
       case NodeRequest.CreateLog create -> administration.createLog(create).thenApply(logLookup::locateLog);
       case NodeRequest.DeleteLog delete -> administration.deleteLog(delete).thenApply(_ -> Response.DONE);
-      case NodeRequest.ListNodes list -> metadataLog.callController(list, LIST_NODES_TIMEOUT).exceptionally(
-          _ -> new Response.NodeList(0, NodeSummaries.summarizeCatalog(metadataLog.getCatalog())));
+      case NodeRequest.ListNodes list -> metadataLog.callController(list, LIST_NODES_TIMEOUT)
+          .exceptionallyCompose(error -> metadataLog.getCatalog().getNodes().isEmpty()
+              ? CompletableFuture.failedFuture(error)
+              : CompletableFuture.completedFuture(
+                  new Response.NodeList(0, NodeSummaries.summarizeCatalog(metadataLog.getCatalog()))));
       case NodeRequest.SetNodeState change -> metadataLog.callController(change, LogAdministration.STEP_TIMEOUT);
       case NodeRequest.ListMoves list -> metadataLog.callController(list, LogAdministration.STEP_TIMEOUT);
       case NodeRequest.ChangeReplicas change -> metadataLog.callController(change, LogAdministration.STEP_TIMEOUT);
