@@ -13,6 +13,7 @@ import io.tidemark.protocol.Units;
 import io.tidemark.protocol.model.NodeSummary;
 import io.tidemark.transport.Credentials;
 import java.io.IOException;
+import java.io.Writer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -31,9 +32,10 @@ import tools.jackson.databind.node.ObjectNode;
  * @param dedicatesMetadataNodes whether to drain the metadata log's voters first, so that the controller's process does
  *        no other work
  * @param timeout the limit for one request, and for the other processes to reach a phase
+ * @param latencyOutput receives one line of JSON for each second of this process's load
  */
 public record ScaleRun(String bootstrap, String name, int processIndex, int processCount, int nodeCount,
-    boolean dedicatesMetadataNodes, Duration timeout, Consumer<String> notices) {
+    boolean dedicatesMetadataNodes, Duration timeout, Writer latencyOutput, Consumer<String> notices) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   /** Logs fall asleep, and storage threads and the compiler finish their work. */
   private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
@@ -115,6 +117,11 @@ public record ScaleRun(String bootstrap, String name, int processIndex, int proc
       List<NodeMeter.Usage> loaded = measureLoad(workload, localNodes);
       run.getClock().waitUntil(workload.durationNanos());
       ObjectNode result = run.finish(() -> {});
+      notices.accept("result of process " + processIndex + ": " + result);
+      for (int second = 0; second < run.getTimeline().getSecondCount(); second++) {
+        latencyOutput.write(run.getTimeline().describeSecond(second) + "\n");
+      }
+      latencyOutput.flush();
       return new ProcessReport(workload.logs().count(), result,
           ProcessReport.encodeHistogram(run.getAppends().copyLatencies()), loaded, List.of());
     }

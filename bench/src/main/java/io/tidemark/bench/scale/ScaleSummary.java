@@ -3,6 +3,7 @@ package io.tidemark.bench.scale;
 import io.tidemark.bench.load.Latencies;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeState;
+import io.tidemark.protocol.model.NodeSummary;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,15 +37,19 @@ final class ScaleSummary {
     List<NodeMeter.Usage> loaded = reports.stream().flatMap(report -> report.loaded().stream()).toList();
     double loadedCores = loaded.stream().mapToDouble(NodeMeter.Usage::cpuCores).sum();
     summary.put("server_cpu_s_per_million", Latencies.round(loadedCores * 1e6 / Math.max(1, achievedRate)));
-    summary.set("loaded", summarizeUsages(loaded, dataNodeIds, cluster.controllerId()));
+    summary.set("loaded", summarizeUsages(loaded, dataNodeIds, cluster));
     summary.set("idle", summarizeUsages(reports.stream().flatMap(report -> report.idle().stream()).toList(),
-        dataNodeIds, cluster.controllerId()));
+        dataNodeIds, cluster));
     List<String> verdicts = results.stream().map(result -> result.path("result").asString()).toList();
     boolean verified = !verdicts.isEmpty() && verdicts.stream().allMatch("verified"::equals);
     return summary.put("result", verdicts.contains("violation") ? "violation" : verified ? "verified" : "incomplete");
   }
 
-  private static ObjectNode summarizeUsages(List<NodeMeter.Usage> all, Set<Integer> dataNodeIds, int controllerId) {
+  private static ObjectNode summarizeUsages(List<NodeMeter.Usage> all, Set<Integer> dataNodeIds,
+      Response.NodeList cluster) {
+    int controllerId = cluster.controllerId();
+    Set<Integer> followerIds = cluster.nodes().stream().filter(NodeSummary::metadataVoter)
+        .map(node -> node.node().nodeId()).filter(nodeId -> nodeId != controllerId).collect(Collectors.toSet());
     List<NodeMeter.Usage> usages = all.stream().filter(usage -> dataNodeIds.contains(usage.nodeId())).toList();
     ObjectNode summary = JsonNodeFactory.instance.objectNode().put("measured_nodes", usages.size());
     Map<String, ToDoubleFunction<NodeMeter.Usage>> figures = new LinkedHashMap<>();
@@ -62,6 +67,8 @@ final class ScaleSummary {
       }
       all.stream().filter(usage -> usage.nodeId() == controllerId)
           .forEach(usage -> target.put("controller", Latencies.round(figure.applyAsDouble(usage))));
+      all.stream().filter(usage -> followerIds.contains(usage.nodeId())).mapToDouble(figure).max()
+          .ifPresent(value -> target.put("metadata_follower", Latencies.round(value)));
     });
     return summary;
   }

@@ -5,6 +5,8 @@ import io.tidemark.bench.run.Benchmark;
 import io.tidemark.bench.scale.ScaleRun;
 import io.tidemark.bench.workload.Workload;
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,16 +45,22 @@ final class ScaleRunCommand extends ScaleCommands.SharedCommand {
   @Option(names = "--log-set", paramLabel = "KEY=VALUE", description = "A setting of the run's logs. Repeatable.")
   private List<String> logAssignments = new ArrayList<>();
 
+  @Option(names = "--latency-file", paramLabel = "FILE",
+      description = "Write this process's latencies to this file, one line of JSON for each second.")
+  private @Nullable Path latencyFile;
+
   @Override
   protected void run() throws IOException, InterruptedException {
     Consumer<String> notices = message -> getOutput().printNotice("scale: " + message);
     Workload workload = BenchCommand.readWorkload(workloadFile, notices);
     Map<String, String> logSettings = parseAssignments(logAssignments);
     Benchmark.checkLogSettings(workload, logSettings);
-    ObjectNode result = new ScaleRun(requireBootstrap(), name, processIndex, processCount, nodeCount,
-        dedicatesMetadataNodes, getTimeout(ScaleCommands.DEFAULT_TIMEOUT), notices)
-        .run(workload, logSettings, !noLoad, directory == null ? List.of() : HostNodes.open(directory).nodes());
-    getOutput().printLine(result.toString());
-    BenchCommand.requireVerified(result);
+    try (Writer latencyOutput = latencyFile == null ? Writer.nullWriter() : Files.newBufferedWriter(latencyFile)) {
+      ObjectNode result = new ScaleRun(requireBootstrap(), name, processIndex, processCount, nodeCount,
+          dedicatesMetadataNodes, getTimeout(ScaleCommands.DEFAULT_TIMEOUT), latencyOutput, notices)
+          .run(workload, logSettings, !noLoad, directory == null ? List.of() : HostNodes.open(directory).nodes());
+      getOutput().printLine(result.toString());
+      BenchCommand.requireVerified(result);
+    }
   }
 }
