@@ -25,7 +25,6 @@ import java.util.function.Function;
 /** Waits for the results of an {@link AsyncClient} on behalf of the public API. */
 final class BlockingClient {
   private static final int PAGE_SIZE = 1_000;
-  private static final int MAX_CONCURRENT_CALLS = 256;
 
   final AsyncClient async;
   final Duration timeout;
@@ -77,12 +76,12 @@ final class BlockingClient {
     return logs;
   }
 
-  /** Starts a call for each item, a bounded number at a time, and returns the results in order. */
-  <T, R> List<R> awaitAll(List<T> items, Function<T, CompletableFuture<R>> call) {
+  /** Starts a call for each item, at most {@code maxConcurrency} at a time, and returns the results in order. */
+  <T, R> List<R> awaitAll(List<T> items, int maxConcurrency, Function<T, CompletableFuture<R>> call) {
     Deque<CompletableFuture<R>> running = new ArrayDeque<>();
     List<R> results = new ArrayList<>();
     for (T item : items) {
-      if (running.size() == MAX_CONCURRENT_CALLS) {
+      if (running.size() == maxConcurrency) {
         results.add(await(running.removeFirst()));
       }
       running.add(call.apply(item));

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 
 /** Judges nodes by what the replicas of their logs report now. The controller's view would be too old for that. */
 final class NodeChecks {
+  private static final int MAX_CONCURRENT_SAMPLES = 256;
   /** A replica is current if within this time it flushes what was committed at the start. */
   private static final Duration CATCH_UP_TIME = Duration.ofMillis(400);
 
@@ -120,7 +121,7 @@ final class NodeChecks {
   }
 
   private List<Sample> sampleLogs(List<Response.LogLocation> logs) {
-    return client.awaitAll(logs,
+    return client.awaitAll(logs, MAX_CONCURRENT_SAMPLES,
         log -> LogStatusQuery.describeReplicas(client.async, log).thenApply(replicas -> new Sample(log, replicas)));
   }
 }

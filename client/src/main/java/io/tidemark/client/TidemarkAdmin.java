@@ -29,6 +29,9 @@ import java.util.function.Consumer;
  * the code OUTCOME_UNKNOWN may still take effect; one that fails with another code has not. Thread-safe.
  */
 public final class TidemarkAdmin {
+  /** All clients share the controller's queue, in which a request that waits for seconds is sent again. */
+  private static final int MAX_CONCURRENT_CREATIONS = 16;
+
   private final BlockingClient client;
 
   TidemarkAdmin(BlockingClient client) {
@@ -64,12 +67,13 @@ public final class TidemarkAdmin {
   }
 
   /**
-   * Creates many logs with the same settings, hundreds at a time, and returns once all accept appends. After a failure,
+   * Creates many logs with the same settings, 16 at a time, and returns once all accept appends. After a failure,
    * any of them may exist.
    */
   public List<Response.LogLocation> createLogs(List<String> logNames, Map<String, String> settings) {
     logNames.forEach(name -> Names.requireValidName("log name", name));
-    return client.awaitAll(logNames, name -> client.async.createLog(name, new TreeMap<>(settings), client.timeout));
+    return client.awaitAll(logNames, MAX_CONCURRENT_CREATIONS,
+        name -> client.async.createLog(name, new TreeMap<>(settings), client.timeout));
   }
 
   /** Returns all logs in the order of their names. */

@@ -32,7 +32,7 @@ final class BudgetController {
   /** While a creation waits, rounds follow this much faster. */
   private static final int URGENCY_FACTOR = 5;
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MAX_CALL_COUNT = 1_000;
+  private static final int MAX_CALL_COUNT = 250;
 
   private final ControllerContext context;
   private final TrackedLogs logs;

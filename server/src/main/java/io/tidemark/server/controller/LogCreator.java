@@ -13,16 +13,24 @@ import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.server.metadata.CatalogRecord;
 import io.tidemark.server.metadata.LogEntry;
 import io.tidemark.server.metadata.MetadataLocator;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
-/** Places new logs, reserves their space and records them. Any number of creations may be under way. */
+/** Places new logs, reserves their space and records them. Creations beyond a limit wait in a queue. */
 public final class LogCreator {
   /** A probe that finds a chosen node down marks it so, and the next choice avoids it. */
   private static final int MAX_PLACEMENT_ATTEMPTS = 3;
+
+  /**
+   * Placement runs on the metadata log's event loop. Thousands of creations at once would delay its heartbeats beyond
+   * the election timeout, and their retries would do the same to every successor.
+   */
+  public static final int MAX_ACTIVE_COUNT = 64;
 
   private record Creation(long token, CompletableFuture<LogEntry> result) {}
 
@@ -30,6 +38,8 @@ public final class LogCreator {
   private final NodeRegistry nodes;
   private final BudgetController budgets;
   private final Map<String, Creation> creationsByName = new HashMap<>();
+  private final Queue<CompletableFuture<Void>> admissionQueue = new ArrayDeque<>();
+  private int activeCount;
   /** Until it has an id, a log is in the layout under a negative number, so that the next choice counts it. */
   private long lastProvisionalId;
 
@@ -69,8 +79,9 @@ public final class LogCreator {
     Creation creation = new Creation(request.token(), new CompletableFuture<>());
     creationsByName.put(request.name(), creation);
     long provisionalId = --lastProvisionalId;
-    CompletableFuture.completedFuture(1).thenCompose(attempt -> placeLog(request, settings, provisionalId, attempt))
+    acquirePermit().thenCompose(_ -> placeLog(request, settings, provisionalId, 1))
         .thenApply(_ -> getOwnLog(request)).whenComplete((log, error) -> {
+          releasePermit();
           creationsByName.remove(request.name());
           context.layout.removeLog(provisionalId);
           budgets.releaseSpace(request.name());
@@ -83,8 +94,31 @@ public final class LogCreator {
     return creation.result();
   }
 
+  private CompletableFuture<Void> acquirePermit() {
+    if (activeCount < MAX_ACTIVE_COUNT) {
+      activeCount++;
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> permit = new CompletableFuture<>();
+    admissionQueue.add(permit);
+    return permit;
+  }
+
+  /** The next creation starts in a task of its own, which bounds the stack if many fail at once. */
+  private void releasePermit() {
+    CompletableFuture<Void> next = admissionQueue.poll();
+    if (next == null) {
+      activeCount--;
+    } else {
+      context.eventLoop.execute(() -> next.complete(null));
+    }
+  }
+
   private CompletableFuture<Long> placeLog(NodeRequest.CreateLog request, LogSettings settings, long provisionalId,
       int attempt) {
+    if (context.isClosed()) {
+      throw ControllerContext.createClosedException();
+    }
     context.layout.removeLog(provisionalId);
     long requiredBytes = SpaceDivision.computeRequiredBytes(settings.maxBytes(), 0);
     List<Integer> voters = CopysetPlacement.chooseVoters(context.layout, requiredBytes, request.token());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.placement.CopysetPlacement;
 import io.tidemark.protocol.model.NodeSummary;
+import io.tidemark.server.controller.LogCreator;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
@@ -16,11 +17,11 @@ import org.junit.jupiter.api.Test;
  * prints each phase's simulated duration, the time that the controller's node spent in tasks, and its requests.
  */
 class ControllerScaleTest {
-  private static final int NODE_COUNT = Integer.getInteger("scale.nodes", 15);
-  private static final int LOG_COUNT = Integer.getInteger("scale.logs", 10 * NODE_COUNT);
+  private static final int CLUSTER_SIZE = Integer.getInteger("scale.nodes", 15);
+  private static final int LOG_COUNT = Integer.getInteger("scale.logs", 10 * CLUSTER_SIZE);
   private static final int CONCURRENT_CREATION_COUNT = 256;
 
-  private final LargeCluster cluster = new LargeCluster(NODE_COUNT, 3, Map.of("repair-delay", "5s", "rebalance-delay",
+  private final LargeCluster cluster = new LargeCluster(CLUSTER_SIZE, 3, Map.of("repair-delay", "5s", "rebalance-delay",
       "2s", "leader-balance-interval", "2s", "disk-capacity", "64GiB"));
   private int controllerId = 1;
   private int startedCount;
@@ -29,17 +30,18 @@ class ControllerScaleTest {
   @Test
   void controllerWorksOnlyWhenSomethingChanges() {
     measurePhase("join", () -> cluster.pollUntil("all nodes have joined",
-        () -> cluster.listNodes().nodes().stream().filter(node -> node.capacityBytes() > 0).count() == NODE_COUNT));
+        () -> cluster.listNodes().nodes().stream().filter(node -> node.capacityBytes() > 0).count() == CLUSTER_SIZE));
     controllerId = cluster.listNodes().controllerId();
 
     measurePhase("create", () -> {
       IntStream.range(0, CONCURRENT_CREATION_COUNT).forEach(_ -> createNextLog());
       cluster.runUntil("all logs are created", () -> createdCount == LOG_COUNT);
     });
+    assertThat(cluster.getMaxBatchRecordCount()).isBetween(2, LogCreator.MAX_ACTIVE_COUNT);
     assertThat(cluster.getMaxPeerCount()).isLessThanOrEqualTo(CopysetPlacement.MAX_PEER_COUNT + 4);
     measurePhase("settle", this::waitUntilQuiet);
     assertThat(cluster.listNodes().nodes()).allSatisfy(node -> assertThat(node.leaderCount())
-        .isBetween(LOG_COUNT / NODE_COUNT / 2, 2 * LOG_COUNT / NODE_COUNT));
+        .isBetween(LOG_COUNT / CLUSTER_SIZE / 2, 2 * LOG_COUNT / CLUSTER_SIZE));
     assertThat(measurePhase("idle", () -> cluster.runFor(Duration.ofSeconds(5))).keySet())
         .isSubsetOf("Ping", "DescribeNode");
 
@@ -54,9 +56,9 @@ class ControllerScaleTest {
 
     SimulatedNode added = cluster.addNode();
     measurePhase("add a node", () -> {
-      cluster.pollUntil("the node has joined", () -> cluster.listNodes().nodes().size() > NODE_COUNT);
+      cluster.pollUntil("the node has joined", () -> cluster.listNodes().nodes().size() > CLUSTER_SIZE);
       cluster.pollUntil("the node has its share",
-          () -> getSummary(added).replicaCount() >= 4 * LOG_COUNT / NODE_COUNT);
+          () -> getSummary(added).replicaCount() >= 4 * LOG_COUNT / CLUSTER_SIZE);
     });
   }
 

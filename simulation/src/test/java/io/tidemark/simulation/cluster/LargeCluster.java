@@ -6,6 +6,7 @@ import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.record.RecordCursor;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.simulation.invariant.Coverage;
 import io.tidemark.simulation.invariant.InvariantChecker;
@@ -47,6 +48,7 @@ final class LargeCluster {
   private final Map<String, Long> frameCountsByType = new TreeMap<>();
   private int observedNodeId;
   private String observedHostName = "";
+  private int maxBatchRecordCount;
   private long taskNanos;
   private long longestTaskNanos;
 
@@ -101,11 +103,17 @@ final class LargeCluster {
     return peerIdsByNodeId.values().stream().mapToInt(Set::size).max().orElse(0);
   }
 
+  /** Returns the most records that the observed node has appended in one request. */
+  int getMaxBatchRecordCount() {
+    return maxBatchRecordCount;
+  }
+
   /** Starts over to count the requests that a node sends and receives. */
   void observeNode(int nodeId) {
     observedNodeId = nodeId;
     observedHostName = "node " + nodeId;
     frameCountsByType.clear();
+    maxBatchRecordCount = 0;
     taskNanos = 0;
     longestTaskNanos = 0;
   }
@@ -172,6 +180,13 @@ final class LargeCluster {
 
   private void countFrame(Envelope frame) {
     Message message = frame.message();
+    if (message instanceof LogRequest.Append && frame.senderId() == observedNodeId) {
+      int recordCount = 0;
+      for (RecordCursor cursor = new RecordCursor(frame.payload().nioBuffer()); cursor.advance();) {
+        recordCount++;
+      }
+      maxBatchRecordCount = Math.max(maxBatchRecordCount, recordCount);
+    }
     if (message instanceof PeerMessage.Consensus) {
       peerIdsByNodeId.computeIfAbsent(frame.senderId(), _ -> new HashSet<>()).add(frame.receiverId());
     } else if ((frame.senderId() == observedNodeId || frame.receiverId() == observedNodeId)
