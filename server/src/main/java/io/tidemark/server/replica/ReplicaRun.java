@@ -253,7 +253,8 @@ final class ReplicaRun implements ReplicaHost {
 
   private void runTick() {
     long now = eventLoop.getNanoTime();
-    nextTickNanos = now + TICK_NANOS;
+    // The replicas of an event loop tick at the same instants, so that they share one wakeup.
+    nextTickNanos = now + TICK_NANOS - Math.floorMod(now, TICK_NANOS);
     if (lastTickedIndex != replica.getRaft().getTail().getIndex()) {
       lastTickedIndex = replica.getRaft().getTail().getIndex();
       lingerEndNanos = now + TICK_LINGER_NANOS;

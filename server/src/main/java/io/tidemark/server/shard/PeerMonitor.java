@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Exchanges heartbeats with the nodes that this one shares logs with: one stream for each pair, whatever the number of
@@ -187,8 +188,17 @@ public final class PeerMonitor {
   private void scheduleInterval() {
     if (!timerScheduled && !closed && !activePeers.isEmpty()) {
       timerScheduled = true;
-      eventLoop.schedule(intervalNanos, this::completeInterval);
+      eventLoop.schedule(computeDelayNanos(), this::completeInterval);
     }
+  }
+
+  /**
+   * All nodes send at the same instants of the wall clock, so one wakeup receives many heartbeats. Whatever that clock
+   * does, the delay is between 1/2 and 3/2 of the interval.
+   */
+  private long computeDelayNanos() {
+    long phaseNanos = Math.floorMod(TimeUnit.MILLISECONDS.toNanos(eventLoop.getTimeMillis()), intervalNanos);
+    return intervalNanos - phaseNanos + (phaseNanos > intervalNanos / 2 ? intervalNanos : 0);
   }
 
   private void completeInterval() {
