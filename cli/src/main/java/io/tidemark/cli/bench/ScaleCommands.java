@@ -88,9 +88,10 @@ public final class ScaleCommands {
       nodes.start(getTimeout(DEFAULT_TIMEOUT));
       ObjectNode result = JsonNodeFactory.instance.objectNode().put("bootstrap", layout.getBootstrap())
           .put("listening_after_s", Duration.between(start, Instant.now()).toMillis() / 1e3);
+      // Every machine lists all logs, which would overload the founders if they had to answer.
+      String localAddress = layout.listNodes(hostIndex).getLast().address().toString();
       result.setAll(
-          new WriteProbe(layout.getBootstrap(), hostIndex, hosts.size(), getTimeout(DEFAULT_TIMEOUT))
-              .measureLogs(start));
+          new WriteProbe(localAddress, hostIndex, hosts.size(), getTimeout(DEFAULT_TIMEOUT)).measureLogs(start));
       getOutput().printLine(result.toString());
     }
   }
