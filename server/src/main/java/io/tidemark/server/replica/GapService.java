@@ -5,8 +5,10 @@ import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -20,6 +22,7 @@ final class GapService implements ReplicaService {
   private final RaftReplica raft;
   private final Consumer<String> discardReplica;
   private long nextQueryNanos;
+  private int queryCount;
 
   GapService(ReplicaContext context, Consumer<String> discardReplica) {
     this.context = context;
@@ -42,12 +45,16 @@ final class GapService implements ReplicaService {
     long nowNanos = context.eventLoop().getNanoTime();
     boolean isServing = raft.getState() == ReplicaStatus.State.ACTIVE
         || raft.getState() == ReplicaStatus.State.READ_REPLICA;
-    if (!isServing || raft.canServeReads() || nowNanos - nextQueryNanos < 0) {
+    if (!isServing || raft.canServeReads() || nowNanos - nextQueryNanos < 0 || context.listPeers().isEmpty()) {
       return;
     }
     nextQueryNanos = nowNanos + QUERY_INTERVAL.toNanos();
     long storedOffset = raft.getSegments().getFirstStart().getEndOffset();
-    context.client().queryLog(context.locateLog(), new Query.GetOffsets(), QUERY_INTERVAL).thenAcceptAsync(response -> {
+    // The client's own order would always begin with the same nodes, whose refusals can take the whole timeout.
+    List<NodeInfo> peers = context.listPeers();
+    NodeInfo peer = peers.get(Math.floorMod(queryCount++, peers.size()));
+    var query = new LogRequest.Inspect(context.descriptor().logId(), new Query.GetOffsets());
+    context.client().callNode(peer, query, QUERY_INTERVAL).thenAcceptAsync(response -> {
       if (response instanceof Response.Offsets offsets && offsets.floorOffset() < storedOffset) {
         discardReplica.accept("the files for offsets [" + offsets.floorOffset() + ", " + storedOffset
             + ") are missing; copying the log from its peers");

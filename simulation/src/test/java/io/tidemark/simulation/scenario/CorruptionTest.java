@@ -123,6 +123,33 @@ class CorruptionTest extends Scenario {
         () -> nodeE.findStatus(logId).filter(status -> status.visibleOffset() == commitOffset).isPresent());
   }
 
+  @Test
+  void rebuildsLeaderWithoutOldestFilesWhileFollowerInItsRackNeedsThem() {
+    List<SimulatedNode> rack = cluster.getNodes().stream()
+        .filter(node -> node.getInfo().rack().equals(cluster.getNode(1).getInfo().rack())).toList();
+    SimulatedNode damaged = rack.getFirst();
+    SimulatedNode lagging = rack.getLast();
+    deleteExistingEntries();
+    producer.appendSegments(2);
+    cluster.awaitConvergence(logId);
+    lagging.kill();
+    producer.appendSegments(4);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    for (String suffix : List.of(".segment", ".checkpoint")) {
+      listFiles(damaged, suffix).reversed().stream().skip(2)
+          .forEach(file -> damaged.damageFile(file, SimulatedNode.FileDamage.DELETED));
+    }
+    filter.allowCampaignsOnlyBy(damaged);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    electLeader(damaged);
+    assertThat(getStatus(damaged).firstStoredOffset()).isGreaterThan(getStatus(lagging).durableOffset());
+
+    filter.removeAllRules();
+
+    cluster.awaitConvergence(logId);
+    assertThat(getStatus(damaged).firstStoredOffset()).isLessThanOrEqualTo(getStatus(damaged).floorOffset());
+  }
+
   private List<Path> listFiles(SimulatedNode node, String namePart) {
     return node.getFileSystem().listFiles().stream().filter(file -> file.startsWith(node.getReplicaPath(logId))
         && file.getFileName().toString().contains(namePart) && node.getFileSystem().getFileSize(file) > 0).sorted()
