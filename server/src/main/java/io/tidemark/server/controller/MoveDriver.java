@@ -172,7 +172,9 @@ final class MoveDriver {
     if (node.up()) {
       downNanosByLearnerId.remove(nodeId);
     }
-    return node.isVacating()
+    // Otherwise, with a leaving node in both voter sets, each cancellation would cancel the previous one.
+    boolean mustFinish = node.up() && move.reason() == MoveReason.CANCELLATION;
+    return node.isVacating() && !mustFinish
         || !node.up() && now - downNanosByLearnerId.computeIfAbsent(nodeId, _ -> now) > LEARNER_TIMEOUT.toNanos();
   }
 }

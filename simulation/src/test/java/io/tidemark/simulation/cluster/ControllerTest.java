@@ -7,6 +7,7 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
@@ -244,6 +245,37 @@ class ControllerTest {
   }
 
   @Test
+  void finishesCancellationThatRestoresDecommissioningVoter() {
+    startCluster(5, Map.of());
+    long logId = cluster.createLog("orders", SETTINGS).logId();
+    IntStream.range(0, 6).forEach(_ -> cluster.addNode());
+    waitUntil("the nodes have joined", () -> listNodes().nodes().size() == 11);
+    MessageRule progress = holdLearnerProgress(logId);
+    List<Integer> newVoters = List.of(1, 2, 4, 5, 6);
+    callAnyNode(new NodeRequest.ChangeReplicas(logId, newVoters, List.of(), List.of(), "operator"));
+    waitUntil("the target is committed", () -> cluster.getCommittedLog(logId).getMembership().isChanging());
+
+    // The log completes the move before the request of the cancellation reaches it.
+    MessageRule requests =
+        cluster.getNetwork().addRule(frame -> frame.message() instanceof LogRequest.ChangeMembership change
+            && change.logId() == logId && !change.voters().equals(newVoters));
+    for (int nodeId : List.of(3, 6)) {
+      callAnyNode(new NodeRequest.SetNodeState(nodeId, NodeState.DECOMMISSIONING, "operator"));
+    }
+    waitUntil("the move is cancelled", () -> requests.getMatchCount() > 0);
+    progress.remove();
+    waitUntil("the voters change", () -> cluster.getCommittedLog(logId).getMembership().voters().equals(newVoters));
+    progress = holdLearnerProgress(logId);
+    requests.remove();
+    cluster.runFor(Duration.ofSeconds(4));
+
+    assertThat(cluster.getCommittedLog(logId).getMembership().targetVoters()).containsExactly(1, 2, 3, 4, 5);
+    progress.remove();
+    waitUntil("both nodes are removed",
+        () -> listNodes().nodes().stream().filter(node -> node.state() == NodeState.REMOVED).count() == 2);
+  }
+
+  @Test
   void refusesMoveToNodeThatHasRoomForBudgetButNotForOverhead() {
     startCluster(6, Map.of("disk-capacity", "8MiB"));
     Response.LogLocation first = cluster.createLog("first", Map.of("max-bytes", "1MiB"));
@@ -294,6 +326,11 @@ class ControllerTest {
     return cluster.getClient().getAsyncClient().callAnyNode(
         new NodeRequest.ChangeReplicas(log.logId(), List.of(), List.of(node.getNodeId()), List.of(), "operator"),
         TIMEOUT);
+  }
+
+  private MessageRule holdLearnerProgress(long logId) {
+    return cluster.getNetwork()
+        .addRule(frame -> frame.findConsensusBody(logId, ConsensusMessage.ChangeProgress.class).isPresent());
   }
 
   private MessageRule holdCatalogRecords() {
