@@ -56,3 +56,4 @@ the first commit.
 | [75 Web console](75-web-console.md) | Drawing watermarks, 120 consumers and 10,000 logs |
 | [78 Planned restarts](78-planned-restarts.md) | Handing over on SIGTERM, and choosing a successor |
 | [79 Install and start time](79-install-and-start-time.md) | What following the manual found; where a command's first second goes |
+| [87 Campaigns after membership changes](87-campaign-after-membership.md) | Seven causes of failing seeds, and backoff for pre-votes |
