@@ -38,6 +38,11 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <config.directory>${maven.multiModuleProjectDirectory}/config</config.directory>
+    <!-- Most test JVMs exit before C2 compilation would pay off, and on two cores it competes with the tests. -->
+    <test.jvm.options>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</test.jvm.options>
+    <!-- For modules with property tests or simulations, which take up to three times as long without C2. -->
+    <test.jvm.cpu-bound.options>-XX:+UseParallelGC -Xmn256m</test.jvm.cpu-bound.options>
+    <test.excluded.tags>long</test.excluded.tags>
   </properties>
 
   <dependencyManagement>
@@ -288,7 +293,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvm.options}</argLine>
+          <excludedGroups>${test.excluded.tags}</excludedGroups>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <tidemark.home>${maven.multiModuleProjectDirectory}</tidemark.home>
@@ -345,6 +351,20 @@
   </build>
 
   <profiles>
+    <!-- Adds the tests with @Tag("long"), and enables C2 in every test JVM. -Dtest=NAME also activates it. -->
+    <profile>
+      <id>long</id>
+      <activation>
+        <property>
+          <name>test</name>
+        </property>
+      </activation>
+      <properties>
+        <test.jvm.options/>
+        <test.excluded.tags/>
+      </properties>
+    </profile>
+
     <!-- The formatter check, Checkstyle, Error Prone and NullAway run unless -Dquick is given. -->
     <profile>
       <id>static-analysis</id>

@@ -38,7 +38,7 @@
         <configuration>
           <!-- Services embed the client on Java 17, so its tests run on the JDK of Maven, not on the toolchain. -->
           <jvm>${java.home}/bin/java</jvm>
-          <argLine combine.self="override"/>
+          <argLine>${test.jvm.options}</argLine>
         </configuration>
       </plugin>
     </plugins>

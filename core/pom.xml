@@ -12,6 +12,10 @@
   <artifactId>tidemark-core</artifactId>
   <description>Deterministic state machines without I/O, threads, clocks or unseeded randomness.</description>
 
+  <properties>
+    <test.jvm.options>${test.jvm.cpu-bound.options}</test.jvm.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>

@@ -77,12 +77,6 @@
               <includes>
                 <include>**/*IT.java</include>
               </includes>
-              <!-- Each takes more than a minute. The profile 'long' runs them. -->
-              <excludes>
-                <exclude>**/BenchAndDemoIT.java</exclude>
-                <exclude>**/ClusterOperationsIT.java</exclude>
-                <exclude>**/ProcessFaultsIT.java</exclude>
-              </excludes>
             </configuration>
           </execution>
         </executions>
@@ -109,24 +103,6 @@
                   <includes>
                     <include>**/*Suite.java</include>
                   </includes>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-    <profile>
-      <id>long</id>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-surefire-plugin</artifactId>
-            <executions>
-              <execution>
-                <id>packaged-server</id>
-                <configuration>
-                  <excludes combine.self="override"/>
                 </configuration>
               </execution>
             </executions>

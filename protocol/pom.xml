@@ -14,6 +14,7 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <test.jvm.options>${test.jvm.cpu-bound.options}</test.jvm.options>
   </properties>
 
   <dependencies>

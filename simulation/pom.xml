@@ -12,6 +12,10 @@
   <artifactId>tidemark-simulation</artifactId>
   <description>A seeded simulator that runs the production code on a simulated network, clock and file system.</description>
 
+  <properties>
+    <test.jvm.options>${test.jvm.cpu-bound.options}</test.jvm.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>

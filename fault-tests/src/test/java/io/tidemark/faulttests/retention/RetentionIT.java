@@ -40,12 +40,14 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The retention guarantees through the client, on nodes with a capacity of 64 MiB. */
 @Timeout(180)
+@Tag("long")
 class RetentionIT {
   private static final int MIB = 1 << 20;
   private static final long DISK_BYTES = 64 * MIB;

@@ -13,11 +13,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the packaged server. A failure keeps the history and the nodes' logs in the directory that it names. */
+@Tag("long")
 class ProcessFaultsIT {
   private static final List<FaultKind> KINDS = List.of(FaultKind.KILL_ALL, FaultKind.PAUSE_LEADER,
       FaultKind.PARTITION_ONE_WAY, FaultKind.STALL_THREE, FaultKind.EMPTY_DISK, FaultKind.RESTORE_OLD_DISK,
