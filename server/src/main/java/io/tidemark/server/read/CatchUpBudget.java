@@ -6,13 +6,15 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * A node's limit on the bytes that it reads from disk for readers and replicas that are behind. It exists to protect
  * the flushes of new records, so it applies only while the node stores some, and falls while they queue for the disk.
- * It rises with the append rate, which a catch-up has to exceed. Thread-safe. See journal/41-catch-up.md.
+ * It always exceeds the append rate, or a catch-up would never end. Thread-safe. See journal/41-catch-up.md.
  */
 public final class CatchUpBudget {
   private static final long ACTIVITY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long SAMPLE_NANOS = ACTIVITY_NANOS / 2;
   /** Unused budget accumulates for this long, which makes up for timers and reads that complete late. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MIN_APPEND_RATE_MULTIPLE = 3;
+  private static final int CONGESTED_MIN_APPEND_RATE_MULTIPLE = 2;
   private static final long CONGESTED_UNFLUSHED_BYTES = 4 << 20;
   private static final long CONGESTION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int CONGESTION_DIVISOR = 4;
@@ -35,11 +37,11 @@ public final class CatchUpBudget {
     paidNanos = nowNanos;
   }
 
-  /** Notes new records of a replica that has {@code unflushedBytes} waiting for the disk. Takes no lock. */
+  /** Notes new records of a replica that has {@code unflushedBytes} waiting for the disk. Rarely takes a lock. */
   void recordAppend(long byteCount, long unflushedBytes, long nowNanos) {
     appendedBytes.add(byteCount);
-    if (activeUntilNanos - nowNanos < ACTIVITY_NANOS / 2) {
-      activeUntilNanos = nowNanos + ACTIVITY_NANOS;
+    if (activeUntilNanos - nowNanos <= ACTIVITY_NANOS - SAMPLE_NANOS) {
+      sampleAppendRate(nowNanos);
     }
     if (unflushedBytes > CONGESTED_UNFLUSHED_BYTES) {
       congestedUntilNanos = nowNanos + CONGESTION_NANOS;
@@ -57,12 +59,20 @@ public final class CatchUpBudget {
     return Math.max(0, delayNanos);
   }
 
-  private double computeBytesPerSecond(long nowNanos) {
-    if (nowNanos - sampleStartNanos >= ACTIVITY_NANOS) {
+  /** Appends drive the sampling, so that the first read after a long time without any sees the current rate. */
+  private synchronized void sampleAppendRate(long nowNanos) {
+    activeUntilNanos = nowNanos + ACTIVITY_NANOS;
+    if (nowNanos - sampleStartNanos >= SAMPLE_NANOS) {
       appendBytesPerSecond = appendedBytes.sumThenReset() * 1e9 / (nowNanos - sampleStartNanos);
       sampleStartNanos = nowNanos;
     }
-    double rate = Math.max((double) configuredBytesPerSecond, MIN_APPEND_RATE_MULTIPLE * appendBytesPerSecond);
-    return nowNanos - congestedUntilNanos < 0 ? rate / CONGESTION_DIVISOR : rate;
+  }
+
+  private double computeBytesPerSecond(long nowNanos) {
+    if (nowNanos - congestedUntilNanos < 0) {
+      return Math.max((double) configuredBytesPerSecond / CONGESTION_DIVISOR,
+          CONGESTED_MIN_APPEND_RATE_MULTIPLE * appendBytesPerSecond);
+    }
+    return Math.max((double) configuredBytesPerSecond, MIN_APPEND_RATE_MULTIPLE * appendBytesPerSecond);
   }
 }
