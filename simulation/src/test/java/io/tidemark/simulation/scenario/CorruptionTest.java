@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import java.nio.ByteBuffer;
@@ -63,14 +64,21 @@ class CorruptionTest extends Scenario {
 
   @Test
   void repairsSnapshotThatScrubReadsBeforeReplayReachesItsManifest() {
+    // nodeE stores the snapshot, and gets no entry from the leader until its scrub has read that file.
+    filter.holdMessages(ConsensusMessage.AppendEntries.class,
+        frame -> frame.receiverId() == nodeE.getNodeId() && nodeE.getFileSystem().listFiles().stream()
+            .filter(file -> file.getFileName().toString().startsWith("snapshot-")).count() > 1);
+    cluster.awaitResult(client.uploadSnapshot(log, 8, "ledger", snapshotContent));
+    cluster.runFor(NORMAL_LATENCY);
     nodeE.kill();
-    Path file = listFiles(nodeE, "snapshot-").getFirst();
+    Path file = listFiles(nodeE, "snapshot-").get(1);
     ByteBuffer original = copyContent(file);
     damageFile(nodeE, file);
-    // From the start of the log, replay is slower than the scrub.
-    listFiles(nodeE, ".checkpoint").forEach(checkpoint -> damageFile(nodeE, checkpoint));
-
     startNode(nodeE);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(getRaft(nodeE).getTail().getIndex()).isLessThan(getCommittedLog().getCommitIndex());
+
+    filter.removeAllRules();
 
     runUntil("the repair of " + file, () -> hasContent(file, original));
   }
