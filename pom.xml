@@ -41,7 +41,7 @@
     <!-- Most test JVMs exit before C2 compilation would pay off, and on two cores it competes with the tests. -->
     <test.jvm.options>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</test.jvm.options>
     <!-- For modules with property tests or simulations, which take up to three times as long without C2. -->
-    <test.jvm.cpu-bound.options>-XX:+UseParallelGC -Xmn256m</test.jvm.cpu-bound.options>
+    <test.jvm.cpu-bound.options>-XX:+UseParallelGC -Xms512m</test.jvm.cpu-bound.options>
     <test.excluded.tags>long</test.excluded.tags>
   </properties>
 

@@ -70,6 +70,12 @@
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <environmentVariables>
+            <!-- The nodes exit before C2 compilation would pay off. -->
+            <TIDEMARK_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</TIDEMARK_JAVA_OPTIONS>
+          </environmentVariables>
+        </configuration>
         <executions>
           <!-- The tests start the packaged nodes and the packaged examples. -->
           <execution>

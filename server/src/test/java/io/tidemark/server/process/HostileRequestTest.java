@@ -38,6 +38,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +67,7 @@ class HostileRequestTest {
     return LongStream.rangeClosed(1, Long.getLong("hostile.seeds", 3));
   }
 
+  @Tag("long")
   @ParameterizedTest
   @MethodSource("listSeeds")
   void answersEveryRequestAndKeepsItsRecords(long seed) throws IOException {
