@@ -12,11 +12,13 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 @ExtendWith(TestCluster.Resolver.class)
+@Tag("long")
 class OutboxRelayTest {
   private static final int KILL_COUNT = 6;
   private static final int ROWS_PER_ROUND = 5000;
