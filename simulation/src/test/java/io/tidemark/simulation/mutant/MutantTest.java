@@ -27,7 +27,6 @@ class MutantTest {
   void namesAnExistingScenario(Mutant mutant) throws ClassNotFoundException {
     String[] classAndMethod = mutant.detectingTest().split("\\.", 2);
 
-    assertThat(Class.forName(ScenarioLauncher.SCENARIO_PACKAGE + "." + classAndMethod[0]))
-        .hasDeclaredMethods(classAndMethod[1]);
+    assertThat(ScenarioLauncher.findScenarioClass(classAndMethod[0])).hasDeclaredMethods(classAndMethod[1]);
   }
 }

@@ -9,15 +9,25 @@ import org.junit.platform.launcher.listeners.TestExecutionSummary;
 
 /** Runs the scenario tests and reports as the campaign does: a line that starts with FAILED for each failure. */
 final class ScenarioLauncher {
-  static final String SCENARIO_PACKAGE = "io.tidemark.simulation.scenario";
+  private static final String SCENARIO_PACKAGE = "io.tidemark.simulation.scenario";
+  /** Scenarios on a single replica, which are in the package of their storage fixture. */
+  private static final String STORAGE_SCENARIO_CLASS = "io.tidemark.simulation.disk.WriteAheadLogTest";
 
   private ScenarioLauncher() {}
+
+  /** Returns the class with {@code simpleName} among those that {@link #main} runs. */
+  static Class<?> findScenarioClass(String simpleName) throws ClassNotFoundException {
+    String suffix = "." + simpleName;
+    return Class.forName(STORAGE_SCENARIO_CLASS.endsWith(suffix) ? STORAGE_SCENARIO_CLASS : SCENARIO_PACKAGE + suffix);
+  }
 
   /** Exits with 0 if all tests pass, 1 if any fails, and 2 if none was found. */
   static void main() {
     SummaryGeneratingListener listener = new SummaryGeneratingListener();
     LauncherFactory.create().execute(LauncherDiscoveryRequestBuilder.request()
-        .selectors(DiscoverySelectors.selectPackage(SCENARIO_PACKAGE)).build(), listener);
+        .selectors(DiscoverySelectors.selectPackage(SCENARIO_PACKAGE),
+            DiscoverySelectors.selectClass(STORAGE_SCENARIO_CLASS))
+        .build(), listener);
     TestExecutionSummary summary = listener.getSummary();
     for (TestExecutionSummary.Failure failure : summary.getFailures()) {
       String name = failure.getTestIdentifier().getSource().orElse(null) instanceof MethodSource method
