@@ -69,7 +69,9 @@ class DurabilityTest extends Scenario {
       for (SimulatedNode node : cluster.getNodes()) {
         node.crashAfterDiskOperations(operationCount, true);
       }
+      long deadlineNanos = cluster.getScheduler().getNowNanos() + TIMEOUT.toNanos();
       while (cluster.getNodes().stream().filter(SimulatedNode::isRunning).count() >= 3) {
+        assertThat(cluster.getScheduler().getNowNanos()).as("time until three nodes crash").isLessThan(deadlineNanos);
         producer.startAppend(Producer.LARGE_VALUE_BYTES);
         cluster.runFor(ofMillis(10));
       }
