@@ -69,7 +69,10 @@ public record ScaleRun(String bootstrap, String name, int processIndex, int proc
             meter.measureUsage());
         List<ProcessReport> reports = rendezvous.exchangeValues("report", report, timeout).stream()
             .map(value -> Rendezvous.MAPPER.treeToValue(value, ProcessReport.class)).toList();
-        return ScaleSummary.summarizeReports(reports, client.getClusterAdmin().listNodes());
+        // One list serves all processes, so that they print the same summary and do not load the controller.
+        Object ownRoles = processIndex == 0 ? NodeRoles.of(client.getClusterAdmin().listNodes()) : true;
+        return ScaleSummary.summarizeReports(reports, Rendezvous.MAPPER
+            .treeToValue(rendezvous.exchangeValues("roles", ownRoles, timeout).getFirst(), NodeRoles.class));
       }
     }
   }

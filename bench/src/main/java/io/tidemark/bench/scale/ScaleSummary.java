@@ -1,15 +1,10 @@
 package io.tidemark.bench.scale;
 
 import io.tidemark.bench.load.Latencies;
-import io.tidemark.protocol.message.Response;
-import io.tidemark.protocol.model.NodeState;
-import io.tidemark.protocol.model.NodeSummary;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -18,39 +13,34 @@ import tools.jackson.databind.node.ObjectNode;
 final class ScaleSummary {
   private ScaleSummary() {}
 
-  static ObjectNode summarizeReports(List<ProcessReport> reports, Response.NodeList cluster) {
+  static ObjectNode summarizeReports(List<ProcessReport> reports, NodeRoles roles) {
     List<ProcessReport> generators = reports.stream().filter(report -> report.logCount() > 0).toList();
     List<JsonNode> results = generators.stream().map(ProcessReport::result).toList();
-    Set<Integer> dataNodeIds = cluster.nodes().stream().filter(node -> node.state() == NodeState.ACTIVE)
-        .map(node -> node.node().nodeId()).collect(Collectors.toSet());
     long achievedRate = sumValues(results, "achieved_rate");
-    ObjectNode summary = JsonNodeFactory.instance.objectNode().put("nodes", cluster.nodes().size())
-        .put("data_nodes", dataNodeIds.size()).put("logs", generators.stream().mapToInt(ProcessReport::logCount).sum())
+    ObjectNode summary = JsonNodeFactory.instance.objectNode().put("nodes", roles.nodeCount())
+        .put("data_nodes", roles.dataNodeIds().size())
+        .put("logs", generators.stream().mapToInt(ProcessReport::logCount).sum())
         .put("create_logs_s", findMaximum(results, "/create_logs_s"))
         .put("offered_rate", sumValues(results, "offered_rate")).put("achieved_rate", achievedRate)
-        .put("rate_per_node", achievedRate / Math.max(1, dataNodeIds.size()));
+        .put("rate_per_node", achievedRate / Math.max(1, roles.dataNodeIds().size()));
     summary.set("ack_ms",
         Latencies.summarize(Latencies.merge(generators.stream().map(ProcessReport::decodeLatencies))));
     summary.put("worst_quietest_logs_p99_ms", findMaximum(results, "/quietest_logs_ack_ms/p99"))
         .put("elections", sumValues(results, "elections")).put("floor_advances", sumValues(results, "floor_advances"))
-        .put("controller_id", cluster.controllerId());
+        .put("controller_id", roles.controllerId());
     List<NodeMeter.Usage> loaded = reports.stream().flatMap(report -> report.loaded().stream()).toList();
     double loadedCores = loaded.stream().mapToDouble(NodeMeter.Usage::cpuCores).sum();
     summary.put("server_cpu_s_per_million", Latencies.round(loadedCores * 1e6 / Math.max(1, achievedRate)));
-    summary.set("loaded", summarizeUsages(loaded, dataNodeIds, cluster));
+    summary.set("loaded", summarizeUsages(loaded, roles));
     summary.set("idle", summarizeUsages(reports.stream().flatMap(report -> report.idle().stream()).toList(),
-        dataNodeIds, cluster));
+        roles));
     List<String> verdicts = results.stream().map(result -> result.path("result").asString()).toList();
     boolean verified = !verdicts.isEmpty() && verdicts.stream().allMatch("verified"::equals);
     return summary.put("result", verdicts.contains("violation") ? "violation" : verified ? "verified" : "incomplete");
   }
 
-  private static ObjectNode summarizeUsages(List<NodeMeter.Usage> all, Set<Integer> dataNodeIds,
-      Response.NodeList cluster) {
-    int controllerId = cluster.controllerId();
-    Set<Integer> followerIds = cluster.nodes().stream().filter(NodeSummary::metadataVoter)
-        .map(node -> node.node().nodeId()).filter(nodeId -> nodeId != controllerId).collect(Collectors.toSet());
-    List<NodeMeter.Usage> usages = all.stream().filter(usage -> dataNodeIds.contains(usage.nodeId())).toList();
+  private static ObjectNode summarizeUsages(List<NodeMeter.Usage> all, NodeRoles roles) {
+    List<NodeMeter.Usage> usages = all.stream().filter(usage -> roles.dataNodeIds().contains(usage.nodeId())).toList();
     ObjectNode summary = JsonNodeFactory.instance.objectNode().put("measured_nodes", usages.size());
     Map<String, ToDoubleFunction<NodeMeter.Usage>> figures = new LinkedHashMap<>();
     figures.put("cpu_percent", usage -> 100 * usage.cpuCores());
@@ -65,9 +55,9 @@ final class ScaleSummary {
       if (values.length > 0) {
         target.put("median", values[values.length / 2]).put("max", values[values.length - 1]);
       }
-      all.stream().filter(usage -> usage.nodeId() == controllerId)
+      all.stream().filter(usage -> usage.nodeId() == roles.controllerId())
           .forEach(usage -> target.put("controller", Latencies.round(figure.applyAsDouble(usage))));
-      all.stream().filter(usage -> followerIds.contains(usage.nodeId())).mapToDouble(figure).max()
+      all.stream().filter(usage -> roles.metadataFollowerIds().contains(usage.nodeId())).mapToDouble(figure).max()
           .ifPresent(value -> target.put("metadata_follower", Latencies.round(value)));
     });
     return summary;

@@ -10,6 +10,7 @@ import io.tidemark.server.metadata.LogEntry;
 import io.tidemark.server.metadata.MetadataLocator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,7 @@ final class Controller {
   private final OperatorRequests operatorRequests;
   /** Completes once the catalog lists the founders. */
   private final CompletableFuture<Long> founded;
+  private @Nullable CompletableFuture<Response> pendingNodeList;
 
   /** The catalog must include this controller's first record, whose offset plus 1 is {@code epoch}. */
   Controller(ControllerContext context, long epoch) {
@@ -69,7 +71,7 @@ final class Controller {
       case ControllerRequest.ReportLogs report -> context.metadataLog
           .awaitOffset(report.catalogOffset(), ControllerContext.CALL_TIMEOUT).thenApply(_ -> recordReports(report));
       case NodeRequest.CreateLog create -> creator.createLog(create).thenApply(this::locateLog);
-      case NodeRequest.ListNodes _ -> founded.thenApply(_ -> operatorRequests.listNodes());
+      case NodeRequest.ListNodes _ -> founded.thenCompose(_ -> listNodes());
       case NodeRequest.SetNodeState change -> operatorRequests.setNodeState(change).thenApply(_ -> Response.DONE);
       case NodeRequest.ListMoves _ -> CompletableFuture.completedFuture(moves.listMoves());
       case NodeRequest.ChangeReplicas change -> operatorRequests.changeReplicas(change).thenApply(this::locateLog);
@@ -98,6 +100,17 @@ final class Controller {
 
   void close() {
     budgets.close();
+  }
+
+  /** The list takes a pass over all replicas, so the requests that arrive together share one. */
+  private CompletableFuture<Response> listNodes() {
+    if (pendingNodeList == null) {
+      pendingNodeList = CompletableFuture.supplyAsync(() -> {
+        pendingNodeList = null;
+        return operatorRequests.listNodes();
+      }, context.eventLoop);
+    }
+    return pendingNodeList;
   }
 
   private void trackLog(long logId, boolean isInherited) {
