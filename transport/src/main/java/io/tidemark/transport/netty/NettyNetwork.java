@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.transport.Connection;
@@ -35,6 +36,11 @@ import java.util.stream.Stream;
  */
 public final class NettyNetwork implements Network {
   private static final long RESOLVER_IDLE_SECONDS = 10;
+  /**
+   * A node that was paused finds thousands of abandoned connections in its backlog. While it accepts them more slowly
+   * than peers reconnect, every new connection also times out before it is accepted.
+   */
+  private static final int MAX_ACCEPTS_PER_ITERATION = 512;
 
   private final SocketProvider socketProvider;
   private final ByteBufAllocator allocator;
@@ -98,6 +104,9 @@ public final class NettyNetwork implements Network {
     }
     Channel channel = socketProvider.createServerChannel();
     channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    // By default the epoll transport takes each accept for a short read, and stops after one connection.
+    channel.config().setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().respectMaybeMoreData(false)
+        .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION));
     channel.pipeline().addLast(new Acceptor(eventLoops, allocator, acceptor, tls));
     ChannelFuture result = eventLoops.get(0).registerChannel(channel).awaitUninterruptibly();
     if (result.isSuccess()) {
