@@ -8,6 +8,7 @@ import io.tidemark.server.metadata.Catalog;
 import io.tidemark.server.metadata.CatalogRecord;
 import io.tidemark.server.metadata.LogEntry;
 import io.tidemark.server.metadata.MetadataLocator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.slf4j.LoggerFactory;
 /** One run of the controller: passes requests, changes of the catalog and time to its parts. */
 final class Controller {
   private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
+  private static final int LOGS_PER_TASK = 100;
 
   private final ControllerContext context;
   private final long epoch;
@@ -32,12 +34,11 @@ final class Controller {
   private final CompletableFuture<Long> founded;
   private @Nullable CompletableFuture<Response> pendingNodeList;
 
-  /** The catalog must include this controller's first record, whose offset plus 1 is {@code epoch}. */
-  Controller(ControllerContext context, long epoch) {
+  private Controller(ControllerContext context, long epoch, NodeRegistry nodes, TrackedLogs logs) {
     this.context = context;
     this.epoch = epoch;
-    nodes = new NodeRegistry(context);
-    logs = new TrackedLogs(context);
+    this.nodes = nodes;
+    this.logs = logs;
     budgets = new BudgetController(context, logs, epoch);
     creator = new LogCreator(context, nodes, budgets);
     moves = new MoveScheduler(context, logs);
@@ -49,7 +50,7 @@ final class Controller {
       leaders.markOutdated();
       budgets.requestDivision();
     });
-    context.catalog.getLogs().forEach(log -> trackLog(log.getLogId(), true));
+    context.catalog.getLogs().forEach(log -> moves.onLogChanged(log.getLogId(), true));
     if (context.catalog.findById(LogDescriptor.METADATA_LOG_ID).isEmpty()) {
       nodes.addFounders();
       founded = context.appendRecord(
@@ -59,6 +60,37 @@ final class Controller {
     }
     LOGGER.info("node {} runs the controller for {} nodes and {} logs", context.config.nodeId(),
         context.layout.getMemberCount(), logs.getAll().size());
+  }
+
+  /**
+   * Loads the catalog, which must include this controller's first record, whose offset plus 1 is {@code epoch}. One
+   * task for all logs would delay the metadata log's heartbeats until this node had lost its leadership.
+   */
+  static CompletableFuture<Controller> startController(ControllerContext context, long epoch) {
+    NodeRegistry nodes = new NodeRegistry(context);
+    TrackedLogs logs = new TrackedLogs(context);
+    List<LogEntry> entries = List.copyOf(context.catalog.getLogs());
+    CompletableFuture<Void> loaded = CompletableFuture.completedFuture(null);
+    for (int index = 0; index < entries.size(); index += LOGS_PER_TASK) {
+      List<LogEntry> slice = entries.subList(index, Math.min(index + LOGS_PER_TASK, entries.size()));
+      loaded = loaded.thenRunAsync(() -> {
+        requireCurrent(context, epoch);
+        slice.forEach(logs::putLog);
+      }, context.eventLoop);
+    }
+    return loaded.thenApply(_ -> {
+      requireCurrent(context, epoch);
+      // A deletion is the only change of a log that is recorded without the controller.
+      entries.stream().map(LogEntry::getLogId).filter(logId -> context.catalog.findById(logId).isEmpty())
+          .forEach(logs::removeLog);
+      return new Controller(context, epoch, nodes, logs);
+    });
+  }
+
+  private static void requireCurrent(ControllerContext context, long epoch) {
+    if (context.isClosed() || context.catalog.getControllerEpoch() != epoch) {
+      throw ControllerContext.createClosedException();
+    }
   }
 
   CompletableFuture<Response> handleRequest(ControllerRequest request) {
@@ -84,7 +116,7 @@ final class Controller {
       context.close();
       return;
     }
-    changes.logIds().forEach(logId -> trackLog(logId, false));
+    changes.logIds().forEach(logId -> trackLog(logId));
     if (!changes.logIds().isEmpty()) {
       budgets.requestDivision();
     }
@@ -113,14 +145,14 @@ final class Controller {
     return pendingNodeList;
   }
 
-  private void trackLog(long logId, boolean isInherited) {
+  private void trackLog(long logId) {
     Optional<LogEntry> entry = context.catalog.findById(logId);
     if (entry.isEmpty()) {
       logs.removeLog(logId);
     } else {
       logs.putLog(entry.get());
     }
-    moves.onLogChanged(logId, isInherited);
+    moves.onLogChanged(logId, false);
   }
 
   private Response recordReports(ControllerRequest.ReportLogs request) {

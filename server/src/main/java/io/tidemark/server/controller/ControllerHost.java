@@ -72,14 +72,15 @@ public final class ControllerHost {
     }
     if (run == null && term > 0) {
       ControllerContext context = new ControllerContext(replicas, metadataLog);
-      run = new Run(term, context, context.openSession().thenApply(epoch -> new Controller(context, epoch))
-          .exceptionally(error -> {
-            if (Failures.unwrapFailure(error).code() == ErrorCode.INTERNAL_ERROR) {
-              LOGGER.error("the controller failed and starts over", error);
-            }
-            context.close();
-            throw ControllerContext.createClosedException();
-          }));
+      run =
+          new Run(term, context, context.openSession().thenCompose(epoch -> Controller.startController(context, epoch))
+              .exceptionally(error -> {
+                if (Failures.unwrapFailure(error).code() == ErrorCode.INTERNAL_ERROR) {
+                  LOGGER.error("the controller failed and starts over", error);
+                }
+                context.close();
+                throw ControllerContext.createClosedException();
+              }));
     }
   }
 
