@@ -32,6 +32,8 @@ final class LogRoute {
   private static final long SUSPICION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** A replica answers as soon as it has news. Shorter waits would add load to logs that are slow because of load. */
+  private static final int PROBE_WAIT_MILLIS = 1_000;
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(5);
 
   /** Work that needs the leader. */
@@ -57,6 +59,8 @@ final class LogRoute {
   private long term;
   private long lastRefreshNanos;
   private boolean refreshing;
+  /** False until a replica has answered after the loss of a leader. That answer is immediate, and gives the reason. */
+  private boolean hasReport;
   private String lastProblem = "";
 
   LogRoute(ClientContext context, Response.LogLocation location) {
@@ -188,7 +192,8 @@ final class LogRoute {
     if (!probedNodeIds.add(node.nodeId())) {
       return;
     }
-    context.connections.send(node.address(), new LogRequest.DescribeReplica(location.logId(), term), List.of(),
+    var request = new LogRequest.DescribeReplica(location.logId(), term, hasReport ? PROBE_WAIT_MILLIS : 0);
+    context.connections.send(node.address(), request, List.of(),
         (response, unused) -> {
           probedNodeIds.remove(node.nodeId());
           if (response instanceof Response.ReplicaReport report) {
@@ -202,6 +207,7 @@ final class LogRoute {
   }
 
   private void handleReport(ReplicaStatus status) {
+    hasReport = true;
     if (!status.waitingFor().isEmpty()) {
       lastProblem = "node " + status.nodeId() + ": " + status.waitingFor();
     }
@@ -231,6 +237,7 @@ final class LogRoute {
 
   private void changeLeader(@Nullable NodeInfo newLeader) {
     leader = newLeader;
+    hasReport = newLeader != null;
     reportedLeaderAddress = null;
     List.copyOf(watchers).forEach(Watcher::onLeaderChanged);
   }

@@ -65,13 +65,14 @@ public sealed interface LogRequest extends Message {
   /**
    * Answered from the replica's own knowledge, with {@link Response.ReplicaReport}.
    *
-   * @param knownTerm unless 0, a follower waits for up to 100 ms until it knows the leader of a later term
+   * @param maxWaitMillis how long a replica that does not lead waits to learn the leader of a term after
+   *        {@code knownTerm}; at most a second
    */
   @WireTag(24)
-  record DescribeReplica(long logId, long knownTerm) implements LogRequest {
+  record DescribeReplica(long logId, long knownTerm, int maxWaitMillis) implements LogRequest {
     /** Asks for an immediate answer. */
     public DescribeReplica(long logId) {
-      this(logId, 0);
+      this(logId, 0, 0);
     }
   }
 

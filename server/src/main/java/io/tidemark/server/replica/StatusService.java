@@ -5,21 +5,27 @@ import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Answers {@link LogRequest.DescribeReplica}. A client that has lost its leader is answered when the next one is known,
  * so it neither polls nor learns the result of an election late.
  */
 final class StatusService implements ReplicaService {
-  private record Waiter(long knownTerm, Responder responder) {}
+  private static final int MAX_WAIT_MILLIS = 1_000;
+
+  private record Waiter(long knownTerm, long deadlineNanos, Responder responder) {}
 
   private final Replica replica;
+  private final EventLoop eventLoop;
   private final List<Waiter> waiters = new ArrayList<>();
 
   StatusService(ReplicaContext context) {
     replica = context.replica();
+    eventLoop = context.eventLoop();
   }
 
   @Override
@@ -27,8 +33,9 @@ final class StatusService implements ReplicaService {
     if (!(request instanceof LogRequest.DescribeReplica describe)) {
       return false;
     }
-    Waiter waiter = new Waiter(describe.knownTerm(), responder);
-    if (!answerIfLeaderKnown(waiter)) {
+    long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(describe.maxWaitMillis(), MAX_WAIT_MILLIS));
+    Waiter waiter = new Waiter(describe.knownTerm(), eventLoop.getNanoTime() + waitNanos, responder);
+    if (!answerIfDue(waiter)) {
       waiters.add(waiter);
     }
     return true;
@@ -36,13 +43,12 @@ final class StatusService implements ReplicaService {
 
   @Override
   public void onDrained() {
-    waiters.removeIf(this::answerIfLeaderKnown);
+    waiters.removeIf(this::answerIfDue);
   }
 
   @Override
   public void onTick() {
-    waiters.forEach(this::sendReport);
-    waiters.clear();
+    waiters.removeIf(this::answerIfDue);
   }
 
   @Override
@@ -52,20 +58,17 @@ final class StatusService implements ReplicaService {
 
   @Override
   public void close() {
+    waiters.forEach(waiter -> waiter.responder().respond(replica.createUnavailableFailure()));
     waiters.clear();
   }
 
-  private boolean answerIfLeaderKnown(Waiter waiter) {
+  private boolean answerIfDue(Waiter waiter) {
     RaftReplica raft = replica.getRaft();
-    boolean isKnown = waiter.knownTerm() == 0 || raft.getLeader() != null
+    boolean isDue = eventLoop.getNanoTime() - waiter.deadlineNanos() >= 0 || raft.getLeader() != null
         || raft.getLeaderId() != 0 && raft.getTerm() > waiter.knownTerm();
-    if (isKnown) {
-      sendReport(waiter);
+    if (isDue) {
+      waiter.responder().respond(new Response.ReplicaReport(replica.getStatus()));
     }
-    return isKnown;
-  }
-
-  private void sendReport(Waiter waiter) {
-    waiter.responder().respond(new Response.ReplicaReport(replica.getStatus()));
+    return isDue;
   }
 }
