@@ -7,15 +7,20 @@ destroyed in that time.
 
 **The accept backlog.** One returned node began to follow a leader 19 s after that leader's machine had been destroyed, so it
 was reading connections that old. Peers and clients replace a silent connection every 1.5 to 2 s, and the kernel of a paused
-process completes them all. Netty accepts 16 per iteration. With slow iterations, new connections time out in the backlog
-behind abandoned ones, which keeps it full. A node now accepts up to 512 per iteration. Lengthening the peers' timeout was
-rejected, because it would delay the recovery from a partition.
+process completes them all. With slow iterations of the event loop, new connections time out in the backlog behind
+abandoned ones, which keeps it full. Lengthening the peers' timeout was rejected, because it would delay the recovery from a
+partition.
+
+The first fix raised Netty's limit of 16 accepts per iteration to 512, and the second run below had only that. The unit test
+then passed with NIO and failed with epoll, which stopped after the first connection whatever the limit, because it takes an
+accept for a short read. With that check turned off, both accept 100 connections in one iteration. **The effective fix has
+not run on the large cluster.**
 
 **Polling for a leader.** A client with a request older than 200 ms asked four replicas for news every 100 ms, and one that had
 never seen a leader asked five every 10 to 25 ms. A replica now holds the request for up to a second, and answers as soon
 as it knows a later leader.
 
-| Measured with both changes, one run each | Before | After |
+| One run each, before and after the change to polling | Before | After |
 | --- | --- | --- |
 | Every log writable after the rack is paused | 23 s | 26 s |
 | Length of the pause | 54 s | 30 s |
@@ -24,7 +29,7 @@ as it knows a later leader.
 | The same after 80 to 90 s | 1,767 | 130 |
 
 The guess that polling caused the slow failover was wrong: that figure did not move. The return is shorter, but so was the
-pause, so the runs do not prove the gain; only a unit test shows that the backlog now drains in one iteration.
+pause, so the runs prove no gain.
 
 **What remains.** Without load the same failure took 4.7 s: of 3,283 elections, 71% ended within 2 s and 98% within 3 s. The probe
 itself commits two entries to each of 10,000 logs at the instant of the fault. Under load the surviving machines have no CPU

@@ -56,4 +56,8 @@ the first commit.
 | [75 Web console](75-web-console.md) | Drawing watermarks, 120 consumers and 10,000 logs |
 | [78 Planned restarts](78-planned-restarts.md) | Handing over on SIGTERM, and choosing a successor |
 | [79 Install and start time](79-install-and-start-time.md) | What following the manual found; where a command's first second goes |
+| [83 1,000 nodes](83-thousand-nodes.md) | A fair baseline, and the rates that small machines allow |
+| [84 Aligned timers](84-aligned-timers.md) | Heartbeats and ticks that share wakeups |
+| [85 Controller admission](85-controller-admission.md) | Three bursts that deposed the controller |
+| [86 Overload after a rack's loss](86-overload-after-rack-loss.md) | The accept backlog, and polling for a leader |
 | [87 Campaigns after membership changes](87-campaign-after-membership.md) | Seven causes of failing seeds, and backoff for pre-votes |
