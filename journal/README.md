@@ -61,3 +61,5 @@ the first commit.
 | [85 Controller admission](85-controller-admission.md) | Three bursts that deposed the controller |
 | [86 Overload after a rack's loss](86-overload-after-rack-loss.md) | The accept backlog, and polling for a leader |
 | [87 Campaigns after membership changes](87-campaign-after-membership.md) | Seven causes of failing seeds, and backoff for pre-votes |
+| [90 Second check](90-second-check.md) | Two losses in the write-ahead log's replay; fault runs with sleeping logs, moves and separate machines |
+| [91 Strictness review](91-strictness-review.md) | Which changes to tests and invariants made them weaker, and what was tightened |
