@@ -27,6 +27,7 @@ thread handoffs per read, so a read now covers the reader's credit, up to 4 MiB,
 - **A budget per node**, `catch-up-bytes-per-second`, which readers and the leader's reads for followers share. A fixed rate
   is wrong at both ends: below the append rate nobody catches up, and on a saturated disk it is still too much. So it is at
   least three times the append rate, falls to a quarter while over 4 MiB wait for a flush, and is off on an idle node.
+  That quarter was below the append rate, a fault; it is now at least twice that rate ([63](63-kafka-listener.md#against-kafka)).
 - **The tail is not evicted**: these reads bypass the page cache and never enter the tail cache.
 - **Readers leave a new leader.** Each message says whether it comes from the leader. The client moves after a random 0.5 to
   1 s, and doubles that while it keeps returning. A refusal by the leader would have failed readers that have no other replica.

@@ -50,5 +50,23 @@ p99 of Kafka without fsync. Without stalls it was met, at 8.6 ms against 116. Wi
 fits the observed gap of 117 ms, which is 0.8% of the 15 s that were measured; the gap's time was not recorded. A longer
 run would show whether that is the whole cause. Kafka's own p99 varied from 35 to 116 ms, and stalls do not affect that mode.
 
-At 300,000 records/s the readers' p99 was 2.5 s, against 140 ms on Kafka. The cause was not found. One candidate is that
-a reader which leaves the tail cache is paced as a catch-up reader.
+At 300,000 records/s the readers' p99 was 2.5 s, against 140 ms on Kafka. A reader that leaves the tail cache is paced by
+the catch-up budget, which was a quarter of three times the append rate while over 4 MiB waited for a flush. That is 14 ms
+of appends at this rate. So above 134 MB/s, a congested node let no reader or replica catch up, with either protocol.
+The append rate was also averaged since the previous disk read, however long ago that was. The congested budget is now at
+least twice the append rate, which appends sample every 0.5 s.
+
+A scaled-down run reproduced it on 8 cores of a busy machine: 4,000 records/s of 10,000 bytes, a 16 MiB tail cache, a
+budget of 64 MiB/s, 120 ms added to each flush, and readers that pause for 2 s. One run each, measured from 8 to 18 s after
+the pause, in ms. A first attempt with 150 ms timed out while creating the topic.
+
+| Budget under congestion | Append p50 / p99 | Append to read p50 / p99 |
+| --- | --- | --- |
+| 0.75 times the append rate | 1,674 / 2,382 | 4,698 / 6,418 |
+| Twice the append rate | 2,007 / 3,060 | 2,034 / 3,107 |
+
+Readers now return to the end of the log. Whether the higher append latency is a cost of the reads or noise is not known.
+The full rates were not measured again, so a second limit there, such as the fetch size, is not excluded.
+
+The stall schedule has two more overlaps of three nodes in its first 110 s: 24 ms at 69.2 s and 131 ms at 74.6 s.
+All three together are 0.4% of a 60 s run, against 0.6% for the first alone in 15 s. No 60 s run was made.
