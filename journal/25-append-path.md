@@ -64,3 +64,7 @@ nothing (p50 4.1 against 3.0 ms, on a busy host). At 240,000/s on the disk and 4
 loops had a p99 of 9.3 and 7.4 ms and those without were overloaded. Those two pairs are weak evidence, since each
 overloaded run came first and met memory and disk blocks that had never been written. A link now moves when it sends
 more than 200 MB/s.
+
+With that rule and 22 s of warm-up, one run each sustained 300,000/s on the disk at a p99 of 8.8 ms, and 600,000/s on tmpfs at 8.1 ms.
+We did not repeat them without the rule, so its own gain is still unknown. The cost fell from 30 CPU seconds per million at 150,000/s
+to 20 at 200,000/s, where the rule begins to apply; with p50s of 2.2 and 3.2 ms, larger batches may explain that.

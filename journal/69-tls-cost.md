@@ -34,4 +34,6 @@ entry once per follower.
 The load generator decrypted and verified 1.8 GB/s for twelve readers on two loops, which probably explains the readers'
 p99. With TLS it now uses three; each of them was still about as busy as the leader's loop.
 
-Both changes were profiled on a loaded machine only. Their effect on the latencies has not been measured.
+With both changes and the tuning of [25](25-append-path.md), two runs on two guests had an append p99 of 9.8 and 11.1 ms, and an
+append to read p99 of 13.1 and 15.1 ms. The quietest plaintext run, on the first guest, had 7.3 ms: ratios of 1.35 and 1.52. The
+p50 rose, to 4.5 and 4.8 ms against 2.6, and we did not find out why. Neither change was measured alone.
