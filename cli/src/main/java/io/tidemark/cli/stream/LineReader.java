@@ -1,5 +1,7 @@
 package io.tidemark.cli.stream;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -12,6 +14,8 @@ final class LineReader {
   private final InputStream input;
   private final int maxLineBytes;
   private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
+  /** Searches {@code buffer} eight bytes at a time. */
+  private ByteBuf view = Unpooled.wrappedBuffer(buffer);
   private int lineStart;
   private int dataEnd;
   private boolean endOfInput;
@@ -28,9 +32,8 @@ final class LineReader {
   byte @Nullable [] readLine() throws IOException {
     int length = 0;
     while (true) {
-      while (lineStart + length < dataEnd && buffer[lineStart + length] != '\n') {
-        length++;
-      }
+      int lineFeedIndex = view.indexOf(lineStart + length, dataEnd, (byte) '\n');
+      length = (lineFeedIndex < 0 ? dataEnd : lineFeedIndex) - lineStart;
       if (length > maxLineBytes) {
         throw new LineTooLongException();
       }
@@ -57,6 +60,7 @@ final class LineReader {
       lineStart = 0;
     } else if (dataEnd == buffer.length) {
       buffer = Arrays.copyOf(buffer, 2 * buffer.length);
+      view = Unpooled.wrappedBuffer(buffer);
     }
     int readBytes = input.read(buffer, dataEnd, buffer.length - dataEnd);
     endOfInput = readBytes < 0;

@@ -32,6 +32,7 @@ public final class AsyncSubscription {
   private final SubscriptionListener listener;
   private final int windowBytes;
   private final NodeRotation rotation;
+  private final LeaderAvoidance leaderAvoidance;
   private final Alarm retryAlarm;
   private final Alarm timeoutAlarm;
   private final AtomicLong returnedBytes = new AtomicLong();
@@ -74,6 +75,7 @@ public final class AsyncSubscription {
     windowBytes = context.options.getReadWindowBytes();
     nextOffset = spec.fromOffset();
     rotation = new NodeRotation(this::rankReplicas, context.random);
+    leaderAvoidance = new LeaderAvoidance(context.random);
     retryAlarm = new Alarm(context.loop, this::sendSubscribe);
     timeoutAlarm = new Alarm(context.loop, this::handleTimeout);
   }
@@ -142,17 +144,33 @@ public final class AsyncSubscription {
     awaitingBacklog = false;
     LogRequest request = new LogRequest.Subscribe(location.logId(), nextOffset, spec.local(), spec.consumerName(),
         (int) creditBytes);
-    exchange = context.connections.send(address, request, List.of(), this::handleResponse)
+    exchange = context.connections.send(address, request, List.of(),
+        (response, payload) -> handleResponse(address, response, payload))
         .setSilenceLimit(silenceLimitNanos).setTimeout(Math.max(ATTEMPT_TIMEOUT_NANOS, silenceLimitNanos));
   }
 
-  private void handleResponse(Response response, ByteBuf payload) {
+  private void handleResponse(Address address, Response response, ByteBuf payload) {
     if (response instanceof Response.Records records && opened) {
       handleRecords(payload, records.visibleOffset());
+      if (exchange != null && spec.nodeId() == 0
+          && leaderAvoidance.shouldMove(records.fromLeader(), context.loop.getNanoTime())) {
+        moveFromLeader(address);
+      }
     } else if (response instanceof Response.Subscribed subscribed) {
       handleSubscribed(subscribed);
     } else {
       handleFailure(Failures.toFailure(response));
+    }
+  }
+
+  /** The leader's network and CPU are what appends wait for, so readers leave them to it where they can. */
+  private void moveFromLeader(Address leaderAddress) {
+    getRoute().reportLeader(leaderAddress);
+    if (rankReplicas().indexOf(leaderAddress) > 0) {
+      cancelExchange();
+      rotation.restart();
+      startTimeout();
+      sendSubscribe();
     }
   }
 

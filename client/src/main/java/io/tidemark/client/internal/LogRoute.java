@@ -50,6 +50,8 @@ final class LogRoute {
   private final Backoff backoff;
   private Response.LogLocation location;
   private @Nullable NodeInfo leader;
+  /** A node that served a reader as the leader, after {@code leader} was last set. */
+  private @Nullable Address reportedLeaderAddress;
   private long term;
   private long lastRefreshNanos;
   private boolean refreshing;
@@ -93,10 +95,17 @@ final class LogRoute {
     int leaderId = leader != null ? leader.nodeId() : location.leaderId();
     return context.copyShuffled(location.replicas()).stream()
         .sorted(Comparator.<NodeInfo, Boolean>comparing(node -> context.connections.isSuspected(node.address()))
-            .thenComparing(node -> node.nodeId() == leaderId)
+            .thenComparing(node -> reportedLeaderAddress == null
+                ? node.nodeId() == leaderId
+                : node.address().equals(reportedLeaderAddress))
             .thenComparing(node -> !node.rack().equals(context.options.getRack()))
             .thenComparing(this::isVoterOrLearner))
         .map(NodeInfo::address).toList();
+  }
+
+  /** Ranks the node at {@code address} as the leader. Writes are not routed by this. */
+  void reportLeader(Address address) {
+    reportedLeaderAddress = address;
   }
 
   Optional<NodeInfo> findReplica(int nodeId) {
@@ -208,6 +217,7 @@ final class LogRoute {
 
   private void changeLeader(@Nullable NodeInfo newLeader) {
     leader = newLeader;
+    reportedLeaderAddress = null;
     List.copyOf(watchers).forEach(Watcher::onLeaderChanged);
   }
 }

@@ -35,6 +35,11 @@ final class NodeRotation {
     return untriedNodes.poll();
   }
 
+  /** Makes the next selection start with the best node of a new ranking. */
+  void restart() {
+    untriedNodes.clear();
+  }
+
   long nextDelayNanos() {
     if (!untriedNodes.isEmpty()) {
       return 0;

@@ -25,7 +25,8 @@ import org.junit.jupiter.api.Test;
 
 class AsyncSubscriptionTest implements SubscriptionListener {
   private static final int WINDOW_BYTES = 4000;
-  private static final Response RECORDS = new Response.Records(100);
+  private static final Response RECORDS = new Response.Records(100, false);
+  private static final Response LEADER_RECORDS = new Response.Records(100, true);
 
   private final ScriptedCluster cluster = new ScriptedCluster();
   private final AsyncClient client = cluster
@@ -95,6 +96,31 @@ class AsyncSubscriptionTest implements SubscriptionListener {
     cluster.pauseNode(first.getNodeId());
     assertThat(cluster.takeRequests(749)).isEmpty();
     assertThat(takeResubscription(1, 0).getNodeId()).isNotEqualTo(first.getNodeId());
+  }
+
+  @Test
+  void leavesAReplicaThatBecomesTheLeader() {
+    Request first = subscribe(SubscriptionSpec.followFrom(0), 0, 0);
+    first.answer(LEADER_RECORDS, encodeBatch(0, 5));
+    assertThat(cluster.takeRequests(1_000)).isEmpty();
+
+    first.answer(LEADER_RECORDS, encodeBatch(5, 9));
+    Request second = takeResubscription(0, 9);
+    second.answer(RECORDS, encodeBatch(9, 12));
+
+    assertThat(second.getNodeId()).isNotEqualTo(first.getNodeId());
+    assertThat(events).containsExactly("0..5", "5..9", "9..12");
+  }
+
+  @Test
+  void staysOnTheLeaderIfThatNodeWasRequested() {
+    Request request = subscribe(new SubscriptionSpec(0, true, false, 1, "", TIMEOUT), 0, 0);
+    request.answer(LEADER_RECORDS, encodeBatch(0, 5));
+    assertThat(cluster.takeRequests(1_000)).isEmpty();
+
+    request.answer(LEADER_RECORDS, encodeBatch(5, 9));
+
+    assertThat(cluster.takeRequests(1_000)).isEmpty();
   }
 
   @Test

@@ -169,6 +169,11 @@ public final class RaftReplica {
     log.readEntries(target, getWatermarks().getVisible().getIndex(), maxBytes, onRead);
   }
 
+  /** Returns whether a read of {@code target} needs no disk. */
+  public boolean isCached(ReadTarget target) {
+    return log.isCached(target);
+  }
+
   /** Like {@link #readVisibleEntries}, but up to {@code committed} if this log holds that committed position. */
   public void readCommittedEntries(ReadTarget target, LogPosition committed, int maxBytes,
       Consumer<List<Entry>> onRead) {

@@ -24,6 +24,9 @@ public interface ReplicaHost {
   /** Asks for one call of {@code drain} after the events that are already queued, so that they share its work. */
   void requestDrain();
 
+  /** Reports a disk read for a follower. {@code onResume} runs in a later task, once the next one may start. */
+  void paceCatchUp(long readBytes, Runnable onResume);
+
   /** Returns whether this replica holds every stored snapshot that its applied state retains. */
   boolean holdsRequiredSnapshots();
 

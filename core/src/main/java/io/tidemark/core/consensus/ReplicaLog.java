@@ -239,6 +239,10 @@ final class ReplicaLog {
     return storage.isStartVerified() || segments.getFirstStart().getEndOffset() <= watermarks.getFloor().offset();
   }
 
+  boolean isCached(ReadTarget target) {
+    return cache.findIndex(target) >= 0;
+  }
+
   Entry getCachedEntry(long index) {
     return cache.getEntry(index);
   }

@@ -165,9 +165,13 @@ final class Replicator {
     reading = true;
     ReadTarget target = new ReadTarget(ReadTarget.Key.INDEX, fromIndex);
     log.readEntries(target, log.getTail().getIndex(), probing ? 0 : MAX_MESSAGE_BYTES, entries -> {
-      reading = false;
-      if (!cached) {
-        context.host().requestDrain();
+      if (cached) {
+        reading = false;
+      } else {
+        context.host().paceCatchUp(entries.stream().mapToLong(Entry::getSize).sum(), () -> {
+          reading = false;
+          context.host().requestDrain();
+        });
       }
       if (closed || fromIndex != nextIndex) {
         return;

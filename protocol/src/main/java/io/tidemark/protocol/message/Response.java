@@ -73,7 +73,7 @@ public sealed interface Response extends Message
    * may begin before its start offset.
    */
   @WireTag(108)
-  record Records(long visibleOffset) implements Response {}
+  record Records(long visibleOffset, boolean fromLeader) implements Response {}
 
   @WireTag(109)
   record ReplicaReport(ReplicaStatus status) implements Response {}

@@ -29,7 +29,8 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     Address listenAddress,
     Map<Integer, Address> peerAddresses, Path dataDirectory, Optional<Path> witnessDirectory, long diskCapacityBytes,
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
-    long tailCacheBytes, long maxUnflushedBytes, long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
+    long tailCacheBytes, long maxUnflushedBytes, long catchUpBytesPerSecond,
+    long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
     WalOptions.Mode sharedFlush,
     Optional<Duration> trustDisksAfter, boolean insecure, SecurityConfig security) {
   private static final long MAX_WAL_BYTES = 256 << 20;

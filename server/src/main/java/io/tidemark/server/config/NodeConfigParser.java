@@ -66,6 +66,7 @@ final class NodeConfigParser {
         parseValue(NodeSetting.LEADER_STALL_TIMEOUT, NodeConfigParser::parseDuration),
         parseValue(NodeSetting.TAIL_CACHE_BYTES, text -> parseSize(text, MIN_BUFFER_BYTES)),
         parseValue(NodeSetting.MAX_UNFLUSHED_BYTES, text -> parseSize(text, MIN_BUFFER_BYTES)),
+        parseValue(NodeSetting.CATCH_UP_BYTES_PER_SECOND, Units::parseSize),
         parseValue(NodeSetting.SCRUB_BYTES_PER_SECOND, Units::parseSize),
         parseValue(NodeSetting.DIRECT_IO, NodeConfigParser::parseBoolean),
         parseValue(NodeSetting.REUSE_SEGMENTS, NodeConfigParser::parseBoolean),

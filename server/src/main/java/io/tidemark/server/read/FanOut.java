@@ -3,40 +3,43 @@ package io.tidemark.server.read;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
-import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.server.replica.ReplicaContext;
 import io.tidemark.transport.EventLoop;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The replica's side of its subscriptions. It hands new records once to each event loop that has subscribers, and reads
  * for those that are behind. Used on the replica's event loop, except where noted.
  */
 public final class FanOut {
-  private static final int READ_BYTES = 1 << 20;
   /**
-   * Each push costs a system call and a wakeup per reader, so commits that follow one closely share the next. The first
-   * commit after a pause is pushed at once. See journal/09.
+   * Each push costs a system call and a wakeup per reader, so commits that follow one closely share the next, for an
+   * interval that grows with the number of readers. The first commit after a pause is pushed at once, and so are enough
+   * bytes to make that cost small. See journal/40-fan-out.md.
    */
-  private static final long PUBLISH_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long INTERVAL_NANOS_PER_READER = TimeUnit.MICROSECONDS.toNanos(250);
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+  private static final int MAX_UNPUBLISHED_BYTES = 512 << 10;
 
   private final ReplicaContext context;
   private final Replica replica;
   private final RaftReplica raft;
   private final Map<EventLoop, SubscriberGroup> groups = new LinkedHashMap<>();
-  /** The start times of the reads in progress, oldest first. */
-  private final SequencedMap<Subscription, Long> readStartNanos = new LinkedHashMap<>();
+  private final CatchUpBudget budget;
+  private final BacklogReader backlog;
   private List<RecordChunk> unpublished = new ArrayList<>();
+  private long unpublishedBytes;
+  private int subscriptionCount;
   private long publishedOffset;
   private long nextPublishNanos;
   private boolean publishScheduled;
@@ -45,8 +48,10 @@ public final class FanOut {
   /** When the visible point last advanced, or had nothing committed to advance to. */
   private long lastProgressNanos;
 
-  public FanOut(ReplicaContext context) {
+  public FanOut(ReplicaContext context, CatchUpBudget budget) {
     this.context = context;
+    this.budget = budget;
+    backlog = new BacklogReader(context, budget);
     replica = context.replica();
     raft = replica.getRaft();
     nextPublishNanos = context.eventLoop().getNanoTime();
@@ -64,6 +69,7 @@ public final class FanOut {
   public void onEntryApplied(Entry entry) {
     if (entry.header().type() == EntryType.DATA && !groups.isEmpty()) {
       unpublished.add(RecordChunk.retainFrom(entry, 0));
+      unpublishedBytes += entry.getSize();
     }
   }
 
@@ -74,7 +80,8 @@ public final class FanOut {
       return;
     }
     long now = context.eventLoop().getNanoTime();
-    if (now - nextPublishNanos < 0) {
+    budget.recordAppend(now);
+    if (now - nextPublishNanos < 0 && unpublishedBytes < MAX_UNPUBLISHED_BYTES) {
       if (!publishScheduled) {
         publishScheduled = true;
         context.eventLoop().schedule(nextPublishNanos - now, () -> context.guardedExecutor().execute(() -> {
@@ -84,12 +91,15 @@ public final class FanOut {
       }
       return;
     }
-    nextPublishNanos = groups.isEmpty() ? now : now + PUBLISH_INTERVAL_NANOS;
+    nextPublishNanos = groups.isEmpty()
+        ? now
+        : now + Math.clamp(subscriptionCount * INTERVAL_NANOS_PER_READER, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    unpublishedBytes = 0;
     publishedOffset = visibleOffset;
     List<RecordChunk> chunks = unpublished;
     unpublished = new ArrayList<>();
     for (SubscriberGroup group : groups.values()) {
-      group.publish(chunks, visibleOffset);
+      group.publish(chunks, createRecordsHeader(raft));
     }
     RecordChunk.releaseAll(chunks);
   }
@@ -112,15 +122,12 @@ public final class FanOut {
       Failure failure = replica.createUnavailableFailure();
       groups.values().forEach(group -> group.failSubscriptions(failure, false));
     }
-    while (!readStartNanos.isEmpty()
-        && now - readStartNanos.firstEntry().getValue() > context.config().leaderStallTimeout().toNanos()) {
-      readStartNanos.pollFirstEntry().getKey().fail(replica.createUnavailableFailure());
-    }
+    backlog.checkTimeout(now);
   }
 
   /** Returns whether {@link #onTick} must go on although the log is idle. */
   public boolean hasPendingWork() {
-    return !readStartNanos.isEmpty();
+    return backlog.hasPendingReads();
   }
 
   public void close() {
@@ -132,34 +139,23 @@ public final class FanOut {
   }
 
   /** Reads for a subscriber that is behind. May be called from any thread. */
-  void submitRead(Subscription subscription, long fromOffset) {
-    context.guardedExecutor().execute(() -> {
-      if (!checkOffset(subscription, fromOffset)) {
-        return;
-      }
-      readStartNanos.put(subscription, context.eventLoop().getNanoTime());
-      raft.readVisibleEntries(new ReadTarget(ReadTarget.Key.OFFSET, fromOffset), READ_BYTES, entries -> {
-        readStartNanos.remove(subscription);
-        List<RecordChunk> chunks = entries.stream().filter(entry -> entry.header().type() == EntryType.DATA)
-            .map(entry -> RecordChunk.retainFrom(entry, fromOffset)).toList();
-        long visibleOffset = raft.getWatermarks().getVisible().getOffset();
-        if (!chunks.isEmpty()) {
-          subscription.getEventLoop().execute(() -> subscription.onReadCompleted(chunks, visibleOffset));
-        } else if (checkOffset(subscription, fromOffset)) {
-          // The record exists but is damaged or not stored here, so another replica must serve it.
-          subscription.fail(replica.createUnavailableFailure());
-        }
-      });
-    });
+  void submitRead(Subscription subscription, long fromOffset, long creditBytes) {
+    context.guardedExecutor().execute(() -> backlog.readRecords(subscription, fromOffset, creditBytes));
   }
 
   /** May be called from any thread. */
-  void submitRemoval(SubscriberGroup group) {
+  void submitRemoval(SubscriberGroup group, Subscription subscription) {
     context.guardedExecutor().execute(() -> {
+      backlog.cancelRead(subscription);
+      subscriptionCount--;
       if (group.countRemoval() == 0) {
         groups.remove(group.getEventLoop());
       }
     });
+  }
+
+  static Response.Records createRecordsHeader(RaftReplica raft) {
+    return new Response.Records(raft.getWatermarks().getVisible().getOffset(), raft.getLeader() != null);
   }
 
   private void startSubscription(Subscription subscription, boolean canServe) {
@@ -177,15 +173,10 @@ public final class FanOut {
       subscription.fail(Failure.of(ErrorCode.OFFSET_OUT_OF_RANGE, "offset " + startOffset + " is outside log "
           + context.descriptor().name() + "; read from an offset between " + raft.getWatermarks().getFloor().offset()
           + " and " + endOffset));
-    } else if (checkOffset(subscription, startOffset)) {
+    } else if (backlog.checkOffset(subscription, startOffset)) {
+      subscriptionCount++;
       groups.computeIfAbsent(subscription.getEventLoop(), loop -> new SubscriberGroup(this, loop))
           .addSubscription(subscription, startOffset, endOffset);
     }
-  }
-
-  private boolean checkOffset(Subscription subscription, long offset) {
-    Optional<Failure> failure = replica.getRetention().checkRead(offset, subscription.getRequest().consumerName());
-    failure.ifPresent(subscription::fail);
-    return failure.isEmpty();
   }
 }

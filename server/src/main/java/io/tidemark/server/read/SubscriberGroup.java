@@ -1,6 +1,7 @@
 package io.tidemark.server.read;
 
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.transport.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,18 +40,18 @@ final class SubscriberGroup {
   /** Called on this group's event loop. */
   void removeSubscription(Subscription subscription) {
     subscriptions.remove(subscription);
-    fanOut.submitRemoval(this);
+    fanOut.submitRemoval(this, subscription);
   }
 
   int countRemoval() {
     return --memberCount;
   }
 
-  void publish(List<RecordChunk> chunks, long visibleOffset) {
+  void publish(List<RecordChunk> chunks, Response.Records header) {
     chunks.forEach(chunk -> chunk.batches().retain());
     eventLoop.execute(() -> {
       for (Subscription subscription : subscriptions) {
-        subscription.offerRecords(chunks, visibleOffset);
+        subscription.offerRecords(chunks, header);
       }
       RecordChunk.releaseAll(chunks);
     });

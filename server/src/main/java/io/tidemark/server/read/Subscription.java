@@ -85,15 +85,20 @@ public final class Subscription {
   }
 
   /** Sends those of {@code chunks} that continue the subscription, as far as the credit goes. */
-  void offerRecords(List<RecordChunk> chunks, long newVisibleOffset) {
-    visibleOffset = Math.max(visibleOffset, newVisibleOffset);
+  void offerRecords(List<RecordChunk> chunks, Response.Records header) {
+    visibleOffset = Math.max(visibleOffset, header.visibleOffset());
     if (reading || closed) {
       return;
     }
     List<ByteBuf> payload = new ArrayList<>(chunks.size());
     long messageBytes = 0;
     for (RecordChunk chunk : chunks) {
-      if (chunk.firstOffset() == nextOffset && creditBytes > 0 && messageBytes < MAX_MESSAGE_BYTES) {
+      if (chunk.firstOffset() == nextOffset && creditBytes > 0) {
+        if (messageBytes >= MAX_MESSAGE_BYTES) {
+          connection.send(requestId, header, payload);
+          payload = new ArrayList<>();
+          messageBytes = 0;
+        }
         payload.add(chunk.batches().slice().retain());
         messageBytes += chunk.batches().readableBytes();
         creditBytes -= chunk.batches().readableBytes();
@@ -101,21 +106,21 @@ public final class Subscription {
       }
     }
     if (!payload.isEmpty()) {
-      connection.send(requestId, new Response.Records(visibleOffset), payload);
+      connection.send(requestId, header, payload);
     }
     readIfBehind();
   }
 
-  void onReadCompleted(List<RecordChunk> chunks, long newVisibleOffset) {
+  void onReadCompleted(List<RecordChunk> chunks, Response.Records header) {
     reading = false;
-    offerRecords(chunks, newVisibleOffset);
+    offerRecords(chunks, header);
     RecordChunk.releaseAll(chunks);
   }
 
   private void readIfBehind() {
     if (group != null && !closed && !reading && creditBytes > 0 && nextOffset < visibleOffset) {
       reading = true;
-      group.getFanOut().submitRead(this, nextOffset);
+      group.getFanOut().submitRead(this, nextOffset, creditBytes);
     }
   }
 }

@@ -78,7 +78,7 @@ final class ReplicaRun implements ReplicaHost {
     repairService = new RepairService(context, owner::restart);
     services = List.of(new RetentionService(context), repairService, new GapService(context, owner::discardFiles),
         new TrustService(context));
-    fanOut = new FanOut(context);
+    fanOut = new FanOut(context, setup.shard().catchUpBudget());
     requests = new ReplicaRequests(context, services);
     nextTickNanos = eventLoop.getNanoTime();
     lingerEndNanos = nextTickNanos;
@@ -181,6 +181,12 @@ final class ReplicaRun implements ReplicaHost {
       drainQueued = true;
       eventLoop.execute(() -> runOrFail(this::drain));
     }
+  }
+
+  @Override
+  public void paceCatchUp(long readBytes, Runnable onResume) {
+    eventLoop.schedule(setup.shard().catchUpBudget().chargeRead(readBytes, eventLoop.getNanoTime()),
+        () -> runGuarded(onResume));
   }
 
   @Override

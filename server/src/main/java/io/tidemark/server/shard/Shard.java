@@ -7,6 +7,7 @@ import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metrics.Meters;
+import io.tidemark.server.read.CatchUpBudget;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import java.time.Duration;
@@ -29,6 +30,7 @@ public final class Shard {
   private final SplittableRandom random;
   private final AsyncClient client;
   private final PeerMonitor peerMonitor;
+  private final CatchUpBudget catchUpBudget;
   private final ScrubScheduler scrubScheduler;
   private final Meters meters = new Meters();
   private final Map<Integer, PeerLink> links = new HashMap<>();
@@ -48,6 +50,9 @@ public final class Shard {
     client = new AsyncClient(network, eventLoop, List.of(config.getOwnNode().address()), options, random.split());
     Duration peerTimeout = config.electionTimeout().multipliedBy(10).dividedBy(3);
     peerMonitor = lane == 0 ? new PeerMonitor(this, peerTimeout) : earlierShards.getFirst().peerMonitor;
+    catchUpBudget = lane == 0
+        ? new CatchUpBudget(config.catchUpBytesPerSecond(), eventLoop.getNanoTime())
+        : earlierShards.getFirst().catchUpBudget;
     scrubScheduler = lane == 0 ? new ScrubScheduler(eventLoop) : earlierShards.getFirst().scrubScheduler;
   }
 
@@ -58,6 +63,11 @@ public final class Shard {
   /** Returns a client for requests to any node, this one included. */
   public AsyncClient client() {
     return client;
+  }
+
+  /** Returns the budget that all shards of the node share. */
+  public CatchUpBudget catchUpBudget() {
+    return catchUpBudget;
   }
 
   public SplittableRandom random() {
