@@ -31,6 +31,9 @@ public final class FanOut {
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final int MAX_UNPUBLISHED_BYTES = 512 << 10;
 
+  private static final boolean USES_SENDFILE = Boolean.getBoolean("sendfile");
+
+  private final TailFiles tailFiles = new TailFiles();
   private final ReplicaContext context;
   private final Replica replica;
   private final RaftReplica raft;
@@ -96,7 +99,7 @@ public final class FanOut {
         : now + Math.clamp(subscriptionCount * INTERVAL_NANOS_PER_READER, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     unpublishedBytes = 0;
     publishedOffset = visibleOffset;
-    List<RecordChunk> chunks = unpublished;
+    List<RecordChunk> chunks = USES_SENDFILE && !unpublished.isEmpty() ? tailFiles.moveToFile(unpublished) : unpublished;
     unpublished = new ArrayList<>();
     for (SubscriberGroup group : groups.values()) {
       group.publish(chunks, createRecordsHeader(raft));

@@ -16,6 +16,7 @@ import io.tidemark.protocol.message.Message;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.FileSlice;
 import io.tidemark.transport.RawFrameListener;
 import io.tidemark.transport.tls.TlsContext;
 import java.io.IOException;
@@ -285,7 +286,7 @@ final class NettyConnection implements Connection {
       ByteBuf buffer = buffers.get(index);
       untrackedBytes += buffer.readableBytes();
       if (untrackedBytes < WRITE_PROGRESS_BYTES && index < buffers.size() - 1) {
-        channel.write(buffer, channel.voidPromise());
+        channel.write(toMessage(buffer), channel.voidPromise());
       } else {
         writeWithProgress(channel, buffer, untrackedBytes);
         untrackedBytes = 0;
@@ -294,8 +295,16 @@ final class NettyConnection implements Connection {
     channel.flush();
   }
 
+  private static Object toMessage(ByteBuf buffer) {
+    if (buffer instanceof FileSlice slice) {
+      slice.release();
+      return slice.createRegion();
+    }
+    return buffer;
+  }
+
   private void writeWithProgress(Channel target, ByteBuf buffer, long completedBytes) {
-    target.write(buffer).addListener(result -> {
+    target.write(toMessage(buffer)).addListener(result -> {
       outboundQueue.subtractQueuedBytes(completedBytes);
       if (!result.isSuccess()) {
         handleException(result.cause());
