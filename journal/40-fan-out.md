@@ -42,7 +42,7 @@ The p99 of trial 9 comes from one second; the others were between 12 and 17 ms.
 **Coalescing** for 8 ms saves 31% of all CPU against a push per commit, and 2 ms of append p99, for 3.5 ms of delivery p99.
 Few readers gain nothing from that, so the interval follows their number.
 
-**`sendfile`** (tag `sendfile-prototype`) copies each push once into a file in memory, since segments are written with
+**`sendfile`** (commit `0a12af0`) copies each push once into a file in memory, since segments are written with
 `O_DIRECT` and hold frame headers between the batches. It saved 14% of the nodes' CPU, far from the factor of two in the
 table above, and did not raise the rate at which readers fall behind: 11.0 against 11.2 GB/s. It cannot be combined with
 TLS, which every listener beyond loopback uses by default, so it stays in history.
