@@ -21,7 +21,7 @@ import java.util.Locale;
  */
 @SuppressWarnings("restricted")
 enum Libc {
-  OPEN, CLOSE, PREAD, PWRITE, LSEEK, FDATASYNC, FSYNC, FTRUNCATE, FALLOCATE, POSIX_FADVISE, FLOCK, MKDIR, RENAME;
+  OPEN, CLOSE, PREAD, PWRITE, LSEEK, FDATASYNC, FSYNC, FTRUNCATE, FALLOCATE, POSIX_FADVISE, FLOCK, FCNTL, MKDIR, RENAME;
 
   static final int ENOENT = 2;
   static final int EINTR = 4;

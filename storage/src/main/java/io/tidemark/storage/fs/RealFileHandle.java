@@ -16,6 +16,7 @@ final class RealFileHandle implements FileHandle {
 
   private static final int O_CLOEXEC = 0x80000;
   private static final int OWNER_READ_WRITE_GROUP_READ = 0b110_100_000;
+  private static final int F_SETFL = 4;
   private static final int SEEK_END = 2;
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int LOCK_EX_NB = 2 | 4;
@@ -130,8 +131,9 @@ final class RealFileHandle implements FileHandle {
     while (total < memory.byteSize()) {
       long result = function.call(descriptor, memory.address() + total, memory.byteSize() - total, position + total);
       if (clearRefusedDirectFlag(result)) {
-        close();
-        descriptor = Libc.OPEN.checkResult(openDescriptor(), path);
+        // The path may name another file by now, so the descriptor is changed and not reopened.
+        callChecked(Libc.FCNTL, F_SETFL, flags);
+        evictCachedPages();
         continue;
       }
       total += (int) function.checkResult(result, path);

@@ -63,6 +63,16 @@ class RealFileSystemTest {
   }
 
   @Test
+  void writesToRenamedFileAfterDirectTransferIsRefused() throws IOException {
+    try (FileHandle file = fileSystem.openFile(directory.resolve("a"), OpenOption.CREATE, OpenOption.DIRECT)) {
+      fileSystem.rename(directory.resolve("a"), directory.resolve("b"));
+      file.write(StandardCharsets.US_ASCII.encode("text"), 0);
+    }
+    assertThat(directory.resolve("b")).hasContent("text");
+    assertThat(directory.resolve("a")).doesNotExist();
+  }
+
+  @Test
   void keepsFileOpenOnInterruptedThread() throws IOException {
     try (FileHandle file = fileSystem.openFile(directory.resolve("a"), OpenOption.CREATE)) {
       Thread.currentThread().interrupt();
