@@ -1,5 +1,6 @@
 package io.tidemark.storage.fs;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;
+import java.nio.charset.Charset;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -32,6 +34,8 @@ enum Libc {
   static final int ENOSPC = 28;
   static final int EOPNOTSUPP = 95;
   static final int EDQUOT = 122;
+
+  private static final Charset PATH_CHARSET = Charset.forName(System.getProperty("sun.jnu.encoding"));
 
   private final MemorySegment address = Downcall.findFunction(name().toLowerCase(Locale.ROOT));
 
@@ -57,8 +61,13 @@ enum Libc {
   /** Like {@link #call}, for a function whose first parameter is a path. */
   long callWithPath(Path path, long second, long third) {
     try (Arena arena = Arena.ofConfined()) {
-      return call(arena.allocateFrom(path.toString()).address(), second, third, 0);
+      return call(encodePath(arena, path), second, third, 0);
     }
+  }
+
+  /** Returns the address of {@code path} as a C string, in the charset with which {@code java.nio.file} encodes it. */
+  static long encodePath(Arena arena, Path path) {
+    return arena.allocateFrom(JAVA_BYTE, (path + "\0").getBytes(PATH_CHARSET)).address();
   }
 
   /** Returns a result of {@link #call} that is not an errno. */

@@ -89,7 +89,7 @@ public final class RealFileSystem implements FileSystem {
   @Override
   public void rename(Path source, Path target) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      long targetAddress = arena.allocateFrom(target.toString()).address();
+      long targetAddress = Libc.encodePath(arena, target);
       Libc.RENAME.checkResult(Libc.RENAME.callWithPath(source, targetAddress, 0), source);
     }
   }
