@@ -30,14 +30,14 @@ import org.junit.jupiter.api.io.TempDir;
 class KafkaFaultsSuite {
   private static final List<FaultKind> KINDS = List.of(FaultKind.KILL_LEADER, FaultKind.PAUSE_LEADER,
       FaultKind.KILL_LEADER, FaultKind.PAUSE_LEADER, FaultKind.KILL_THREE, FaultKind.PAUSE_THREE);
-  private static final int NODE_COUNT = 5;
+  private static final int CLUSTER_SIZE = 5;
   private static final int MIN_RECORD_COUNT = 500;
 
   @Test
   void keepsEveryPromiseWhileLeadersAreKilledAndPaused(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws Exception {
-    int basePort = TemporaryCluster.findFreeBasePort(NODE_COUNT);
-    String bootstrap = IntStream.range(0, NODE_COUNT)
+    int basePort = TemporaryCluster.findFreeBasePort(CLUSTER_SIZE);
+    String bootstrap = IntStream.range(0, CLUSTER_SIZE)
         .mapToObj(index -> "127.0.0.1:" + (basePort + index * ClusterOptions.PORTS_PER_NODE + 1))
         .collect(Collectors.joining(","));
     Map<String, Worker> workers = new TreeMap<>();
