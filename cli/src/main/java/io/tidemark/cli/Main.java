@@ -12,12 +12,14 @@ import picocli.CommandLine;
 /** The entry point of {@code bin/tidemark}. */
 public final class Main {
   private static final Set<String> LOGGING_SUBCOMMANDS = Set.of("server", "bench", "demo");
+  private static final Set<String> CLIENT_SUBCOMMANDS = Set.of("node", "log", "append", "read", "consumer", "snapshot",
+      "retention", "access", "token");
   private static final Set<String> OPTIONS_WITH_VALUES = Set.of("--timeout", "--cluster", "--bootstrap", "--tls-ca",
       "--tls-certificate", "--tls-key", "--token-file");
 
   private Main() {}
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws InterruptedException {
     List<String> words = listWords(arguments);
     if ((words.isEmpty() || !LOGGING_SUBCOMMANDS.contains(words.getFirst()))
         && System.getenv("TIDEMARK_LOG_LEVEL") == null) {
@@ -25,11 +27,16 @@ public final class Main {
       System.setProperty("slf4j.provider", "org.slf4j.helpers.NOP_FallbackServiceProvider");
       System.setProperty("slf4j.internal.verbosity", "WARN");
     }
+    if (words.size() > 1 && CLIENT_SUBCOMMANDS.contains(words.getFirst())) {
+      Preloader.startLoading(List.of(arguments));
+    }
     // Options of these types have their own converters, and picocli would load the classes by reflection.
     System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
     // Unlike System.out, this stream reports a failed write.
     var output = new Output(new FileOutputStream(FileDescriptor.out), System.err, hasJsonOption(arguments));
-    System.exit(executeCommand(output, arguments));
+    int exitStatus = executeCommand(output, arguments);
+    Preloader.awaitCompletion();
+    System.exit(exitStatus);
   }
 
   /** Runs one command line and returns its exit status. */

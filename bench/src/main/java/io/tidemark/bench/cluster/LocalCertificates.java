@@ -3,6 +3,7 @@ package io.tidemark.bench.cluster;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.server.config.NodeSetting;
 import io.tidemark.server.security.CertificateAuthority;
+import io.tidemark.server.security.CertificateFiles;
 import io.tidemark.transport.tls.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,14 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 /** The certificate authority of a local cluster that uses TLS, in the cluster's subdirectory {@code tls}. */
-final class LocalCertificates {
-  static final String DIRECTORY_NAME = "tls";
+public final class LocalCertificates {
+  public static final String DIRECTORY_NAME = "tls";
   private static final String ADMIN_USER = "admin";
 
   private LocalCertificates() {}
 
   static TlsFiles getAdminFiles(Path clusterDirectory) {
-    return CertificateAuthority.getFiles(clusterDirectory.resolve(DIRECTORY_NAME), Identity.ofUser(ADMIN_USER));
+    return CertificateFiles.getFiles(clusterDirectory.resolve(DIRECTORY_NAME), Identity.ofUser(ADMIN_USER));
   }
 
   /** Issues all certificates, and adds their paths to the settings of the nodes, which are ordered by id. */
@@ -40,7 +41,7 @@ final class LocalCertificates {
   private static void issueNodeCertificate(CertificateAuthority authority, int nodeId, Map<String, String> settings)
       throws IOException {
     authority.issueNodeCertificate(nodeId, List.of("localhost", "127.0.0.1"), CertificateAuthority.DEFAULT_VALIDITY);
-    TlsFiles files = CertificateAuthority.getFiles(Path.of("..", DIRECTORY_NAME), Identity.ofNode(nodeId));
+    TlsFiles files = CertificateFiles.getFiles(Path.of("..", DIRECTORY_NAME), Identity.ofNode(nodeId));
     settings.put(NodeSetting.TLS_CA_FILE.getKey(), files.caFile().toString());
     settings.put(NodeSetting.TLS_CERTIFICATE_FILE.getKey(), files.certificateFile().orElseThrow().toString());
     settings.put(NodeSetting.TLS_KEY_FILE.getKey(), files.keyFile().orElseThrow().toString());

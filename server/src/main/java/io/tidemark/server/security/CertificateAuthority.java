@@ -52,7 +52,6 @@ public final class CertificateAuthority {
   public static final Duration DEFAULT_VALIDITY = Duration.ofDays(365);
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(3650);
   private static final Duration CLOCK_SKEW = Duration.ofHours(1);
-  private static final String AUTHORITY_NAME = "ca";
   private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?");
 
   private final Path directory;
@@ -63,7 +62,7 @@ public final class CertificateAuthority {
 
   private CertificateAuthority(Path directory) throws IOException {
     this.directory = directory;
-    TlsFiles files = getFiles(directory, AUTHORITY_NAME);
+    TlsFiles files = CertificateFiles.getAuthorityFiles(directory);
     certificate = PemFile.read(files.caFile()).parseCertificates().getFirst();
     key = PemFile.read(files.keyFile().orElseThrow()).parseKey(certificate);
     subject = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
@@ -75,7 +74,7 @@ public final class CertificateAuthority {
   public static CertificateAuthority create(Path directory, String clusterId) throws IOException {
     X500Name subject = createSubject(Names.requireValidName("cluster id", clusterId),
         "Tidemark CA " + HexFormat.of().toHexDigits(new SecureRandom().nextInt()));
-    TlsFiles files = getFiles(Files.createDirectories(directory), AUTHORITY_NAME);
+    TlsFiles files = CertificateFiles.getAuthorityFiles(Files.createDirectories(directory));
     if (Files.exists(files.caFile()) || Files.exists(files.keyFile().orElseThrow())) {
       throw new IOException(directory + " already holds a certificate authority; use 'tidemark certificate issue' for "
           + "more certificates, or choose another directory");
@@ -95,11 +94,6 @@ public final class CertificateAuthority {
   /** Opens an authority that {@link #create} made. */
   public static CertificateAuthority open(Path directory) throws IOException {
     return new CertificateAuthority(directory);
-  }
-
-  /** Returns where an authority in {@code directory} keeps the files of an identity. */
-  public static TlsFiles getFiles(Path directory, Identity identity) {
-    return getFiles(directory, (identity.kind() == Identity.Kind.NODE ? "node-" : "user-") + identity.name());
   }
 
   /**
@@ -140,7 +134,7 @@ public final class CertificateAuthority {
       boolean isAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
       names.add(new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, requireValidHost(host)));
     }
-    TlsFiles files = getFiles(directory, identity);
+    TlsFiles files = CertificateFiles.getFiles(directory, identity);
     try {
       KeyPair keys = generateKeyPair();
       var builder = createBuilder(subject, createSubject(clusterId, identity.getActor()), keys.getPublic(), validity)
@@ -155,11 +149,6 @@ public final class CertificateAuthority {
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot issue a certificate for " + identity.getActor() + ": " + e.getMessage(), e);
     }
-  }
-
-  private static TlsFiles getFiles(Path directory, String name) {
-    return new TlsFiles(directory.resolve(AUTHORITY_NAME + ".pem"), directory.resolve(name + ".pem"),
-        directory.resolve(name + ".key"));
   }
 
   /** X.509 limits each part of a subject to 64 characters; the alternative name carries the whole identity. */

@@ -35,6 +35,8 @@ public final class TlsContext {
   private static final Logger LOGGER = LoggerFactory.getLogger(TlsContext.class);
   private static final Executor RELOAD_EXECUTOR = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
   private static final List<String> PROTOCOLS = List.of("TLSv1.3", "TLSv1.2");
+  // Netty copies the key into a key store in memory. PKCS #12 would run 10,000 rounds of PBKDF2 twice to do so.
+  private static final String KEY_STORE_TYPE = "JKS";
 
   private record Contexts(List<PemFile> sources, SslContext client, Optional<SslContext> server,
       Optional<X509Certificate> certificate) {}
@@ -175,7 +177,7 @@ public final class TlsContext {
   private static SslContext buildContext(SslContextBuilder builder, CheckingTrustManager trustManager)
       throws IOException {
     SslContext context = builder.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
-        .protocols(PROTOCOLS).trustManager(trustManager).build();
+        .keyStoreType(KEY_STORE_TYPE).protocols(PROTOCOLS).trustManager(trustManager).build();
     // Connections are long-lived, and a resumed session would skip the verification of the certificates.
     if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
       sessions.setSessionCacheEnabled(false);

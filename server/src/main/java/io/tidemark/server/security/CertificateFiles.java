@@ -1,0 +1,29 @@
+package io.tidemark.server.security;
+
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.transport.tls.TlsFiles;
+import java.nio.file.Path;
+
+/**
+ * The file names in the directory of a {@link CertificateAuthority}. They are separate from that class because loading
+ * it makes the JVM verify the signed Bouncy Castle jars, which would delay every command (journal/80).
+ */
+public final class CertificateFiles {
+  private static final String AUTHORITY_NAME = "ca";
+
+  private CertificateFiles() {}
+
+  /** Returns the files of {@code identity}. */
+  public static TlsFiles getFiles(Path directory, Identity identity) {
+    return getFiles(directory, (identity.kind() == Identity.Kind.NODE ? "node-" : "user-") + identity.name());
+  }
+
+  static TlsFiles getAuthorityFiles(Path directory) {
+    return getFiles(directory, AUTHORITY_NAME);
+  }
+
+  private static TlsFiles getFiles(Path directory, String name) {
+    return new TlsFiles(directory.resolve(AUTHORITY_NAME + ".pem"), directory.resolve(name + ".pem"),
+        directory.resolve(name + ".key"));
+  }
+}
