@@ -47,9 +47,6 @@ public interface BlobStore {
    */
   void readBlob(String name, long position, int maxBytes, Consumer<Optional<ByteBuf>> onRead);
 
-  /** Reads the whole blob and reports whether it exists and all its checksums match. */
-  void verifyBlob(String name, Consumer<Boolean> onVerified);
-
   /** Returns whether the blob is durable, from memory. It may still be damaged. */
   boolean containsBlob(String name);
 

@@ -30,7 +30,6 @@ final class FileBlobStore implements BlobStore, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileBlobStore.class);
   private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9._-]{1,128}");
   private static final String SUFFIX = ".blob";
-  private static final int VERIFY_STEP_BYTES = 1 << 20;
 
   private final StorageContext context;
   private final TaskScope scope;
@@ -98,11 +97,6 @@ final class FileBlobStore implements BlobStore, Closeable {
   }
 
   @Override
-  public void verifyBlob(String name, Consumer<Boolean> onVerified) {
-    verifyFrom(name, 0, onVerified);
-  }
-
-  @Override
   public boolean containsBlob(String name) {
     return names.contains(name);
   }
@@ -144,16 +138,6 @@ final class FileBlobStore implements BlobStore, Closeable {
         names.add(name);
         onDurable.run();
       });
-    });
-  }
-
-  private void verifyFrom(String name, long position, Consumer<Boolean> onVerified) {
-    readBlob(name, position, VERIFY_STEP_BYTES, content -> {
-      if (content.isPresent() && content.get().readableBytes() == VERIFY_STEP_BYTES) {
-        verifyFrom(name, position + VERIFY_STEP_BYTES, onVerified);
-      } else {
-        onVerified.accept(content.isPresent());
-      }
     });
   }
 

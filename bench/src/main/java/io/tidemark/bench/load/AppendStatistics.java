@@ -56,10 +56,6 @@ public final class AppendStatistics {
     return scheduledCount.sum() - acknowledgedCount.sum();
   }
 
-  long getMeasuredAcknowledgedCount() {
-    return measuredAcknowledgedCount.sum();
-  }
-
   void recordSend(long intendedNanos, long nowNanos) {
     scheduledCount.increment();
     if (workload.isMeasured(intendedNanos)) {

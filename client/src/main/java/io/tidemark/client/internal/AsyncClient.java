@@ -13,7 +13,6 @@ import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
-import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
@@ -97,13 +96,6 @@ public final class AsyncClient implements AutoCloseable {
   /** Commits a command, once however often the request is retried. */
   public CompletableFuture<Response> commitCommand(Response.LogLocation location, Command command, Duration timeout) {
     return createCommandCall(location, command, timeout).submit();
-  }
-
-  /** Sends one {@link LogRequest.ChangeMembership} to the leader, and returns how far the change is. */
-  public CompletableFuture<MembershipStatus> changeMembership(Response.LogLocation location, long epoch,
-      List<Integer> voters, List<Integer> readReplicas, Duration timeout) {
-    return callLeader(location, new LogRequest.ChangeMembership(location.logId(), epoch, voters, readReplicas), timeout)
-        .thenApply(response -> Failures.castResponse(response, Response.MembershipReport.class).status());
   }
 
   /** Asks the replicas in turn until one answers the query. */

@@ -3,7 +3,6 @@ package io.tidemark.protocol.message;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.LogPosition;
-import io.tidemark.protocol.model.Membership;
 import java.util.List;
 
 /** A request to one replica of a log. Each names its response; any may be answered with a {@link Failure}. */
@@ -147,7 +146,7 @@ public sealed interface LogRequest extends Message {
 
   /**
    * Sets the membership that the log moves to. The leader answers at once with {@link Response.MembershipReport}, and
-   * the caller repeats the request until {@link Membership#hasReached} holds for {@code epoch}.
+   * the caller repeats the request until the membership has reached {@code epoch} and no longer changes.
    *
    * @param epoch positive; a request with a higher epoch replaces the target, and one with a lower epoch has no effect
    */

@@ -48,11 +48,6 @@ public record Membership(long index, long term, long epoch, List<Integer> voters
     return !voters.equals(targetVoters);
   }
 
-  /** Returns whether the request with {@code requestEpoch}, or a later one, is complete. */
-  public boolean hasReached(long requestEpoch) {
-    return epoch >= requestEpoch && !isChanging();
-  }
-
   /** Returns whether this entry is later than {@code other}'s, in the order by which elections compare logs. */
   public boolean isNewerThan(Membership other) {
     return term > other.term || term == other.term && index > other.index;

@@ -8,16 +8,6 @@ public enum Compression {
 
   private static final Compression[] BY_CODE = values();
 
-  /** Returns the constant with this name, in any letter case. */
-  public static Compression parseName(String name) {
-    for (Compression compression : BY_CODE) {
-      if (compression.name().equalsIgnoreCase(name.strip())) {
-        return compression;
-      }
-    }
-    throw new IllegalArgumentException("compression=" + name + " is not one of none, gzip, snappy, lz4 and zstd");
-  }
-
   /** Rejects the other attribute bits too: log append time, transactions, control batches and delete horizons. */
   static Compression fromAttributes(short attributes) {
     if (attributes < 0 || attributes >= BY_CODE.length) {

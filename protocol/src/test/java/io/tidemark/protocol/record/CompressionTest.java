@@ -53,9 +53,10 @@ class CompressionTest {
   void oneCursorReadsConsecutiveBatchesOfDifferentCodecs() {
     ByteBuf batches = Unpooled.buffer();
     List<TestRecord> expected = new ArrayList<>();
-    for (String name : List.of("lz4", "none", "zstd", "gzip", "snappy", "none")) {
+    for (Compression compression : List.of(Compression.LZ4, Compression.NONE, Compression.ZSTD, Compression.GZIP,
+        Compression.SNAPPY, Compression.NONE)) {
       List<TestRecord> records = List.of(createTextRecord(5_000 - 300 * expected.size()), createRandomRecord(10));
-      batches.writeBytes(buildBatch(records, Compression.parseName(name)));
+      batches.writeBytes(buildBatch(records, compression));
       expected.addAll(records);
     }
 

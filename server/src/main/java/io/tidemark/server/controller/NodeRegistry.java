@@ -16,7 +16,6 @@ import io.tidemark.server.metadata.CatalogRecord;
 import io.tidemark.server.metadata.NodeEntry;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,10 +62,6 @@ final class NodeRegistry {
 
   void setListener(Runnable listener) {
     onChanged = listener;
-  }
-
-  Collection<NodeEntry> getEntries() {
-    return entries.values();
   }
 
   Optional<NodeEntry> findEntry(int nodeId) {

@@ -30,10 +30,6 @@ public final class SimulatedProcess {
     return allocator;
   }
 
-  public boolean isAlive() {
-    return alive;
-  }
-
   public boolean isPaused() {
     return paused;
   }

@@ -16,10 +16,6 @@ public final class Trace {
     this.output = output;
   }
 
-  public boolean isEnabled() {
-    return output != null;
-  }
-
   /** Writes a line with the simulated time in seconds. */
   public void writeLine(Supplier<String> line) {
     if (output != null) {

@@ -152,6 +152,6 @@ class BlobStoreTest {
   }
 
   private boolean verifyBlob(String name) {
-    return fixture.<Boolean>awaitResult(onResult -> getBlobs().verifyBlob(name, onResult));
+    return readBlob(name, 0, Integer.MAX_VALUE).isPresent();
   }
 }
