@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import io.tidemark.protocol.Checksums;
 import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.storage.fs.FileSystem;
 import java.io.Closeable;
@@ -7,25 +8,19 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import org.jspecify.annotations.Nullable;
 
 /** The temporary file of a streamed blob. A full disk fails only the upload. Used on the streaming queue. */
 final class BlobUpload implements Closeable {
   private final FileSystem fileSystem;
   private final Path path;
-  private final MessageDigest digest;
+  private final MessageDigest digest = Checksums.createSha256();
   private @Nullable BlobFile file;
   private boolean diskFull;
 
   BlobUpload(FileSystem fileSystem, Path path) {
     this.fileSystem = fileSystem;
     this.path = path;
-    try {
-      this.digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java platform has SHA-256", e);
-    }
   }
 
   Path getPath() {

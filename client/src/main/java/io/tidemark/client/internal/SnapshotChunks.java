@@ -2,7 +2,6 @@ package io.tidemark.client.internal;
 
 import io.tidemark.protocol.Limits;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /** What uploads and downloads of stored snapshots share. */
@@ -15,14 +14,6 @@ final class SnapshotChunks {
 
   static int getChunkLength(long position, long sizeBytes) {
     return (int) Math.min(CHUNK_BYTES, sizeBytes - position);
-  }
-
-  static MessageDigest createDigest() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java platform must provide SHA-256", e);
-    }
   }
 
   static String finishDigest(MessageDigest digest) {

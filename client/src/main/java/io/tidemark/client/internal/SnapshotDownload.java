@@ -3,6 +3,7 @@ package io.tidemark.client.internal;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -44,7 +45,7 @@ public final class SnapshotDownload {
   private final NodeRotation rotation;
   private final CompletableFuture<SnapshotInfo> result = new CompletableFuture<>();
   private final Set<Address> excludedReplicas = new HashSet<>();
-  private final MessageDigest digest = SnapshotChunks.createDigest();
+  private final MessageDigest digest = Checksums.createSha256();
   /** The bytes below this position have been passed to {@code ioExecutor}. */
   private long receivedPosition;
   /** The number of chunks that {@code ioExecutor} has not written. */

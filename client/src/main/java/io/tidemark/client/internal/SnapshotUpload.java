@@ -2,6 +2,7 @@ package io.tidemark.client.internal;
 
 import io.netty.buffer.Unpooled;
 import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
@@ -88,7 +89,7 @@ public final class SnapshotUpload {
   private final class Attempt {
     private final NodeInfo leader;
     private final long snapshotId;
-    private final MessageDigest digest = SnapshotChunks.createDigest();
+    private final MessageDigest digest = Checksums.createSha256();
     private long nextPosition;
     private int pendingChunkCount;
     private boolean ended;

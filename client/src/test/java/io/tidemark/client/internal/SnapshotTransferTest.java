@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.ScriptedCluster.Request;
+import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
@@ -32,7 +33,7 @@ class SnapshotTransferTest {
   @BeforeEach
   void createSnapshot() {
     new Random(1).nextBytes(content);
-    MessageDigest digest = SnapshotChunks.createDigest();
+    MessageDigest digest = Checksums.createSha256();
     digest.update(content);
     snapshot = new SnapshotInfo(12, SnapshotInfo.Form.STORED, "ledger", 5, content.length,
         SnapshotChunks.finishDigest(digest), "", 0, "");
