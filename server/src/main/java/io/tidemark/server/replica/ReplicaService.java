@@ -12,8 +12,8 @@ public interface ReplicaService {
    */
   boolean handleRequest(LogRequest request, ByteBuf payload, Responder responder);
 
-  /** Called about ten times a second, and once after every event, but not while the log is idle. */
-  void onTick();
+  /** Called about ten times a second, but not while the log is idle. {@link #onDrained} follows in the same turn. */
+  default void onTick() {}
 
   /** Returns whether {@link #onTick} must go on although the log is idle. */
   default boolean hasPendingWork() {

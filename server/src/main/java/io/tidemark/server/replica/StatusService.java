@@ -47,11 +47,6 @@ final class StatusService implements ReplicaService {
   }
 
   @Override
-  public void onTick() {
-    waiters.removeIf(this::answerIfDue);
-  }
-
-  @Override
   public boolean hasPendingWork() {
     return !waiters.isEmpty();
   }
