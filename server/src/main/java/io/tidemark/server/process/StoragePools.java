@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The threads on which storage blocks. None is interrupted during a task, since that would close its file. */
+/** The threads on which storage blocks. */
 final class StoragePools implements AutoCloseable {
   /** Each replica has at most one write in progress, so this many logs flush at the same time. */
   private static final int MAX_WRITE_THREADS = 64;
