@@ -5,6 +5,7 @@ import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.shard.RackRelay;
 import io.tidemark.storage.WalOptions;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -75,7 +76,7 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
    * @throws IllegalArgumentException if other hosts could reach it without TLS, unless {@link #insecure} allows that
    */
   public void checkListenAddress(Address address) {
-    if (!insecure && security.tlsFiles().isEmpty() && !NodeConfigParser.isLoopback(address.host())) {
+    if (!insecure && security.tlsFiles().isEmpty() && !isLoopback(address.host())) {
       throw new IllegalArgumentException("listen address " + address + " is not a loopback address, so it requires "
           + "TLS: set tls-ca-file, tls-certificate-file and tls-key-file ('tidemark certificate init' creates them); "
           + "in a trusted network, set insecure=true or pass --insecure");
@@ -98,5 +99,14 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
   public WalOptions getWalOptions() {
     WalOptions options = new WalOptions(sharedFlush, Math.min(2 * tailCacheBytes, MAX_WAL_BYTES));
     return diskCapacityBytes > 0 ? options.limitToDisk(diskCapacityBytes) : options;
+  }
+
+  /** Host names other than localhost are not resolved: the answer could change before the node binds its socket. */
+  private static boolean isLoopback(String host) {
+    try {
+      return host.equalsIgnoreCase("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
   }
 }

@@ -7,30 +7,20 @@ import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.shard.RackRelay;
 import io.tidemark.storage.WalOptions;
 import io.tidemark.transport.tls.TlsFiles;
-import java.net.InetAddress;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Converts and validates the values of a node's settings. */
+/** Builds a node's configuration from its settings, and checks that they agree with each other. */
 final class NodeConfigParser {
   private static final long MIN_BUFFER_BYTES = 64 << 10;
   private static final long MIN_DISK_CAPACITY_BYTES = 1 << 20;
   private static final int MAX_EVENT_LOOPS = 256;
   private static final int MAX_MOVE_COUNT = 10_000;
-  private static final Duration MAX_DURATION = Duration.ofDays(365);
 
   private final Map<String, String> settings;
   private final Path baseDirectory;
@@ -48,39 +38,40 @@ final class NodeConfigParser {
 
   private NodeConfig buildConfig() {
     String clusterId = parseValue(NodeSetting.CLUSTER_ID, text -> Names.requireValidName("cluster id", text));
-    int nodeId = parseValue(NodeSetting.NODE_ID, NodeConfigParser::parseNodeId);
-    List<NodeInfo> nodes = parseValue(NodeSetting.NODES, NodeConfigParser::parseNodes);
+    int nodeId = parseValue(NodeSetting.NODE_ID, SettingValues::parseNodeId);
+    List<NodeInfo> nodes = parseValue(NodeSetting.NODES, SettingValues::parseNodes);
     List<Address> seeds = parseValue(NodeSetting.SEEDS,
-        text -> splitEntries(text, "HOST:PORT").stream().map(fields -> Address.parse(fields[0])).toList());
+        text -> SettingValues.splitEntries(text, "HOST:PORT").stream().map(fields -> Address.parse(fields[0]))
+            .toList());
     NodeInfo ownNode = buildOwnNode(nodeId, nodes, seeds);
     Address ownAddress = ownNode.address();
     return new NodeConfig(clusterId, nodeId, ownNode, nodes, seeds,
         parseValue(NodeSetting.LISTEN_ADDRESS, text -> text.isEmpty() ? ownAddress : Address.parse(text)),
         parseValue(NodeSetting.KAFKA_LISTEN_ADDRESS,
             text -> parseBindAddress(text, ownNode.kafkaAddress(), NodeSetting.KAFKA_ADDRESS)),
-        parseValue(NodeSetting.PEER_ADDRESSES, NodeConfigParser::parsePeerAddresses),
+        parseValue(NodeSetting.PEER_ADDRESSES, SettingValues::parsePeerAddresses),
         parseValue(NodeSetting.DATA_DIRECTORY, this::parsePath),
         parseValue(NodeSetting.WITNESS_DIRECTORY,
             text -> text.isEmpty() ? Optional.<Path>empty() : Optional.of(parsePath(text))),
         parseValue(NodeSetting.DISK_CAPACITY,
-            text -> Units.parseSize(text) == 0 ? 0 : parseSize(text, MIN_DISK_CAPACITY_BYTES)),
-        parseValue(NodeSetting.EVENT_LOOPS, text -> parseInteger(text, MAX_EVENT_LOOPS)),
-        parseValue(NodeSetting.HEARTBEAT_INTERVAL, NodeConfigParser::parseDuration),
-        parseValue(NodeSetting.ELECTION_TIMEOUT, NodeConfigParser::parseDuration),
-        parseValue(NodeSetting.LEADER_STALL_TIMEOUT, NodeConfigParser::parseDuration),
-        parseValue(NodeSetting.TAIL_CACHE_BYTES, text -> parseSize(text, MIN_BUFFER_BYTES)),
-        parseValue(NodeSetting.MAX_UNFLUSHED_BYTES, text -> parseSize(text, MIN_BUFFER_BYTES)),
+            text -> Units.parseSize(text) == 0 ? 0 : SettingValues.parseSize(text, MIN_DISK_CAPACITY_BYTES)),
+        parseValue(NodeSetting.EVENT_LOOPS, text -> SettingValues.parseInteger(text, MAX_EVENT_LOOPS)),
+        parseValue(NodeSetting.HEARTBEAT_INTERVAL, SettingValues::parseDuration),
+        parseValue(NodeSetting.ELECTION_TIMEOUT, SettingValues::parseDuration),
+        parseValue(NodeSetting.LEADER_STALL_TIMEOUT, SettingValues::parseDuration),
+        parseValue(NodeSetting.TAIL_CACHE_BYTES, text -> SettingValues.parseSize(text, MIN_BUFFER_BYTES)),
+        parseValue(NodeSetting.MAX_UNFLUSHED_BYTES, text -> SettingValues.parseSize(text, MIN_BUFFER_BYTES)),
         parseValue(NodeSetting.CATCH_UP_BYTES_PER_SECOND, Units::parseSize),
         parseValue(NodeSetting.SCRUB_BYTES_PER_SECOND, Units::parseSize),
-        parseValue(NodeSetting.DIRECT_IO, NodeConfigParser::parseBoolean),
-        parseValue(NodeSetting.REUSE_SEGMENTS, NodeConfigParser::parseBoolean),
-        parseValue(NodeSetting.SHARED_FLUSH, text -> parseMode(text, WalOptions.Mode.values())),
-        parseValue(NodeSetting.RACK_RELAY, text -> parseMode(text, RackRelay.Mode.values())),
+        parseValue(NodeSetting.DIRECT_IO, SettingValues::parseBoolean),
+        parseValue(NodeSetting.REUSE_SEGMENTS, SettingValues::parseBoolean),
+        parseValue(NodeSetting.SHARED_FLUSH, text -> SettingValues.parseMode(text, WalOptions.Mode.values())),
+        parseValue(NodeSetting.RACK_RELAY, text -> SettingValues.parseMode(text, RackRelay.Mode.values())),
         buildControllerConfig(),
-        parseValue(NodeSetting.TRUST_DISKS_AFTER, NodeConfigParser::parseOptionalDuration),
+        parseValue(NodeSetting.TRUST_DISKS_AFTER, SettingValues::parseOptionalDuration),
         parseValue(NodeSetting.HTTP_LISTEN_ADDRESS,
             text -> parseBindAddress(text, ownNode.httpAddress(), NodeSetting.HTTP_ADDRESS)),
-        parseValue(NodeSetting.INSECURE, NodeConfigParser::parseBoolean), buildSecurityConfig());
+        parseValue(NodeSetting.INSECURE, SettingValues::parseBoolean), buildSecurityConfig());
   }
 
   private SecurityConfig buildSecurityConfig() {
@@ -92,16 +83,16 @@ final class NodeConfigParser {
     }
     return new SecurityConfig(
         files.isEmpty() ? Optional.empty() : Optional.of(new TlsFiles(files.get(0), files.get(1), files.get(2))),
-        parseValue(NodeSetting.ADMIN_USERS, text -> splitEntries(text, "NAME").stream()
+        parseValue(NodeSetting.ADMIN_USERS, text -> SettingValues.splitEntries(text, "NAME").stream()
             .map(fields -> Names.requireValidName("user name", fields[0])).collect(Collectors.toUnmodifiableSet())),
-        parseValue(NodeSetting.MAX_CONNECTIONS, text -> parseInteger(text, Integer.MAX_VALUE)),
-        parseValue(NodeSetting.AUTHENTICATION_TIMEOUT, NodeConfigParser::parseDuration));
+        parseValue(NodeSetting.MAX_CONNECTIONS, text -> SettingValues.parseInteger(text, Integer.MAX_VALUE)),
+        parseValue(NodeSetting.AUTHENTICATION_TIMEOUT, SettingValues::parseDuration));
   }
 
   /** A founding member takes its rack and address from its entry in {@code nodes}, a joining node from two keys. */
   private NodeInfo buildOwnNode(int nodeId, List<NodeInfo> nodes, List<Address> seeds) {
     String rack = parseValue(NodeSetting.RACK, text -> text.isEmpty() ? text : Names.requireValidName("rack", text));
-    Optional<Address> address = parseValue(NodeSetting.ADDRESS, NodeConfigParser::parseOptionalAddress);
+    Optional<Address> address = parseValue(NodeSetting.ADDRESS, SettingValues::parseOptionalAddress);
     if (nodes.isEmpty() == seeds.isEmpty()) {
       throw new IllegalArgumentException("set exactly one of 'nodes', on the founding members of a cluster, and "
           + "'seeds', on a node that joins later");
@@ -114,26 +105,18 @@ final class NodeConfigParser {
     }
     NodeInfo node = isJoining ? new NodeInfo(nodeId, rack, address.orElseThrow()) : findNode(nodes, nodeId);
     return new NodeInfo(nodeId, node.rack(), node.address(),
-        parseValue(NodeSetting.KAFKA_ADDRESS, NodeConfigParser::parseOptionalAddress),
-        parseValue(NodeSetting.HTTP_ADDRESS, NodeConfigParser::parseOptionalAddress));
+        parseValue(NodeSetting.KAFKA_ADDRESS, SettingValues::parseOptionalAddress),
+        parseValue(NodeSetting.HTTP_ADDRESS, SettingValues::parseOptionalAddress));
   }
 
   private ControllerConfig buildControllerConfig() {
-    return new ControllerConfig(parseValue(NodeSetting.REPAIR_DELAY, NodeConfigParser::parseDuration),
-        parseValue(NodeSetting.RACK_REPAIR_DELAY, NodeConfigParser::parseDuration),
-        parseValue(NodeSetting.MAX_MOVES, text -> parseInteger(text, MAX_MOVE_COUNT)),
-        parseValue(NodeSetting.MAX_MOVES_PER_NODE, text -> parseInteger(text, MAX_MOVE_COUNT)),
-        parseValue(NodeSetting.REBALANCE_DELAY, NodeConfigParser::parseOptionalDuration),
-        parseValue(NodeSetting.LEADER_BALANCE_INTERVAL, NodeConfigParser::parseOptionalDuration),
-        parseValue(NodeSetting.CATALOG_SNAPSHOT_RECORDS, text -> parseInteger(text, Integer.MAX_VALUE)));
-  }
-
-  private static Optional<Duration> parseOptionalDuration(String text) {
-    return text.equalsIgnoreCase("off") ? Optional.empty() : Optional.of(parseDuration(text));
-  }
-
-  private static Optional<Address> parseOptionalAddress(String text) {
-    return text.isEmpty() || text.equalsIgnoreCase("off") ? Optional.empty() : Optional.of(Address.parse(text));
+    return new ControllerConfig(parseValue(NodeSetting.REPAIR_DELAY, SettingValues::parseDuration),
+        parseValue(NodeSetting.RACK_REPAIR_DELAY, SettingValues::parseDuration),
+        parseValue(NodeSetting.MAX_MOVES, text -> SettingValues.parseInteger(text, MAX_MOVE_COUNT)),
+        parseValue(NodeSetting.MAX_MOVES_PER_NODE, text -> SettingValues.parseInteger(text, MAX_MOVE_COUNT)),
+        parseValue(NodeSetting.REBALANCE_DELAY, SettingValues::parseOptionalDuration),
+        parseValue(NodeSetting.LEADER_BALANCE_INTERVAL, SettingValues::parseOptionalDuration),
+        parseValue(NodeSetting.CATALOG_SNAPSHOT_RECORDS, text -> SettingValues.parseInteger(text, Integer.MAX_VALUE)));
   }
 
   /** A listener binds the address that it advertises, unless {@code text} gives another. */
@@ -188,102 +171,9 @@ final class NodeConfigParser {
     return baseDirectory.resolve(Names.requireValidText("path", text)).toAbsolutePath().normalize();
   }
 
-  private static List<NodeInfo> parseNodes(String text) {
-    Map<Integer, NodeInfo> nodesById = new TreeMap<>();
-    Set<Address> addresses = new HashSet<>();
-    for (String[] fields : splitEntries(text, "ID@RACK@HOST:PORT")) {
-      var node = new NodeInfo(parseNodeId(fields[0]), Names.requireValidName("rack", fields[1]),
-          Address.parse(fields[2]));
-      if (nodesById.put(node.nodeId(), node) != null) {
-        throw new IllegalArgumentException("node " + node.nodeId() + " is listed twice");
-      }
-      if (!addresses.add(node.address())) {
-        throw new IllegalArgumentException("two nodes have the address " + node.address());
-      }
-    }
-    return List.copyOf(nodesById.values());
-  }
-
-  private static Map<Integer, Address> parsePeerAddresses(String text) {
-    Map<Integer, Address> addresses = new HashMap<>();
-    for (String[] fields : splitEntries(text, "ID@HOST:PORT")) {
-      int nodeId = parseNodeId(fields[0]);
-      if (addresses.put(nodeId, Address.parse(fields[1])) != null) {
-        throw new IllegalArgumentException("node " + nodeId + " is listed twice");
-      }
-    }
-    return Map.copyOf(addresses);
-  }
-
-  /** Splits a comma-separated list whose entries have as many {@code @}-separated fields as {@code form}. */
-  private static List<String[]> splitEntries(String text, String form) {
-    List<String[]> entries = new ArrayList<>();
-    for (String entry : text.split(",")) {
-      if (entry.isBlank()) {
-        continue;
-      }
-      String[] fields = entry.strip().split("\\s*@\\s*", -1);
-      if (fields.length != form.split("@").length) {
-        throw new IllegalArgumentException("entry " + Names.quote(entry.strip()) + " is not of the form " + form);
-      }
-      entries.add(fields);
-    }
-    return entries;
-  }
-
   private static NodeInfo findNode(List<NodeInfo> nodes, int nodeId) {
     return nodes.stream().filter(node -> node.nodeId() == nodeId).findFirst()
         .orElseThrow(() -> new IllegalArgumentException("node " + nodeId + " is not listed in the setting 'nodes', "
             + "whose ids are " + nodes.stream().map(NodeInfo::nodeId).toList()));
-  }
-
-  private static int parseNodeId(String text) {
-    return parseInteger(text, Integer.MAX_VALUE);
-  }
-
-  private static int parseInteger(String text, int maximum) {
-    long value = text.matches("\\d{1,18}") ? Long.parseLong(text) : 0;
-    if (value < 1 || value > maximum) {
-      throw new IllegalArgumentException(Names.quote(text) + " is not an integer in [1, " + maximum + "]");
-    }
-    return (int) value;
-  }
-
-  private static long parseSize(String text, long minimum) {
-    long bytes = Units.parseSize(text);
-    if (bytes < minimum) {
-      throw new IllegalArgumentException("expected at least " + Units.formatSize(minimum));
-    }
-    return bytes;
-  }
-
-  private static Duration parseDuration(String text) {
-    Duration duration = Units.parseDuration(text);
-    if (duration.isZero() || duration.compareTo(MAX_DURATION) > 0) {
-      throw new IllegalArgumentException("expected a duration from 1ms to " + MAX_DURATION.toDays() + "d");
-    }
-    return duration;
-  }
-
-  private static <T extends Enum<T>> T parseMode(String text, T[] modes) {
-    return Arrays.stream(modes).filter(mode -> mode.name().equalsIgnoreCase(text)).findAny()
-        .orElseThrow(() -> new IllegalArgumentException(Names.quote(text) + " is not auto, always or off"));
-  }
-
-  private static boolean parseBoolean(String text) {
-    return switch (text.toLowerCase(Locale.ROOT)) {
-      case "true" -> true;
-      case "false" -> false;
-      default -> throw new IllegalArgumentException("expected 'true' or 'false'");
-    };
-  }
-
-  /** Host names other than localhost are not resolved: the answer could change before the node binds its socket. */
-  static boolean isLoopback(String host) {
-    try {
-      return host.equalsIgnoreCase("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
-    } catch (IllegalArgumentException _) {
-      return false;
-    }
   }
 }
