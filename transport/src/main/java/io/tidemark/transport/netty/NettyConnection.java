@@ -36,9 +36,6 @@ final class NettyConnection implements Connection {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
 
-  /** {@link #getQueuedBytes} decreases in steps of about this size, since each step allocates a promise. */
-  private static final int WRITE_PROGRESS_BYTES = 64 << 10;
-
   private final ByteBufAllocator allocator;
   private final String peerName;
   private final OutboundQueue outboundQueue;
@@ -276,31 +273,9 @@ final class NettyConnection implements Connection {
 
   private void flushFrames() {
     flushScheduled = false;
-    if (channel == null || !channel.isActive()) {
-      return;
+    if (channel != null && channel.isActive()) {
+      outboundQueue.flushTo(channel, this::handleException);
     }
-    List<ByteBuf> buffers = outboundQueue.drainBuffers();
-    long untrackedBytes = 0;
-    for (int index = 0; index < buffers.size(); index++) {
-      ByteBuf buffer = buffers.get(index);
-      untrackedBytes += buffer.readableBytes();
-      if (untrackedBytes < WRITE_PROGRESS_BYTES && index < buffers.size() - 1) {
-        channel.write(buffer, channel.voidPromise());
-      } else {
-        writeWithProgress(channel, buffer, untrackedBytes);
-        untrackedBytes = 0;
-      }
-    }
-    channel.flush();
-  }
-
-  private void writeWithProgress(Channel target, ByteBuf buffer, long completedBytes) {
-    target.write(buffer).addListener(result -> {
-      outboundQueue.subtractQueuedBytes(completedBytes);
-      if (!result.isSuccess()) {
-        handleException(result.cause());
-      }
-    });
   }
 
   private void deliverFrame(ByteBuf input, int index) {

@@ -2,12 +2,14 @@ package io.tidemark.transport.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.codec.FrameCodec;
 import io.tidemark.protocol.message.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class OutboundQueue {
   private static final int INITIAL_HEADER_BUFFER_BYTES = 256;
   private static final int MAX_SHARED_HEADER_BUFFER_BYTES = 8 << 10;
+  /** {@link #getQueuedBytes} decreases in steps of about this size, since each step allocates a promise. */
+  private static final int WRITE_PROGRESS_BYTES = 64 << 10;
 
   private final ByteBufAllocator allocator;
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -32,7 +36,7 @@ final class OutboundQueue {
   /**
    * Appends a frame unless the queue is closed. Takes over one reference to each payload buffer, also on failure.
    *
-   * @return whether the frame is the first since the last {@link #drainBuffers}
+   * @return whether the frame is the first since the last {@link #flushTo}
    * @throws IllegalArgumentException if the frame would exceed {@link Limits#MAX_FRAME_BYTES}
    */
   synchronized boolean addFrame(long requestId, Message message, List<ByteBuf> payload) {
@@ -69,12 +73,21 @@ final class OutboundQueue {
     return wasEmpty;
   }
 
-  /** Removes all buffers. Their bytes count as queued until they are passed to {@link #subtractQueuedBytes}. */
-  synchronized List<ByteBuf> drainBuffers() {
-    List<ByteBuf> drainedBuffers = buffers;
-    buffers = new ArrayList<>();
-    headerBuffer = null;
-    return drainedBuffers;
+  /** Writes all frames, which count as queued until the socket has accepted them. Call it on the channel's loop. */
+  void flushTo(Channel channel, Consumer<Throwable> onFailure) {
+    List<ByteBuf> drainedBuffers = drainBuffers();
+    long untrackedBytes = 0;
+    for (int index = 0; index < drainedBuffers.size(); index++) {
+      ByteBuf buffer = drainedBuffers.get(index);
+      untrackedBytes += buffer.readableBytes();
+      if (untrackedBytes < WRITE_PROGRESS_BYTES && index < drainedBuffers.size() - 1) {
+        channel.write(buffer, channel.voidPromise());
+      } else {
+        writeWithProgress(channel, buffer, untrackedBytes, onFailure);
+        untrackedBytes = 0;
+      }
+    }
+    channel.flush();
   }
 
   /** Drops all later frames. */
@@ -86,7 +99,7 @@ final class OutboundQueue {
   void discardFrames() {
     close();
     for (ByteBuf buffer : drainBuffers()) {
-      subtractQueuedBytes(buffer.readableBytes());
+      queuedBytes.addAndGet(-buffer.readableBytes());
       buffer.release();
     }
   }
@@ -95,8 +108,20 @@ final class OutboundQueue {
     return queuedBytes.get();
   }
 
-  void subtractQueuedBytes(long byteCount) {
-    queuedBytes.addAndGet(-byteCount);
+  private synchronized List<ByteBuf> drainBuffers() {
+    List<ByteBuf> drainedBuffers = buffers;
+    buffers = new ArrayList<>();
+    headerBuffer = null;
+    return drainedBuffers;
+  }
+
+  private void writeWithProgress(Channel channel, ByteBuf buffer, long completedBytes, Consumer<Throwable> onFailure) {
+    channel.write(buffer).addListener(result -> {
+      queuedBytes.addAndGet(-completedBytes);
+      if (!result.isSuccess()) {
+        onFailure.accept(result.cause());
+      }
+    });
   }
 
   private void addFrameStart(long requestId, Message message, List<ByteBuf> payload) {
