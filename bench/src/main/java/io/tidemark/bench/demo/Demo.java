@@ -76,7 +76,7 @@ public final class Demo {
       narrator.beginStep("Stop the load and read the log again from each of the five replicas");
       ObjectNode result = run.finish(() -> cluster.getFaults().takeUnexpectedExits().forEach(run::recordFailure));
       checkHistory(run, result);
-      return narrator.printVerdict(run.getViolations(), result);
+      return narrator.printOutcome(run.getViolations(), result);
     }
   }
 

@@ -55,7 +55,7 @@ final class Narrator {
   }
 
   /** Reports each guarantee and the overall result. A guarantee without evidence has not passed. */
-  synchronized boolean printVerdict(Violations violations, ObjectNode result) {
+  synchronized boolean printOutcome(Violations violations, ObjectNode result) {
     emit(createEvent("step", "\nGuarantees"));
     boolean passed = result.path("result").asString().equals("verified");
     for (Guarantee guarantee : Guarantee.values()) {

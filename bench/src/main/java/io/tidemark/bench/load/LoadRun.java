@@ -91,7 +91,7 @@ public final class LoadRun implements AutoCloseable {
     result.put("create_logs_s", Latencies.round(logs.getCreationTime().toMillis() / 1e3));
     logs.verifyLogs(result);
     finalCheck.run();
-    addVerdict(result);
+    addOutcome(result);
     return result;
   }
 
@@ -195,7 +195,7 @@ public final class LoadRun implements AutoCloseable {
     retentionTasks.join(timeout);
   }
 
-  private void addVerdict(ObjectNode result) {
+  private void addOutcome(ObjectNode result) {
     int producerCount = context.workload.producers().count();
     long unreadCount = context.logs.stream().mapToLong(log -> log.history().checkHistory(producerCount)).sum();
     long unacknowledgedCount = context.appends.getUnacknowledgedCount();

@@ -34,9 +34,9 @@ final class ScaleSummary {
     summary.set("loaded", summarizeUsages(loaded, roles));
     summary.set("idle", summarizeUsages(reports.stream().flatMap(report -> report.idle().stream()).toList(),
         roles));
-    List<String> verdicts = results.stream().map(result -> result.path("result").asString()).toList();
-    boolean verified = !verdicts.isEmpty() && verdicts.stream().allMatch("verified"::equals);
-    return summary.put("result", verdicts.contains("violation") ? "violation" : verified ? "verified" : "incomplete");
+    List<String> outcomes = results.stream().map(result -> result.path("result").asString()).toList();
+    boolean verified = !outcomes.isEmpty() && outcomes.stream().allMatch("verified"::equals);
+    return summary.put("result", outcomes.contains("violation") ? "violation" : verified ? "verified" : "incomplete");
   }
 
   private static ObjectNode summarizeUsages(List<NodeMeter.Usage> all, NodeRoles roles) {

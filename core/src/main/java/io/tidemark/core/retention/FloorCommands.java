@@ -36,13 +36,13 @@ record FloorCommands(RetentionData data, EntryHeader entry) {
 
   Response evictForSpace(LeaderCommand.EvictForSpace command) {
     long targetOffset = command.facts().toOffset();
-    Predicate<ConsumerRecord> isVictim = consumer -> consumer.isEvictableBelow(targetOffset);
+    Predicate<ConsumerRecord> isEvicted = consumer -> consumer.isEvictableBelow(targetOffset);
     boolean isPlanCurrent = data.floorOffset == command.facts().fromOffset()
         && data.budget.totalBytes() == command.budgetBytes() && targetOffset <= entry.firstOffset();
-    if (isPlanCurrent && data.getSafeLimit() < targetOffset && data.computeSafeLimit(isVictim) >= targetOffset) {
+    if (isPlanCurrent && data.getSafeLimit() < targetOffset && data.computeSafeLimit(isEvicted) >= targetOffset) {
       ConsumerCommands consumers = new ConsumerCommands(data, entry, DecisionWriter.SYSTEM_ACTOR);
-      for (ConsumerRecord victim : data.consumers.values().stream().filter(isVictim).toList()) {
-        consumers.recordEviction(victim, command.reason());
+      for (ConsumerRecord evicted : data.consumers.values().stream().filter(isEvicted).toList()) {
+        consumers.recordEviction(evicted, command.reason());
       }
       moveFloor(targetOffset, DecisionWriter.SYSTEM_ACTOR, command.reason(), command.facts());
     }

@@ -44,10 +44,10 @@ class OutageTest {
     waitUntilAllReplicasAreCurrent("outage", 11);
     // The leader survives, since it is the node most likely to act without a majority.
     int leaderId = cluster.getClient().getAdmin().getLogStatus("outage").leaderId();
-    List<LocalNode> victims =
+    List<LocalNode> killedNodes =
         cluster.getLocalCluster().getNodes().stream().filter(node -> node.getNodeId() != leaderId).limit(3).toList();
-    for (LocalNode victim : victims) {
-      victim.kill();
+    for (LocalNode killedNode : killedNodes) {
+      killedNode.kill();
     }
 
     writer.outputWriter().append("during\n").flush();
@@ -64,7 +64,7 @@ class OutageTest {
     assertThat(cluster.runCommand("cluster status --json").expectObjects())
         .filteredOn(node -> node.get("running").asBoolean()).hasSize(2);
 
-    cluster.runCommand("cluster start-node --node", victims.getFirst().getNodeId()).expectSuccess();
+    cluster.runCommand("cluster start-node --node", killedNodes.getFirst().getNodeId()).expectSuccess();
 
     cluster.runCommand("after\n".getBytes(UTF_8), "append outage").expectSuccess();
     assertThat(cluster.runCommand("read outage --from 10 --values-only").expectSuccess())

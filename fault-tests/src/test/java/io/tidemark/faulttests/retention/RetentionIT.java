@@ -100,13 +100,13 @@ class RetentionIT {
   @Test
   void protectedConsumerStopsOnlyItsOwnLogUntilOperatorEvictsIt() throws Exception {
     admin.createLog("payments", SMALL_LOG);
-    admin.createLog("neighbour", SMALL_LOG);
+    admin.createLog("other", SMALL_LOG);
     admin.registerConsumer("payments", ConsumerRegistration.fromOffset("audit", 0).withOwner("compliance"));
     TidemarkException refusal = catchThrowableOfType(TidemarkException.class,
         () -> cluster.appendBytes("payments", 5 * MIB));
     assertThat(refusal.getCode()).isEqualTo(ErrorCode.DISK_FULL);
     assertThat(refusal).hasMessageContainingAll("'audit'", "compliance", "consumer evict payments audit");
-    cluster.appendBytes("neighbour", 5 * MIB);
+    cluster.appendBytes("other", 5 * MIB);
 
     cluster.findLeader("payments").kill();
     RetentionExplanation explanation = admin.explainRetention("payments");
@@ -263,7 +263,7 @@ class RetentionIT {
   }
 
   @Test
-  void sharingLogsUseAllSpaceWithoutOverfillingDiskOrEvictingNeighbour() throws Exception {
+  void sharingLogsUseAllSpaceWithoutOverfillingDiskOrEvictingFromOtherLog() throws Exception {
     long usableBytes = SpaceDivision.computeUsableBytes(DISK_BYTES);
     Map<String, String> shared = Map.of("snapshot-policy", "position");
     admin.createLog("growing", shared);

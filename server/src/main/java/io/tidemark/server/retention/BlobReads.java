@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** Serves the bytes of snapshots to clients, and of any blob to peers, at the pacer's rate. */
-record BlobReads(ReplicaAccess replica, BlobKeeper keeper, TransferPacer pacer) {
+record BlobReads(ReplicaAccess replica, BlobReconciler reconciler, TransferPacer pacer) {
   void readSnapshotChunk(LogRequest.ReadSnapshotChunk request, Responder responder) {
     String name = BlobNames.formatSnapshotName(request.snapshotId());
     SnapshotInfo snapshot = replica.getState().getSnapshots().findSnapshot(request.snapshotId()).orElse(null);
@@ -51,7 +51,7 @@ record BlobReads(ReplicaAccess replica, BlobKeeper keeper, TransferPacer pacer) 
       responder.respond(replica.createFailure(ErrorCode.OVERLOADED, "too many snapshot transfers; retry later"));
     } else {
       boolean isArchive = BlobNames.parseArchiveIndex(name).isPresent();
-      pacer.scheduleTransfer(isArchive ? 0 : maxBytes, () -> keeper.readBlob(name, position, maxBytes, content -> {
+      pacer.scheduleTransfer(isArchive ? 0 : maxBytes, () -> reconciler.readBlob(name, position, maxBytes, content -> {
         if (content.isPresent()) {
           responder.respond(Response.DONE, List.of(content.get().retain()));
         } else {

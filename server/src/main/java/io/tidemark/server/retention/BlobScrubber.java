@@ -11,15 +11,15 @@ final class BlobScrubber {
   private static final long PASS_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private final ReplicaAccess replica;
-  private final BlobKeeper keeper;
+  private final BlobReconciler reconciler;
   private final Deque<String> remainingNames = new ArrayDeque<>();
   private long position;
   private long nextStepNanos;
   private boolean reading;
 
-  BlobScrubber(ReplicaAccess replica, BlobKeeper keeper) {
+  BlobScrubber(ReplicaAccess replica, BlobReconciler reconciler) {
     this.replica = replica;
-    this.keeper = keeper;
+    this.reconciler = reconciler;
     nextStepNanos = replica.getNanoTime();
   }
 
@@ -44,7 +44,7 @@ final class BlobScrubber {
       return;
     }
     reading = true;
-    keeper.readBlob(remainingNames.getFirst(), position, STEP_BYTES, content -> {
+    reconciler.readBlob(remainingNames.getFirst(), position, STEP_BYTES, content -> {
       reading = false;
       int byteCount = content.map(ByteBuf::readableBytes).orElse(0);
       position += byteCount;

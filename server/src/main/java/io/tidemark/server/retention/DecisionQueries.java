@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Finds decision records in the state and in the archives. */
-record DecisionQueries(ReplicaAccess replica, BlobKeeper keeper) {
+record DecisionQueries(ReplicaAccess replica, BlobReconciler reconciler) {
   /** Above the size of an archive whose every text has the maximum length. */
   private static final int MAX_ARCHIVE_BYTES = 8 << 20;
 
@@ -68,16 +68,17 @@ record DecisionQueries(ReplicaAccess replica, BlobKeeper keeper) {
   /** Passes a verified archive to {@code onRead}, or answers that the client should ask another replica. */
   private void readArchive(long archiveIndex, Responder responder, Consumer<List<Decision>> onRead) {
     String name = BlobNames.formatArchiveName(archiveIndex);
-    keeper.readBlob(name, 0, MAX_ARCHIVE_BYTES, content -> content.flatMap(bytes -> decodeArchive(archiveIndex, bytes))
-        .ifPresentOrElse(onRead, () -> responder.respond(
-            replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE, name + " is being written or repaired"))));
+    reconciler.readBlob(name, 0, MAX_ARCHIVE_BYTES,
+        content -> content.flatMap(bytes -> decodeArchive(archiveIndex, bytes))
+            .ifPresentOrElse(onRead, () -> responder.respond(
+                replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE, name + " is being written or repaired"))));
   }
 
   private Optional<List<Decision>> decodeArchive(long archiveIndex, ByteBuf bytes) {
     try {
       return Optional.of(DecisionLog.decodeArchive(archiveIndex, ByteBufUtil.getBytes(bytes)));
     } catch (MalformedDataException e) {
-      keeper.reportDamage(BlobNames.formatArchiveName(archiveIndex));
+      reconciler.reportDamage(BlobNames.formatArchiveName(archiveIndex));
       return Optional.empty();
     }
   }

@@ -22,7 +22,7 @@ public final class RetentionService implements ReplicaService {
   private final PlannerDriver planner;
   private final SnapshotReceiver receiver;
   private final UploadCoordinator uploads;
-  private final BlobKeeper keeper;
+  private final BlobReconciler reconciler;
   private final BlobScrubber scrubber;
   private final BlobReads blobReads;
   private final DecisionQueries decisions;
@@ -34,11 +34,11 @@ public final class RetentionService implements ReplicaService {
     planner = new PlannerDriver(replica);
     receiver = new SnapshotReceiver(replica);
     uploads = new UploadCoordinator(replica, receiver, pacer);
-    keeper = new BlobKeeper(replica, receiver);
-    scrubber = new BlobScrubber(replica, keeper);
-    blobReads = new BlobReads(replica, keeper, pacer);
-    decisions = new DecisionQueries(replica, keeper);
-    keeper.writeDueArchive();
+    reconciler = new BlobReconciler(replica, receiver);
+    scrubber = new BlobScrubber(replica, reconciler);
+    blobReads = new BlobReads(replica, reconciler, pacer);
+    decisions = new DecisionQueries(replica, reconciler);
+    reconciler.writeDueArchive();
     spareCheckNanos = replica.getNanoTime();
   }
 
@@ -75,14 +75,15 @@ public final class RetentionService implements ReplicaService {
     planner.runPlanner();
     uploads.checkUploads();
     receiver.removeAbandonedCopies();
-    keeper.writeDueArchive();
-    keeper.maintainBlobs();
+    reconciler.writeDueArchive();
+    reconciler.maintainBlobs();
     checkSpares();
   }
 
   @Override
   public boolean hasPendingWork() {
-    return planner.hasPendingWork() || uploads.hasPendingWork() || receiver.hasPendingWork() || keeper.hasPendingWork();
+    return planner.hasPendingWork() || uploads.hasPendingWork() || receiver.hasPendingWork()
+        || reconciler.hasPendingWork();
   }
 
   @Override
@@ -96,14 +97,14 @@ public final class RetentionService implements ReplicaService {
   @Override
   public void onEntryApplied(EntryHeader header) {
     if (header.startsSegment() || header.type() != EntryType.DATA) {
-      keeper.writeDueArchive();
+      reconciler.writeDueArchive();
       planner.schedulePlan();
     }
   }
 
   @Override
   public boolean isComplete() {
-    return keeper.holdsRequiredBlobs();
+    return reconciler.holdsRequiredBlobs();
   }
 
   @Override

@@ -92,12 +92,12 @@ class AccessControlTest {
 
   @Test
   void hidesLogsFromUserWithoutGrants() throws IOException {
-    TidemarkAdmin stranger = cluster.connectUser("stranger").getAdmin();
-    assertThat(stranger.listLogs()).isEmpty();
-    assertFailure(ErrorCode.ACCESS_DENIED, () -> stranger.getLogStatus(LOG));
-    assertFailure(ErrorCode.ACCESS_DENIED, () -> stranger.getLogStatus("does-not-exist"));
-    addGrant("stranger", Right.APPEND, "ord*");
-    assertThat(stranger.listLogs()).extracting(Response.LogLocation::name).containsExactly(LOG);
+    TidemarkAdmin unprivileged = cluster.connectUser("unprivileged").getAdmin();
+    assertThat(unprivileged.listLogs()).isEmpty();
+    assertFailure(ErrorCode.ACCESS_DENIED, () -> unprivileged.getLogStatus(LOG));
+    assertFailure(ErrorCode.ACCESS_DENIED, () -> unprivileged.getLogStatus("does-not-exist"));
+    addGrant("unprivileged", Right.APPEND, "ord*");
+    assertThat(unprivileged.listLogs()).extracting(Response.LogLocation::name).containsExactly(LOG);
   }
 
   @Test

@@ -21,15 +21,16 @@ class ReadBarrierTest extends Scenario {
     MessageRule commitNotices = filter.holdMessagesFrom(nodeA, ConsensusMessage.Heartbeat.class);
     producer.appendRecord();
     assertThat(getStatus(nodeA).visibleOffset()).isOne();
-    List<SimulatedNode> survivors = List.of(nodeB, nodeC, nodeD, nodeE);
-    runUntil("the record on every disk", () -> survivors.stream().allMatch(n -> getStatus(n).durableOffset() == 1));
+    List<SimulatedNode> remainingNodes = List.of(nodeB, nodeC, nodeD, nodeE);
+    runUntil("the record on every disk",
+        () -> remainingNodes.stream().allMatch(n -> getStatus(n).durableOffset() == 1));
     nodeA.kill();
     commitNotices.remove();
     MessageRule replication = filter.holdMessages(ConsensusMessage.AppendEntries.class, _ -> true);
     electLeader(nodeB);
     assertThat(getStatus(nodeB).commitOffset()).isZero();
 
-    List<CompletableFuture<Response>> queries = survivors.stream().map(this::queryOffsets).toList();
+    List<CompletableFuture<Response>> queries = remainingNodes.stream().map(this::queryOffsets).toList();
     cluster.runFor(ofMillis(200));
 
     assertThat(queries).noneMatch(CompletableFuture::isDone);

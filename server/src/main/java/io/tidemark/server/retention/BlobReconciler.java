@@ -18,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Makes a replica's blobs match its applied state: writes archives, fetches what is missing, deletes what is not. */
-final class BlobKeeper {
-  private static final Logger LOGGER = LoggerFactory.getLogger(BlobKeeper.class);
+final class BlobReconciler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlobReconciler.class);
   private static final long RECONCILE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -37,7 +37,7 @@ final class BlobKeeper {
   private long nextFetchNanos;
   private boolean fetching;
 
-  BlobKeeper(ReplicaAccess replica, SnapshotReceiver receiver) {
+  BlobReconciler(ReplicaAccess replica, SnapshotReceiver receiver) {
     this.replica = replica;
     this.receiver = receiver;
     nextReconcileNanos = replica.getNanoTime();
