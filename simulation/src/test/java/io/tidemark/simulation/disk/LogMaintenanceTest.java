@@ -103,6 +103,22 @@ class LogMaintenanceTest {
     assertThat(countFiles(".spare")).isEqualTo(2);
   }
 
+  @Test
+  void logThatUsedUpItsSparesReturnsToTheInitialLimitAfterItsNextCut() {
+    cutRepeatedly(20);
+    LogTail start = appendSegments(10);
+    deleteUnusedSpares();
+    fixture.store.deleteSegmentsBefore(start);
+    fixture.runAllTasks();
+    deleteUnusedSpares();
+    deleteUnusedSpares();
+    assertThat(countFiles(".spare")).isOne();
+
+    fixture.store.deleteSegmentsBefore(appendSegments(10));
+    fixture.runAllTasks();
+    assertThat(countFiles(".spare")).isEqualTo(2);
+  }
+
   private void cutRepeatedly(int segmentsPerCut) {
     for (int round = 0; round < 5; round++) {
       fixture.store.deleteSegmentsBefore(appendSegments(segmentsPerCut));
