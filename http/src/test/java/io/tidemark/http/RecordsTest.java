@@ -75,6 +75,29 @@ class RecordsTest {
   }
 
   @Test
+  void refusesARequestThatOvertookAnEarlierOneOfItsSession() {
+    api.send("POST", records + "?session=s&first_number=1", "{'value':'b'}").assertFailure(409, "NUMBER_GAP");
+    api.send("POST", records + "?session=s&first_number=0", "{'value':'a'}").assertSuccess();
+    api.send("POST", records + "?session=s&first_number=2", "{'value':'c'}").assertFailure(409, "NUMBER_GAP");
+    api.send("POST", records + "?session=s&first_number=1", "{'value':'b'}").assertSuccess();
+    api.send("POST", records + "?session=s&first_number=9&allow_gaps", "{'value':'j'}").assertSuccess();
+
+    assertThat(readValues("")).containsExactly("a", "b", "j");
+  }
+
+  @Test
+  void continuesAfterANumberThatAnotherHolderOfTheSessionStored() {
+    api.send("POST", records + "?session=s&first_number=0", "{'value':'a'}").assertSuccess();
+    try (TidemarkClient client = NODE.getNode().connectNativeClient()) {
+      client.openSession(logName, "s").append(1, null, new byte[]{'b'}).join();
+    }
+
+    api.send("POST", records + "?session=s&first_number=2", "{'value':'c'}").assertSuccess();
+
+    assertThat(readValues("")).containsExactly("a", "b", "c");
+  }
+
+  @Test
   void recognizesARecordThatAnotherHolderOfTheSessionStored() {
     api.send("POST", records + "?session=s&first_number=0", "{'value':'a'}").assertSuccess();
     try (TidemarkClient client = NODE.getNode().connectNativeClient()) {

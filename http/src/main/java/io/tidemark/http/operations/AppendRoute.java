@@ -30,7 +30,8 @@ public final class AppendRoute {
 
   public Route getRoute() {
     return Route.of("POST /api/v1/logs/{log}/records", this::appendRecords)
-        .withQuery("session", "first_number", "base64").withStream(MediaTypes.JSON, MediaTypes.JSON_LINES);
+        .withQuery("session", "first_number", "allow_gaps", "base64")
+        .withStream(MediaTypes.JSON, MediaTypes.JSON_LINES);
   }
 
   private void appendRecords(Call call) {
@@ -50,7 +51,8 @@ public final class AppendRoute {
     try (MemoryBudget.Reservation reservation = memory.openReservation(); var lease = sessions.acquireLease(key)) {
       List<NewRecord> records = RecordParser.parseRecords(call.getExchange().getRequestBody(), reservation,
           arguments.isSet("base64"));
-      AppendAttempt attempt = lease.getValue().appendRecords(records, firstNumber.orElse(AppendSession.NO_NUMBER));
+      AppendAttempt attempt = lease.getValue().appendRecords(records, firstNumber.orElse(AppendSession.NO_NUMBER),
+          arguments.isSet("allow_gaps"));
       if (!attempt.awaitAnswers()) {
         throw attempt.createFailure();
       }

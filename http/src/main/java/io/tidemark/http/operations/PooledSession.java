@@ -34,10 +34,11 @@ final class PooledSession {
    * Returns once every record is answered.
    *
    * @param firstNumber the number of the first record, or {@link AppendSession#NO_NUMBER}
+   * @param allowGaps whether {@code firstNumber} may be above the session's next number
    */
-  AppendAttempt appendRecords(List<NewRecord> records, long firstNumber) {
-    AppendAttempt attempt = runAttempt(records, firstNumber);
-    return attempt.isRepeatable() ? runAttempt(records, firstNumber) : attempt;
+  AppendAttempt appendRecords(List<NewRecord> records, long firstNumber, boolean allowGaps) {
+    AppendAttempt attempt = runAttempt(records, firstNumber, allowGaps);
+    return attempt.isRepeatable() ? runAttempt(records, firstNumber, allowGaps) : attempt;
   }
 
   /** Closes the session in the background, once its records are answered. */
@@ -55,13 +56,13 @@ final class PooledSession {
     }
   }
 
-  private AppendAttempt runAttempt(List<NewRecord> records, long firstNumber) {
+  private AppendAttempt runAttempt(List<NewRecord> records, long firstNumber, boolean allowGaps) {
     if (firstNumber == AppendSession.NO_NUMBER) {
-      return awaitAttempt(submitRecords(records, firstNumber));
+      return awaitAttempt(submitRecords(records, firstNumber, allowGaps));
     }
     // The next request of a named session needs the last committed number, so it waits for this one.
     synchronized (this) {
-      return awaitAttempt(submitRecords(records, firstNumber));
+      return awaitAttempt(submitRecords(records, firstNumber, allowGaps));
     }
   }
 
@@ -76,9 +77,11 @@ final class PooledSession {
     return attempt;
   }
 
-  private synchronized AppendAttempt submitRecords(List<NewRecord> records, long firstNumber) {
+  private synchronized AppendAttempt submitRecords(List<NewRecord> records, long firstNumber, boolean allowGaps) {
     // Only the log can say that a record is a duplicate: it may have been deleted and created again since.
+    // Likewise for a gap, which a request to another node may have filled.
     if (session != null && !records.isEmpty() && findOversizedRecord(session, records) < 0
+        && (allowGaps || !skipsNumbers(session, firstNumber))
         && (firstNumber == AppendSession.NO_NUMBER || firstNumber > session.getLastNumber())) {
       return new AppendAttempt(session, true, records, firstNumber);
     }
@@ -94,7 +97,18 @@ final class PooledSession {
           + "max-record-bytes=" + opened.getMaxRecordBytes() + ", so no record was stored; split it, or raise the "
           + "log's setting");
     }
+    if (!allowGaps && !records.isEmpty() && skipsNumbers(opened, firstNumber)) {
+      // The skipped numbers would count as duplicates, so a request that this one has overtaken would be lost.
+      throw new OperationFailure("NUMBER_GAP",
+          "first_number=" + firstNumber + " is above " + (opened.getLastNumber() + 1)
+              + ", the next number of session '" + key.sessionName() + "', so no record was stored; send the earlier "
+              + "numbers first, or add allow_gaps if they do not exist");
+    }
     return new AppendAttempt(opened, false, records, firstNumber);
+  }
+
+  private static boolean skipsNumbers(AppendSession target, long firstNumber) {
+    return firstNumber - 1 > target.getLastNumber();
   }
 
   private static int findOversizedRecord(AppendSession target, List<NewRecord> records) {
