@@ -45,10 +45,10 @@ public final class ClusterCommands {
     final void printStatus(List<NodeStatus> nodes) {
       getOutput().printList(nodes,
           node -> JsonObject.fromRecord(node).put("running", node.isRunning()),
-          new Table("NODE", "RACK", "STATE", "PID", "ADDRESS", "KAFKA", "DATA DIRECTORY"),
+          new Table("NODE", "RACK", "STATE", "PID", "ADDRESS", "KAFKA", "HTTP", "DATA DIRECTORY"),
           (table, node) -> table.addRow(node.nodeId(), node.rack(), node.isRunning() ? "running" : "stopped",
               node.isRunning() ? node.pid().getAsLong() : null, node.address(), node.kafkaAddress().orElse(null),
-              node.dataDirectory()));
+              node.httpAddress().orElse(null), node.dataDirectory()));
     }
   }
 
