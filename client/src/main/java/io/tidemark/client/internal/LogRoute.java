@@ -138,8 +138,11 @@ final class LogRoute {
     lastProblem = failure.message();
     boolean isLeaderLost = failure.code() != ErrorCode.OVERLOADED && failure.code() != ErrorCode.SEQUENCE_GAP;
     if (isLeaderLost && node.equals(leader)) {
-      probeAlarm.reschedule(0);
+      // Asking only the named successor saves every client its connections to the other replicas.
+      Optional<NodeInfo> successor = findReplica(failure.leaderId());
+      probeAlarm.reschedule(successor.isPresent() ? PROBE_INTERVAL_NANOS : 0);
       changeLeader(null);
+      successor.ifPresent(this::probeReplica);
     }
   }
 
@@ -198,6 +201,10 @@ final class LogRoute {
           probedNodeIds.remove(node.nodeId());
           if (response instanceof Response.ReplicaReport report) {
             handleReport(report.status());
+            if (leader == null && request.maxWaitMillis() == 0 && !watchers.isEmpty()) {
+              // An election can end long before the backoff does.
+              probeReplica(node);
+            }
           } else if (response instanceof Failure failure && failure.code() == ErrorCode.UNKNOWN_LOG) {
             List.copyOf(watchers).forEach(watcher -> watcher.onLogDeleted(failure));
           } else if (lastProblem.isEmpty()) {

@@ -90,6 +90,11 @@ public final class Leader {
     return transferTargetId == 0 && log.getUnflushedBytes() < config.maxUnflushedBytes();
   }
 
+  /** Returns the follower to which leadership is being handed, or 0. */
+  public int getTransferTargetId() {
+    return transferTargetId;
+  }
+
   public LogTail getTail() {
     return log.getTail();
   }

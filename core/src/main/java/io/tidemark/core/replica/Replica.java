@@ -36,6 +36,9 @@ public final class Replica {
 
   private @Nullable Sequencer sequencer;
   private long announcedSegmentBytes;
+  /** The target of the transfer that ended this replica's last leadership, or 0, and the term in which that ended. */
+  private int successorId;
+  private long successorTerm;
 
   /** Starts a replica. {@code founding} is true only in the run for which the log was created. */
   public Replica(ConsensusConfig config, LogDescriptor descriptor, ReplicaHost host, LogStorage storage,
@@ -94,8 +97,10 @@ public final class Replica {
 
   public Failure createNotLeaderFailure() {
     int leaderId = raft.getLeaderId();
+    int expectedLeaderId = leaderId == 0 && raft.getTerm() == successorTerm ? successorId : leaderId;
     return new Failure(ErrorCode.NOT_LEADER, "node " + config.nodeId() + " does not lead log " + descriptor.name()
-        + (leaderId == 0 ? ": " + describeWait() : "; node " + leaderId + " does"), leaderId, Optional.empty());
+        + (leaderId == 0 ? ": " + describeWait() : "; node " + leaderId + " does"), expectedLeaderId,
+        Optional.empty());
   }
 
   public Failure createUnavailableFailure() {
@@ -163,6 +168,8 @@ public final class Replica {
     Sequencer previous = sequencer;
     if (previous != null && !previous.getLeader().equals(leader)) {
       sequencer = null;
+      successorId = previous.getLeader().getTransferTargetId();
+      successorTerm = raft.getTerm();
       previous.failAll(createNotLeaderFailure());
     }
     if (sequencer == null && leader != null) {

@@ -8,7 +8,8 @@ import java.util.Optional;
 /**
  * The answer to a request that failed, or the end of a subscription.
  *
- * @param leaderId with {@link ErrorCode#NOT_LEADER}, the node that the sender believes to lead; otherwise 0
+ * @param leaderId with {@link ErrorCode#NOT_LEADER}, the node that the sender believes to lead or to which it has just
+ *        handed over; otherwise 0
  * @param missingRange present with {@link ErrorCode#BELOW_FLOOR} and {@link ErrorCode#CONSUMER_EVICTED}
  */
 @WireTag(100)

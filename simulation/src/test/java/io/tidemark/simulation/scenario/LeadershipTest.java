@@ -8,7 +8,9 @@ import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.network.MessageRule;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,6 +91,23 @@ class LeadershipTest extends Scenario {
 
     assertThat(producer.awaitAcknowledgements()).isLessThan(ofMillis(100));
     assertThat(readRecords(nodeA, 0)).hasSize(100);
+  }
+
+  @Test
+  void clientAsksOnlySuccessorAfterTransfer() {
+    producer.appendFor(ofMillis(300));
+    Set<Integer> probedNodeIds = new HashSet<>();
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.message() instanceof LogRequest.DescribeReplica) {
+        probedNodeIds.add(frame.receiverId());
+      }
+    });
+
+    sendRequest(nodeA, new LogRequest.TransferLeadership(logId, nodeC.getNodeId()));
+    producer.appendFor(ofMillis(200));
+
+    assertThat(producer.awaitAcknowledgements()).isLessThan(NORMAL_LATENCY);
+    assertThat(probedNodeIds).containsExactly(nodeC.getNodeId());
   }
 
   @Test
