@@ -29,10 +29,14 @@ public final class RackRelay {
   private static final long CONGESTED_LINK_BYTES = 256 << 10;
   /** One or two congested links are slow followers. This many are the leader's own network. */
   private static final int CONGESTED_LINK_COUNT = 3;
+  /** A shorter congestion is a burst, such as the appends that waited for an election. See journal/30. */
+  private static final long MIN_CONGESTION_NANOS = Duration.ofMillis(500).toNanos();
+  /** The queues of a saturated network are empty at times, so only a longer interval ends a congestion. */
+  private static final long MAX_CONGESTION_GAP_NANOS = Duration.ofMillis(100).toNanos();
 
   /** When entries are relayed. */
   public enum Mode {
-    /** From the moment that the leader's links are congested, until its replica restarts. */
+    /** From the moment that the leader's links have stayed congested, until its replica restarts. */
     AUTO, ALWAYS, OFF
   }
 
@@ -45,6 +49,9 @@ public final class RackRelay {
   private final Map<Integer, Long> lastRejectionNanos = new HashMap<>();
   private final Set<Integer> congestedNodeIds = new HashSet<>();
   private Mode mode;
+  private boolean congested;
+  private long congestionStartNanos;
+  private long lastCongestedNanos;
 
   /** A follower that has been silent for {@code replyTimeoutNanos} relays nothing. */
   public RackRelay(Shard shard, Mode mode, long replyTimeoutNanos) {
@@ -76,14 +83,31 @@ public final class RackRelay {
   }
 
   private void checkCongestion(int nodeId, long logId) {
-    PeerLink link = shard.findLink(nodeId);
-    if (link == null || link.getQueuedBytes() < CONGESTED_LINK_BYTES) {
-      congestedNodeIds.remove(nodeId);
-    } else if (congestedNodeIds.add(nodeId) && congestedNodeIds.size() == CONGESTED_LINK_COUNT) {
+    if (isLinkCongested(nodeId)) {
+      congestedNodeIds.add(nodeId);
+    } else if (congestedNodeIds.isEmpty() && !congested) {
+      return;
+    }
+    congestedNodeIds.removeIf(id -> !isLinkCongested(id));
+    long now = shard.eventLoop().getNanoTime();
+    if (congestedNodeIds.size() < CONGESTED_LINK_COUNT) {
+      congested &= now - lastCongestedNanos < MAX_CONGESTION_GAP_NANOS;
+      return;
+    }
+    lastCongestedNanos = now;
+    if (!congested) {
+      congested = true;
+      congestionStartNanos = now;
+    } else if (now - congestionStartNanos >= MIN_CONGESTION_NANOS) {
       mode = Mode.ALWAYS;
       LOGGER.info("log with id {}: the links to nodes {} are congested, so entries are now relayed within racks", logId,
           congestedNodeIds);
     }
+  }
+
+  private boolean isLinkCongested(int nodeId) {
+    PeerLink link = shard.findLink(nodeId);
+    return link != null && link.getQueuedBytes() >= CONGESTED_LINK_BYTES;
   }
 
   private void addDelivery(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload) {

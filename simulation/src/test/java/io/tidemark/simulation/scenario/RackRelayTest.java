@@ -91,11 +91,29 @@ class RackRelayTest {
     }
 
     @Test
+    void sendsDirectlyAfterShortBursts() {
+      for (int burst = 0; burst < 3; burst++) {
+        cluster.getNetwork().setConditions(new NetworkConditions(ofMillis(1).toNanos(), 1 << 16, 0, 0, 0, 0));
+        IntStream.range(0, 4).forEach(_ -> producer.startAppend(600_000));
+        producer.awaitOutcomes();
+        cluster.getNetwork().setConditions(NetworkConditions.RELIABLE);
+        cluster.runFor(ofSeconds(1));
+      }
+      producer.appendFor(ofSeconds(6));
+      producer.awaitOutcomes();
+
+      assertThat(traceAppend()).containsExactlyInAnyOrder("3>1", "3>4", "3>2", "3>5");
+    }
+
+    @Test
     void relaysOnlyAfterLinksWereCongested() {
       assertThat(traceAppend()).containsExactlyInAnyOrder("3>1", "3>4", "3>2", "3>5");
 
       cluster.getNetwork().setConditions(new NetworkConditions(ofMillis(20).toNanos(), 1 << 16, 0, 0, 0, 0));
-      IntStream.range(0, 16).forEach(_ -> producer.startAppend(600_000));
+      for (int step = 0; step < 80; step++) {
+        producer.startAppend(400_000);
+        cluster.runFor(ofMillis(10));
+      }
       producer.awaitOutcomes();
       cluster.getNetwork().setConditions(NetworkConditions.RELIABLE);
       producer.appendFor(ofSeconds(6));
