@@ -1,4 +1,10 @@
 <configuration>
+  <!-- The temporary nodes of the warm-up would be mistaken for members of the cluster. -->
+  <turboFilter class="ch.qos.logback.classic.turbo.MDCFilter">
+    <MDCKey>warm-up</MDCKey>
+    <Value>true</Value>
+    <OnMatch>DENY</OnMatch>
+  </turboFilter>
   <appender name="standard-error" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>

@@ -65,7 +65,10 @@ public final class ClusterAdmin {
     return new NodeChecks(client).checkStop(nodeIds);
   }
 
-  /** Returns the logs whose replicas on a node do not count toward quorums yet, or lag; none means that it is ready. */
+  /**
+   * Returns the logs whose replicas on a node do not count toward quorums yet, or lag, and all of them while its JVM
+   * warms up; none means that it is ready.
+   */
   public List<LogProblem> checkReadiness(int nodeId) {
     return new NodeChecks(client).checkReadiness(nodeId);
   }

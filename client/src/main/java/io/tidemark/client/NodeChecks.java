@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.client.internal.LogStatusQuery;
+import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.ReplicaStatus;
@@ -77,12 +78,24 @@ final class NodeChecks {
   }
 
   List<LogProblem> checkReadiness(int nodeId) {
-    return findProblems(client.listLogs(nodeId), (sample, offset) -> {
+    List<Response.LogLocation> logs = client.listLogs(nodeId);
+    List<LogProblem> problems = findProblems(logs, (sample, offset) -> {
       // A node does not have to finish copying a log that is only moving to it.
       boolean isMember = sample.findNewestMembership().map(membership -> membership.getRole(nodeId))
           .map(role -> role == Membership.Role.VOTER || role == Membership.Role.READ_REPLICA).orElse(true);
       return isMember ? sample.describeReplica(nodeId, offset) : "";
     });
+    // Catching up is what starts a warm-up, so it is checked second.
+    return problems.isEmpty() && isWarmingUp(nodeId, logs)
+        ? logs.stream().map(log -> new LogProblem(log.name(), "node " + nodeId + " is warming up")).toList()
+        : problems;
+  }
+
+  private boolean isWarmingUp(int nodeId, List<Response.LogLocation> logs) {
+    return logs.stream().flatMap(log -> log.replicas().stream()).filter(node -> node.nodeId() == nodeId).findAny()
+        .map(node -> client.await(client.async.callNode(node, new NodeRequest.DescribeNode(), client.timeout)))
+        .filter(response -> response instanceof Response.NodeDescription description && description.warmingUp())
+        .isPresent();
   }
 
   /** During a move, the target's voters need a majority too, since the log may switch to them at any moment. */

@@ -16,10 +16,11 @@ import java.util.random.RandomGenerator;
  * @param onFatalError stops the process; called after a failed flush or a violated invariant
  */
 public record NodeEnvironment(Network network, StorageContext storage, LongFunction<WitnessStore> witnessStores,
-    RandomGenerator random, Consumer<Throwable> onFatalError, Consumer<ReplicaEvent> onReplicaEvent) {
-  /** Creates an environment in which replica events are only logged. */
+    RandomGenerator random, Consumer<Throwable> onFatalError, Consumer<ReplicaEvent> onReplicaEvent,
+    WarmUpControl warmUp) {
+  /** Creates an environment in which replica events are only logged, without a warm-up. */
   public NodeEnvironment(Network network, StorageContext storage, LongFunction<WitnessStore> witnessStores,
       RandomGenerator random, Consumer<Throwable> onFatalError) {
-    this(network, storage, witnessStores, random, onFatalError, _ -> {});
+    this(network, storage, witnessStores, random, onFatalError, _ -> {}, WarmUpControl.NONE);
   }
 }

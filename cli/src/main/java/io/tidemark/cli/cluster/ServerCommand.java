@@ -6,6 +6,7 @@ import io.tidemark.kafka.KafkaListener;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.process.NodeProcess;
 import io.tidemark.server.security.NodeTls;
+import io.tidemark.server.warmup.WarmUpTrigger;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,7 +29,7 @@ public final class ServerCommand extends ConfiguredCommand {
       getOutput().printJson(JsonObject.fromRecord(config));
       return;
     }
-    try (NodeProcess process = NodeProcess.start(config);
+    try (NodeProcess process = NodeProcess.start(config, new WarmUpTrigger());
         HttpListener _ = HttpListener.start(config, process.getNode()).orElse(null)) {
       KafkaListener.start(config, process.getNode());
       if (getOutput().isJson()) {

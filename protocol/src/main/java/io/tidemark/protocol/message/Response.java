@@ -154,10 +154,11 @@ public sealed interface Response extends Message
    * One node, and where it knows the metadata log to be.
    *
    * @param metadataMembership absent, and {@code metadataLog} has no replicas, until a joining node has reached a seed
+   * @param warmingUp whether the JVM is compiling the code of a leader, which slows the node
    */
   @WireTag(180)
   record NodeDescription(String clusterId, NodeInfo node, long processNonce, long capacityBytes,
-      LogLocation metadataLog, Optional<Membership> metadataMembership) implements Response {}
+      LogLocation metadataLog, Optional<Membership> metadataMembership, boolean warmingUp) implements Response {}
 
   /** {@code controllerId} is 0 if no controller answered; the list may then be old, and lacks leaders and sizes. */
   @WireTag(181)

@@ -16,6 +16,7 @@ import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.protocol.record.RecordCursor;
 import io.tidemark.server.NodeEnvironment;
+import io.tidemark.server.WarmUpControl;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.controller.ControllerHost;
 import io.tidemark.server.replica.ReplicaManager;
@@ -50,6 +51,7 @@ public final class MetadataService {
   private final EventLoop eventLoop;
   private final long processNonce;
   private final long capacityBytes;
+  private final WarmUpControl warmUp;
   private final MetadataLocator locator;
   private final MetadataLog metadataLog;
   private final AccessStore accessStore;
@@ -70,6 +72,7 @@ public final class MetadataService {
     nodeDirectory = replicas.getNodeDirectory();
     Shard shard = replicas.getShard(LogDescriptor.METADATA_LOG_ID);
     eventLoop = shard.eventLoop();
+    warmUp = environment.warmUp();
     processNonce = environment.random().nextLong() | 1;
     capacityBytes = config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes();
     locator = new MetadataLocator(replicas);
@@ -167,7 +170,7 @@ public final class MetadataService {
           config.clusterId(), config.nodeId(), nodeDirectory.listNodes(), processNonce, capacityBytes));
       case NodeRequest.DescribeNode _ -> CompletableFuture.completedFuture(new Response.NodeDescription(
           config.clusterId(), config.getOwnNode(), processNonce, capacityBytes, locator.getAdvertisedLocation(),
-          locator.getMembership()));
+          locator.getMembership(), warmUp.isRunning()));
       case NodeRequest.ResolveLog resolve -> logLookup.resolveLog(Names.requireValidName("log name", resolve.name()));
       case NodeRequest.ListLogs list -> logLookup.listLogs(list);
       case NodeRequest.CreateLog create -> administration.createLog(create).thenApply(logLookup::locateLog);

@@ -3,6 +3,7 @@ package io.tidemark.server.process;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tidemark.server.Node;
 import io.tidemark.server.NodeEnvironment;
+import io.tidemark.server.WarmUpControl;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.security.NodeTls;
 import io.tidemark.storage.MappedWitnessStore;
@@ -51,6 +52,11 @@ public final class NodeProcess implements AutoCloseable {
 
   /** Opens the data directory, and returns once the node listens. */
   public static NodeProcess start(NodeConfig config) throws IOException {
+    return start(config, WarmUpControl.NONE);
+  }
+
+  /** Like {@link #start(NodeConfig)}, for a node that has its JVM to itself and so decides on its warm-up. */
+  public static NodeProcess start(NodeConfig config, WarmUpControl warmUp) throws IOException {
     String threadNamePrefix = "node-" + config.nodeId();
     Consumer<Throwable> onFatalError = failure -> haltProcess(config, failure);
     Credentials credentials = NodeTls.loadCredentials(config);
@@ -60,7 +66,7 @@ public final class NodeProcess implements AutoCloseable {
       var environment = new NodeEnvironment(network,
           pools.createContext(config, network.getAllocator(), createRandom()),
           logId -> MappedWitnessStore.open(getWitnessDirectory(config), config.clusterId(), config.nodeId(), logId),
-          createRandom(), onFatalError);
+          createRandom(), onFatalError, _ -> {}, warmUp);
       var process = new NodeProcess(config.nodeId(), Node.start(config, environment), network, pools);
       pools.startPacedDeletion();
       Runtime.getRuntime().addShutdownHook(process.shutdownHook);

@@ -141,6 +141,9 @@ public final class LogReplica {
 
   /** Takes over one reference to {@code frames}, which holds {@code entries}. */
   public void submitPeerMessage(int senderId, PeerMessage.Consensus envelope, List<Entry> entries, ByteBuf frames) {
+    for (Entry entry : entries) {
+      environment.warmUp().countRecords(entry.header().recordCount());
+    }
     submit(current -> {
       try {
         current.handlePeerMessage(senderId, envelope, entries);

@@ -60,6 +60,7 @@ public final class Permissions {
       case NodeRequest.ChangeReplicas _ -> Permission.CLUSTER_ADMIN;
       case NodeRequest.SetNodeState _ -> Permission.CLUSTER_ADMIN;
       case NodeRequest.ListMoves _ -> Permission.CLUSTER_ADMIN;
+      case NodeRequest.DescribeNode _ -> Permission.CLUSTER_ADMIN;
       case NodeRequest.ListNodes _ -> Permission.AUTHENTICATED;
       case NodeRequest.Ping _ -> Permission.AUTHENTICATED;
       case NodeRequest.DescribeCluster _ -> Permission.AUTHENTICATED;

@@ -6,6 +6,7 @@ import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.Node;
 import io.tidemark.server.NodeEnvironment;
+import io.tidemark.server.WarmUpControl;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metrics.ReplicaSample;
 import io.tidemark.server.replica.LogReplica;
@@ -185,7 +186,8 @@ public final class SimulatedNode implements NodeDisk {
     sockets = world.network().attachProcess(getNodeId(), started, eventLoops);
     NodeEnvironment environment = new NodeEnvironment(sockets, createStorage(started),
         logId -> witnessStores.computeIfAbsent(logId, _ -> new MemoryWitnessStore()), random.createChild(),
-        error -> fatalError = Objects.requireNonNullElse(fatalError, error), world.coverage()::recordEvent);
+        error -> fatalError = Objects.requireNonNullElse(fatalError, error), world.coverage()::recordEvent,
+        WarmUpControl.NONE);
     runTask(() -> {
       try {
         node = Node.start(config, environment);
