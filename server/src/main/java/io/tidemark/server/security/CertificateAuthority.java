@@ -8,9 +8,11 @@ import io.tidemark.transport.tls.PemFile;
 import io.tidemark.transport.tls.TlsFiles;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -184,7 +186,11 @@ public final class CertificateAuthority {
     Path temporary = Files.createTempFile(file.toAbsolutePath().getParent(), ".tidemark", ".tmp",
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
     Files.writeString(temporary, "-----BEGIN " + label + "-----\n"
-        + Base64.getMimeEncoder(64, new byte[]{'\n'}).encodeToString(encoding) + "\n-----END " + label + "-----\n");
+        + Base64.getMimeEncoder(64, new byte[]{'\n'}).encodeToString(encoding) + "\n-----END " + label + "-----\n",
+        StandardOpenOption.SYNC);
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    try (FileChannel parent = FileChannel.open(temporary.resolveSibling(""))) {
+      parent.force(true);
+    }
   }
 }
