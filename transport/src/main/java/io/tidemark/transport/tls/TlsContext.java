@@ -178,7 +178,8 @@ public final class TlsContext {
       throws IOException {
     SslContext context = builder.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
         .keyStoreType(KEY_STORE_TYPE).protocols(PROTOCOLS).trustManager(trustManager).build();
-    // Connections are long-lived, and a resumed session would skip the verification of the certificates.
+    // Connections are long-lived, and a resumed session skips the verification of the chain. A server still accepts its
+    // own TLS 1.3 tickets, which a reload invalidates, so callers of findPeerCertificate check the validity period.
     if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
       sessions.setSessionCacheEnabled(false);
     }
