@@ -14,7 +14,6 @@ import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.record.RecordBatches;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,18 +23,16 @@ public final class AsyncSubscription {
   private static final Logger LOGGER = LoggerFactory.getLogger(AsyncSubscription.class);
   private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_SILENCE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(24);
-  private static final int CREDIT_STEPS_PER_WINDOW = 4;
 
   private final ClientContext context;
   private final Response.LogLocation location;
   private final SubscriptionSpec spec;
   private final SubscriptionListener listener;
-  private final int windowBytes;
+  private final CreditWindow window;
   private final NodeRotation rotation;
   private final LeaderAvoidance leaderAvoidance;
   private final Alarm retryAlarm;
   private final Alarm timeoutAlarm;
-  private final AtomicLong returnedBytes = new AtomicLong();
   private final Operation operation = new Operation() {
     @Override
     public void start() {
@@ -55,10 +52,6 @@ public final class AsyncSubscription {
   private long firstOffset;
   private long nextOffset;
   private long stopOffset = Long.MAX_VALUE;
-  /** The bytes that the listener has received and not returned. */
-  private long heldBytes;
-  /** The credit of the current replica, counting frames in transit as unsent. Negative after a large frame. */
-  private long creditBytes;
   private long silenceLimitNanos = NodeConnection.FAILOVER_SILENCE_NANOS;
   private boolean awaitingBacklog;
   private long startFrameCount;
@@ -72,7 +65,7 @@ public final class AsyncSubscription {
     this.location = location;
     this.spec = spec;
     this.listener = listener;
-    windowBytes = context.options.getReadWindowBytes();
+    window = new CreditWindow(context.options.getReadWindowBytes());
     nextOffset = spec.fromOffset();
     rotation = new NodeRotation(this::rankReplicas, context.random);
     leaderAvoidance = new LeaderAvoidance(context.random);
@@ -82,9 +75,7 @@ public final class AsyncSubscription {
 
   /** Reports that delivered bytes were used, which lets the replica send more. Callable from any thread. */
   public void returnCredit(int byteCount) {
-    int stepBytes = windowBytes / CREDIT_STEPS_PER_WINDOW;
-    long previousBytes = returnedBytes.getAndAdd(byteCount);
-    if (previousBytes < stepBytes && previousBytes + byteCount >= stepBytes) {
+    if (window.returnBytes(byteCount)) {
       context.loop.execute(this::grantCredit);
     }
   }
@@ -140,10 +131,9 @@ public final class AsyncSubscription {
           + location.replicas().stream().map(NodeInfo::nodeId).toList()));
       return;
     }
-    creditBytes = Math.max(windowBytes - heldBytes, 1);
     awaitingBacklog = false;
     LogRequest request = new LogRequest.Subscribe(location.logId(), nextOffset, spec.local(), spec.consumerName(),
-        (int) creditBytes);
+        window.resetCredit());
     exchange = context.connections.send(address, request, List.of(),
         (response, payload) -> handleResponse(address, response, payload))
         .setSilenceLimit(silenceLimitNanos).setTimeout(Math.max(ATTEMPT_TIMEOUT_NANOS, silenceLimitNanos));
@@ -203,8 +193,7 @@ public final class AsyncSubscription {
     awaitingBacklog = false;
     timeoutAlarm.cancel();
     rotation.resetBackoff();
-    creditBytes -= payload.readableBytes();
-    heldBytes += payload.readableBytes();
+    window.recordDelivery(payload.readableBytes());
     long fromOffset = nextOffset;
     nextOffset = Math.min(endOffset, stopOffset);
     listener.onRecords(payload, fromOffset, nextOffset, visibleOffset);
@@ -259,11 +248,12 @@ public final class AsyncSubscription {
   }
 
   private void grantCredit() {
-    heldBytes -= returnedBytes.getAndSet(0);
-    long grantedBytes = windowBytes - heldBytes - creditBytes;
-    if (exchange != null && exchange.isSent() && grantedBytes > 0) {
-      creditBytes += grantedBytes;
-      exchange.sendControl(new StreamControl.AddCredit((int) grantedBytes));
+    window.releaseReturnedBytes();
+    if (exchange != null && exchange.isSent()) {
+      int grantedBytes = window.refillCredit();
+      if (grantedBytes > 0) {
+        exchange.sendControl(new StreamControl.AddCredit(grantedBytes));
+      }
     }
   }
 
