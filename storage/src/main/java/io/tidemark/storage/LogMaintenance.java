@@ -1,7 +1,7 @@
 package io.tidemark.storage;
 
+import io.tidemark.core.log.CapturedCheckpoint;
 import io.tidemark.core.log.LogTail;
-import io.tidemark.core.log.StateCheckpoint;
 import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.fs.FileSystem;
@@ -27,7 +27,7 @@ final class LogMaintenance {
   /** Consecutive requests for one generation. */
   private static final class Batch {
     final LogDirectory directory;
-    final List<StateCheckpoint> checkpoints = new ArrayList<>();
+    final List<CapturedCheckpoint> checkpoints = new ArrayList<>();
     final List<Runnable> checkpointCallbacks = new ArrayList<>();
     final List<Runnable> deletionCallbacks = new ArrayList<>();
     long startIndex;
@@ -59,7 +59,7 @@ final class LogMaintenance {
   }
 
   /** Seals the segments before the checkpoint and stores it, unless the log now starts after it. */
-  synchronized void saveCheckpoint(LogDirectory directory, StateCheckpoint checkpoint, Runnable onDurable) {
+  synchronized void saveCheckpoint(LogDirectory directory, CapturedCheckpoint checkpoint, Runnable onDurable) {
     Batch batch = joinBatch(directory);
     batch.checkpoints.add(checkpoint);
     batch.checkpointCallbacks.add(onDurable);
@@ -115,11 +115,11 @@ final class LogMaintenance {
   }
 
   private void writeCheckpoints(Batch batch, LongPredicate isSelectedIndex) throws IOException {
-    for (StateCheckpoint checkpoint : batch.checkpoints) {
+    for (CapturedCheckpoint checkpoint : batch.checkpoints) {
       long index = checkpoint.tail().getIndex();
       if (isSelectedIndex.test(index) && index >= batch.directory.getStartIndex()) {
         sealSegmentsBefore(batch.directory, checkpoint.tail());
-        batch.directory.writeCheckpoint(checkpoint);
+        batch.directory.writeCheckpoint(checkpoint.encodeState());
       }
     }
   }

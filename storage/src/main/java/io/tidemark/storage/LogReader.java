@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import io.tidemark.core.log.CapturedCheckpoint;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.log.StateCheckpoint;
@@ -38,7 +39,7 @@ final class LogReader {
   private final LogMaintenance maintenance;
   private final FlushRouter flushRouter;
   private final Set<PendingRead> pendingReads = new LinkedHashSet<>();
-  private final Map<Long, StateCheckpoint> unwrittenCheckpoints = new HashMap<>();
+  private final Map<Long, CapturedCheckpoint> unwrittenCheckpoints = new HashMap<>();
   private LogDirectory directory;
   /** The start index that the log has once the queued deletions are done. */
   private long startIndex;
@@ -86,7 +87,7 @@ final class LogReader {
   }
 
   /** Serves the checkpoint from memory until the returned action is run. */
-  Runnable registerUnwrittenCheckpoint(StateCheckpoint checkpoint) {
+  Runnable registerUnwrittenCheckpoint(CapturedCheckpoint checkpoint) {
     long index = checkpoint.tail().getIndex();
     lastCheckpointIndex = Math.max(lastCheckpointIndex, index);
     unwrittenCheckpoints.put(index, checkpoint);
@@ -99,8 +100,8 @@ final class LogReader {
 
   void readCheckpoint(long index, Consumer<Optional<StateCheckpoint>> onRead) {
     if (!isCheckpointWritten(index)) {
-      StateCheckpoint unwritten = index < startIndex ? null : unwrittenCheckpoints.get(index);
-      scope.postCallback(() -> onRead.accept(Optional.ofNullable(unwritten)));
+      CapturedCheckpoint unwritten = index < startIndex ? null : unwrittenCheckpoints.get(index);
+      scope.postCallback(() -> onRead.accept(Optional.ofNullable(unwritten).map(CapturedCheckpoint::encodeState)));
       return;
     }
     LogDirectory source = directory;

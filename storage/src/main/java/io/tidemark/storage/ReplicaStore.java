@@ -2,6 +2,7 @@ package io.tidemark.storage;
 
 import static io.tidemark.core.Invariants.checkInvariant;
 
+import io.tidemark.core.log.CapturedCheckpoint;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogStorage;
@@ -91,7 +92,8 @@ public final class ReplicaStore implements LogStorage {
     startVerified = true;
     reader.handleInstallation(successor);
     flushRouter.addOperation(new WriteOperation.Install(successor, checkpoint));
-    flushRouter.addOperation(new WriteOperation.Flush(reader.registerUnwrittenCheckpoint(checkpoint)));
+    flushRouter
+        .addOperation(new WriteOperation.Flush(reader.registerUnwrittenCheckpoint(CapturedCheckpoint.of(checkpoint))));
   }
 
   @Override
@@ -105,7 +107,7 @@ public final class ReplicaStore implements LogStorage {
   }
 
   @Override
-  public void saveCheckpoint(StateCheckpoint checkpoint) {
+  public void saveCheckpoint(CapturedCheckpoint checkpoint) {
     maintenance.saveCheckpoint(reader.getDirectory(), checkpoint, reader.registerUnwrittenCheckpoint(checkpoint));
   }
 
@@ -170,7 +172,7 @@ public final class ReplicaStore implements LogStorage {
   /** Durably rewrites a checkpoint that was saved or installed earlier. Any other checkpoint is ignored. */
   public void repairCheckpoint(StateCheckpoint checkpoint, Runnable onDone) {
     if (reader.isCheckpointWritten(checkpoint.tail().getIndex())) {
-      maintenance.saveCheckpoint(reader.getDirectory(), checkpoint, onDone);
+      maintenance.saveCheckpoint(reader.getDirectory(), CapturedCheckpoint.of(checkpoint), onDone);
     } else {
       scope.postCallback(onDone);
     }

@@ -2,6 +2,7 @@ package io.tidemark.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.log.CapturedCheckpoint;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogTail;
@@ -35,7 +36,7 @@ class RealStorageTest {
         replica.writeDurably(store -> {
           store.truncateAfter(segment.get(2).header().getTailAfter());
           segment.subList(3, 6).forEach(store::appendEntry);
-          store.saveCheckpoint(new StateCheckpoint(start, new byte[]{1}));
+          store.saveCheckpoint(CapturedCheckpoint.of(new StateCheckpoint(start, new byte[]{1})));
           store.deleteSegmentsBefore(start);
         });
         assertThat(replica.readRange(first + 1, first + 6)).isEqualTo(segment);

@@ -1,5 +1,6 @@
 package io.tidemark.core.consensus;
 
+import io.tidemark.core.log.CapturedCheckpoint;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.LogTail;
@@ -19,7 +20,7 @@ final class Applier {
   private final ReplicaLog log;
   private final Watermarks watermarks;
   private final StateMachine stateMachine;
-  private final Deque<StateCheckpoint> unsavedCheckpoints = new ArrayDeque<>();
+  private final Deque<CapturedCheckpoint> unsavedCheckpoints = new ArrayDeque<>();
 
   private boolean reading;
   /** An entry at or after the one that last moved the floor. */
@@ -109,7 +110,7 @@ final class Applier {
   private void applyEntry(Entry entry) {
     EntryHeader header = entry.header();
     if (header.startsSegment() && header.index() - 1 > log.getSegments().getLastStart().getIndex()) {
-      unsavedCheckpoints.add(new StateCheckpoint(header.getTailBefore(), stateMachine.encodeState(),
+      unsavedCheckpoints.add(new CapturedCheckpoint(header.getTailBefore(), stateMachine.captureState(),
           log.getMemberships().getApplied()));
       log.getSegments().addStart(header.getTailBefore());
     }

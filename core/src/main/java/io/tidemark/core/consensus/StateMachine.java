@@ -2,13 +2,17 @@ package io.tidemark.core.consensus;
 
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.watermark.Floor;
+import java.util.function.Supplier;
 
 /** The replicated state, to which committed entries are applied in order. */
 public interface StateMachine {
   void applyEntry(Entry entry);
 
-  /** Returns the state in a form that is identical on every replica. */
-  byte[] encodeState();
+  /**
+   * Returns an encoder of the present state, which later entries do not affect and any thread may call. Its bytes are
+   * identical on every replica.
+   */
+  Supplier<byte[]> captureState();
 
   /** Replaces the state. No bytes stand for the initial state. */
   void restoreState(byte[] encoded);

@@ -37,7 +37,7 @@ public interface LogStorage {
   void flush(Runnable onDurable);
 
   /** Stores the checkpoint before a segment whose first entry is committed and durable. */
-  void saveCheckpoint(StateCheckpoint checkpoint);
+  void saveCheckpoint(CapturedCheckpoint checkpoint);
 
   /** Removes the segments and checkpoints before {@code start}, whose checkpoint was saved or installed earlier. */
   void deleteSegmentsBefore(LogTail start);

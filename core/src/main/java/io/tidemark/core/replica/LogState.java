@@ -15,6 +15,7 @@ import io.tidemark.protocol.message.Response;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** The replicated state of a log: its sessions, its retention state, and the responses to recent commands. */
 final class LogState implements StateMachine {
@@ -30,7 +31,7 @@ final class LogState implements StateMachine {
 
   private final LogDescriptor descriptor;
   private final BiConsumer<EntryHeader, Response> onApplied;
-  private final LinkedHashMap<Long, Response> responsesByToken = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Remembered> responsesByToken = new LinkedHashMap<>();
   private SessionTable sessions = new SessionTable();
   private RetentionState retention;
 
@@ -78,10 +79,11 @@ final class LogState implements StateMachine {
   }
 
   @Override
-  public byte[] encodeState() {
-    List<Remembered> responses = responsesByToken.entrySet().stream()
-        .map(entry -> new Remembered(entry.getKey(), entry.getValue())).toList();
-    return IMAGE_CODEC.encode(new Image(FORMAT_VERSION, sessions.encode(), retention.encode(), responses));
+  public Supplier<byte[]> captureState() {
+    Supplier<byte[]> sessionEncoder = sessions.captureState();
+    Supplier<byte[]> retentionEncoder = retention.captureState();
+    List<Remembered> responses = List.copyOf(responsesByToken.values());
+    return () -> IMAGE_CODEC.encode(new Image(FORMAT_VERSION, sessionEncoder.get(), retentionEncoder.get(), responses));
   }
 
   @Override
@@ -97,7 +99,7 @@ final class LogState implements StateMachine {
     sessions = SessionTable.decode(image.sessions());
     retention = RetentionState.decode(descriptor, image.retention());
     responsesByToken.clear();
-    image.responses().forEach(remembered -> responsesByToken.put(remembered.token(), remembered.response()));
+    image.responses().forEach(remembered -> responsesByToken.put(remembered.token(), remembered));
   }
 
   private Response applyClientCommand(EntryHeader header, LogRequest.Control request) {
@@ -105,11 +107,12 @@ final class LogState implements StateMachine {
       case Command.SessionCommand command ->
           sessions.applyCommand(header, request.token(), command, retention.getSettings().maxRecordBytes());
       case Command.RetentionCommand command -> {
-        Response response = responsesByToken.get(request.token());
-        if (response == null) {
-          response = retention.applyCommand(header, request.actor(), command);
-          rememberResponse(request.token(), response);
+        Remembered remembered = responsesByToken.get(request.token());
+        if (remembered != null) {
+          yield remembered.response();
         }
+        Response response = retention.applyCommand(header, request.actor(), command);
+        rememberResponse(request.token(), response);
         yield response;
       }
     };
@@ -117,7 +120,7 @@ final class LogState implements StateMachine {
 
   private void rememberResponse(long token, Response response) {
     if (token != 0) {
-      responsesByToken.put(token, response);
+      responsesByToken.put(token, new Remembered(token, response));
       if (responsesByToken.size() > REMEMBERED_RESPONSE_COUNT) {
         responsesByToken.pollFirstEntry();
       }

@@ -89,7 +89,7 @@ final class Sequencer {
       return;
     }
     if (speculativeSessions == null) {
-      speculativeSessions = SessionTable.decode(state.getSessions().encode());
+      speculativeSessions = SessionTable.decode(state.getSessions().captureState().get());
       segmentStartPosition = raft.getSegments().getLastStart().bytePosition();
     }
     long previousIndex = leader.getTail().getIndex();

@@ -84,7 +84,7 @@ public final class DecisionLog {
   }
 
   Image toImage() {
-    return new Image(firstArchiveIndex, nextArchiveIndex, archiveBytes, lastHash, recent);
+    return new Image(firstArchiveIndex, nextArchiveIndex, archiveBytes, lastHash, listRecent());
   }
 
   long getNextDecisionId() {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The fields of a {@link RetentionState}, and the values derived from them. The command classes change them. */
@@ -67,9 +68,10 @@ final class RetentionData {
     return new RetentionData(descriptor, CODEC.decode(bytes));
   }
 
-  byte[] encode() {
-    return CODEC.encode(new Image(floorOffset, budget.settings(), budget.totalBytes(), fencingToken, canGrow, deleted,
-        originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage()));
+  Supplier<byte[]> captureState() {
+    Image image = new Image(floorOffset, budget.settings(), budget.totalBytes(), fencingToken, canGrow, deleted,
+        originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage());
+    return () -> CODEC.encode(image);
   }
 
   void invalidateCaches() {

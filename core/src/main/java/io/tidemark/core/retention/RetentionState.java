@@ -43,7 +43,7 @@ public final class RetentionState {
     return new RetentionState(RetentionData.create(descriptor));
   }
 
-  /** Decodes the result of {@link #encode}, or throws {@link MalformedDataException}. */
+  /** Decodes the result of {@link #captureState}, or throws {@link MalformedDataException}. */
   public static RetentionState decode(LogDescriptor descriptor, byte[] bytes) {
     return new RetentionState(RetentionData.decode(descriptor, bytes));
   }
@@ -52,8 +52,9 @@ public final class RetentionState {
     return LEADER_COMMAND_CODEC.encode(command);
   }
 
-  public byte[] encode() {
-    return data.encode();
+  /** Returns an encoder of the present state, which later commands do not affect. */
+  public Supplier<byte[]> captureState() {
+    return data.captureState();
   }
 
   /** Applies a client's committed command. A {@link Failure} means that nothing changed. */

@@ -35,7 +35,7 @@ public final class SnapshotCatalog {
   }
 
   Image toImage() {
-    return new Image(snapshots, uploads);
+    return new Image(List.copyOf(snapshots), List.copyOf(uploads));
   }
 
   /** Returns the retained snapshots in the order of their offsets. */

@@ -35,7 +35,11 @@ public final class ProducerTable {
 
   record StoredBatch(int sequence, int recordCount, long contentHash, long baseOffset) {}
 
-  record Producer(long producerId, boolean closed, List<StoredBatch> window) {}
+  record Producer(long producerId, boolean closed, List<StoredBatch> window) {
+    Producer copyWindow() {
+      return new Producer(producerId, closed, new ArrayList<>(window));
+    }
+  }
 
   record Image(List<Producer> producers, List<Long> highestExpiredIds, long lowestBlock) {}
 
@@ -53,13 +57,14 @@ public final class ProducerTable {
 
   void restoreImage(Image image) {
     image.producers().forEach(producer -> producers.put(producer.producerId(),
-        new Producer(producer.producerId(), producer.closed(), new ArrayList<>(producer.window()))));
+        producer.copyWindow()));
     image.highestExpiredIds().forEach(producerId -> highestExpiredIdByBlock.put(producerId >> BLOCK_BITS, producerId));
     lowestBlock = image.lowestBlock();
   }
 
   Image toImage() {
-    return new Image(List.copyOf(producers.values()), List.copyOf(highestExpiredIdByBlock.values()), lowestBlock);
+    return new Image(producers.values().stream().map(Producer::copyWindow).toList(),
+        List.copyOf(highestExpiredIdByBlock.values()), lowestBlock);
   }
 
   /** Returns the answer to a batch that must not be stored, or null if it is the producer's next one. */

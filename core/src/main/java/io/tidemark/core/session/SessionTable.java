@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +44,10 @@ public final class SessionTable {
     return table;
   }
 
-  public byte[] encode() {
-    return CODEC.encode(new Image(sessionsById.values().stream().map(Session::toImage).toList(), producers.toImage()));
+  /** Returns an encoder of the present table, which later batches and commands do not affect. */
+  public Supplier<byte[]> captureState() {
+    Image image = new Image(sessionsById.values().stream().map(Session::toImage).toList(), producers.toImage());
+    return () -> CODEC.encode(image);
   }
 
   /** Applies the command of {@code entry}. {@code maxRecordBytes} only goes into the response. */

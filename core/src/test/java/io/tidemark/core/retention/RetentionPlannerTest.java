@@ -180,7 +180,7 @@ class RetentionPlannerTest {
     for (int round = 0; round < 400; round++) {
       assertThat(log.appendRecords(100 * PERCENT)).isEmpty();
       log.segments.removeFirst(log.segments.findSegment(log.getFloorOffset()));
-      assertThat(log.state.encode()).hasSizeLessThan(20_000);
+      assertThat(log.state.captureState().get()).hasSizeLessThan(20_000);
     }
     assertThat(log.listDecisions(Decision.Type.DECISION_EXPIRY)).isNotEmpty();
     assertThat(DecisionChain.findDefect(log.listDecisions())).isEmpty();

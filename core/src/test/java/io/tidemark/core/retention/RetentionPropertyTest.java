@@ -11,6 +11,7 @@ import io.tidemark.protocol.model.MissingRange;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -40,10 +41,13 @@ class RetentionPropertyTest {
     for (int step = 0; step < 200; step++) {
       long previousFloor = log.getFloorOffset();
       long stepSeed = random.nextLong();
-      restarted.state = RetentionState.decode(restarted.descriptor, restarted.state.encode());
+      byte[] previousState = restarted.state.captureState().get();
+      restarted.state = RetentionState.decode(restarted.descriptor, previousState);
+      Supplier<byte[]> previousEncoder = log.state.captureState();
       runStep(log, new SplittableRandom(stepSeed));
+      assertThat(previousEncoder.get()).isEqualTo(previousState);
       runStep(restarted, new SplittableRandom(stepSeed));
-      assertThat(restarted.state.encode()).isEqualTo(log.state.encode());
+      assertThat(restarted.state.captureState().get()).isEqualTo(log.state.captureState().get());
       assertThat(log.getFloorOffset()).isBetween(previousFloor, log.tail.getEndOffset());
       checkPromises(log);
     }

@@ -194,9 +194,9 @@ class RetentionStateTest {
   }
 
   private void assertRefused(Command.RetentionCommand command, ErrorCode expectedCode) {
-    byte[] before = log.state.encode();
+    byte[] before = log.state.captureState().get();
     assertThat(log.applyCommand(command))
         .isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.code()).isEqualTo(expectedCode));
-    assertThat(log.state.encode()).isEqualTo(before);
+    assertThat(log.state.captureState().get()).isEqualTo(before);
   }
 }

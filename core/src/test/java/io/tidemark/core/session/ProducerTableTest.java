@@ -7,6 +7,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.ProducerBatch;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,17 @@ class ProducerTableTest {
   }
 
   @Test
+  void capturedStateExcludesLaterBatches() {
+    storeBatch(PRODUCER_ID, 0, 1);
+    Supplier<byte[]> encoder = table.captureState();
+    byte[] expected = encoder.get();
+
+    storeBatch(PRODUCER_ID, 1, 1);
+
+    assertThat(encoder.get()).isEqualTo(expected);
+  }
+
+  @Test
   void acceptsTheEarlyWrapOfKafkajsOnlyAtTheEndOfTheRange() {
     storeBatch(PRODUCER_ID, 0, Integer.MAX_VALUE - 6);
     for (int remaining = 6; remaining > 1; remaining--) {
@@ -43,7 +55,7 @@ class ProducerTableTest {
   @Test
   void neverStoresARetryThatIsOlderThanTheWindow() {
     IntStream.range(0, 6).forEach(sequence -> storeBatch(PRODUCER_ID, sequence, 1));
-    table = SessionTable.decode(table.encode());
+    table = SessionTable.decode(table.captureState().get());
 
     assertThat(getErrorCode(PRODUCER_ID, 0)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(table.checkBatch(createAppend(PRODUCER_ID, 1, 1))).isEqualTo(new Response.Appended(1));
@@ -54,11 +66,11 @@ class ProducerTableTest {
     storeBatch(PRODUCER_ID, 0, 1);
     storeBatch(PRODUCER_ID + 1, 0, 1);
     storeBatch(PRODUCER_ID, 1, 1);
-    table = SessionTable.decode(table.encode());
+    table = SessionTable.decode(table.captureState().get());
     for (int index = 0; index < ProducerTable.MAX_PRODUCERS - 1; index++) {
       storeBatch(2 * PRODUCER_ID + index, 0, 1);
     }
-    table = SessionTable.decode(table.encode());
+    table = SessionTable.decode(table.captureState().get());
 
     assertThat(getErrorCode(PRODUCER_ID + 1, 0)).isEqualTo(ErrorCode.SESSION_EXPIRED);
     storeBatch(PRODUCER_ID, 2, 1);
@@ -71,14 +83,14 @@ class ProducerTableTest {
     for (long block = 1; block <= expiredCount + ProducerTable.MAX_PRODUCERS; block++) {
       storeBatch(block << ProducerTable.BLOCK_BITS, 0, 1);
     }
-    int encodedBytes = table.encode().length;
-    table = SessionTable.decode(table.encode());
+    int encodedBytes = table.captureState().get().length;
+    table = SessionTable.decode(table.captureState().get());
 
     for (long block = 1; block <= expiredCount; block++) {
       assertThat(getErrorCode(block << ProducerTable.BLOCK_BITS, 0)).isEqualTo(ErrorCode.SESSION_EXPIRED);
     }
     storeBatch(20_000L << ProducerTable.BLOCK_BITS, 0, 1);
-    assertThat(table.encode().length).isLessThanOrEqualTo(encodedBytes + 4);
+    assertThat(table.captureState().get().length).isLessThanOrEqualTo(encodedBytes + 4);
   }
 
   private long storeBatch(long producerId, int sequence, int recordCount) {

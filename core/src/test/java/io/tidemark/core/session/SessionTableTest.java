@@ -9,6 +9,7 @@ import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class SessionTableTest {
@@ -21,12 +22,25 @@ class SessionTableTest {
     table.recordBatch(sessionId, 0, LogRequest.NO_NUMBER, 40);
     table.recordBatch(sessionId, 1, LogRequest.NO_NUMBER, 55);
 
-    table = SessionTable.decode(table.encode());
+    table = SessionTable.decode(table.captureState().get());
 
     assertThat(checkBatch(sessionId, 0)).isEqualTo(new Response.Appended(40));
     assertThat(checkBatch(sessionId, 1)).isEqualTo(new Response.Appended(55));
     assertThat(checkBatch(sessionId, 2)).isNull();
     assertRefused(checkBatch(sessionId, 3), ErrorCode.SEQUENCE_GAP);
+  }
+
+  @Test
+  void capturedStateExcludesLaterBatchesAndSessions() {
+    long sessionId = openSession("outbox", 7).sessionId();
+    table.recordBatch(sessionId, 0, 900, 12);
+    Supplier<byte[]> encoder = table.captureState();
+    byte[] expected = encoder.get();
+
+    table.recordBatch(sessionId, 1, 901, 13);
+    openSession("outbox", 8);
+
+    assertThat(encoder.get()).isEqualTo(expected);
   }
 
   @Test

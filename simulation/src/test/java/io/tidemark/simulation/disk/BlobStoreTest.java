@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tidemark.core.log.CapturedCheckpoint;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.storage.BlobStore;
@@ -108,7 +109,8 @@ class BlobStoreTest {
       List<String> reported = new ArrayList<>();
       appendContent("streamed").commit(digest, _ -> reported.add("streamed"));
       getBlobs().putBlob("archive", new byte[]{1}, () -> reported.add("archive"));
-      fixture.store.saveCheckpoint(StorageFixture.createCheckpoint(first.header().getTailAfter()));
+      fixture.store
+          .saveCheckpoint(CapturedCheckpoint.of(StorageFixture.createCheckpoint(first.header().getTailAfter())));
       fixture.runAllTasks();
 
       if (fixture.restartHost().checkpoint().tail().getIndex() > 0) {

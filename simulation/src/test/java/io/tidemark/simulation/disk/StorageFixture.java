@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.tidemark.core.log.CapturedCheckpoint;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
@@ -180,7 +181,7 @@ final class StorageFixture implements StorageListener {
       store.appendEntry(entry);
       awaitCompletion(store::flush);
       if (entry.header().startsSegment()) {
-        store.saveCheckpoint(createCheckpoint(entry.header().getTailBefore()));
+        store.saveCheckpoint(CapturedCheckpoint.of(createCheckpoint(entry.header().getTailBefore())));
       }
       tail = entry.header().getTailAfter();
     }
