@@ -12,6 +12,16 @@
       <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %logger{0}: %replace(%replace(%msg%n%ex){'\s+$', ''}){'\p{Cc}+', ' | '}%nopex%n</pattern>
     </encoder>
   </appender>
+  <!-- Replica events are logged on the event loop that carries appends, which must not wait for standard error. -->
+  <appender name="queue" class="ch.qos.logback.classic.AsyncAppender">
+    <appender-ref ref="standard-error"/>
+    <queueSize>16384</queueSize>
+    <discardingThreshold>0</discardingThreshold>
+    <neverBlock>true</neverBlock>
+  </appender>
+  <logger name="io.tidemark.server.replica.ReplicaRun" additivity="false">
+    <appender-ref ref="queue"/>
+  </logger>
   <logger name="io.netty" level="WARN"/>
   <root level="${TIDEMARK_LOG_LEVEL:-INFO}">
     <appender-ref ref="standard-error"/>
