@@ -152,6 +152,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       batch.baseOffset = appended.baseOffset();
       progressFrameCount = context.connections.getFrameCount();
       backoff.reset();
+      route.countAcknowledgement();
     } else {
       Failure answer = Failures.toFailure(response);
       batch.mayBeStored = answer.code() != ErrorCode.SESSION_FENCED

@@ -35,6 +35,8 @@ final class LogRoute {
   /** A replica answers as soon as it has news. Shorter waits would add load to logs that are slow because of load. */
   private static final int PROBE_WAIT_MILLIS = 1_000;
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(5);
+  /** Opening connections during a failover would delay appends; this many amortize them. See journal/29. */
+  private static final int BATCHES_PER_STANDBY_PING = 1_000;
 
   /** Work that needs the leader. */
   interface Watcher {
@@ -58,6 +60,7 @@ final class LogRoute {
   private @Nullable Address reportedLeaderAddress;
   private long term;
   private long lastRefreshNanos;
+  private long acknowledgedBatchCount;
   private boolean refreshing;
   /** False until a replica has answered after the loss of a leader. That answer is immediate, and gives the reason. */
   private boolean hasReport;
@@ -143,6 +146,15 @@ final class LogRoute {
       probeAlarm.reschedule(successor.isPresent() ? PROBE_INTERVAL_NANOS : 0);
       changeLeader(null);
       successor.ifPresent(this::probeReplica);
+    }
+  }
+
+  /** Counts an acknowledged batch. A busy log's client keeps connections to all replicas that may lead next. */
+  void countAcknowledgement() {
+    if (++acknowledgedBatchCount % BATCHES_PER_STANDBY_PING == 0) {
+      location.replicas().stream().filter(node -> !node.equals(leader) && isVoterOrLearner(node))
+          .forEach(node -> context.connections.send(node.address(), new NodeRequest.Ping(), List.of(),
+              (response, unused) -> {}));
     }
   }
 

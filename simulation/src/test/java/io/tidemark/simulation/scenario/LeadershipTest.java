@@ -111,6 +111,24 @@ class LeadershipTest extends Scenario {
   }
 
   @Test
+  void busyClientOpensNoConnectionDuringTransfer() {
+    Set<Long> connectionIds = new HashSet<>();
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.senderId() > cluster.getNodes().size()) {
+        connectionIds.add(frame.connectionId());
+      }
+    });
+    producer.appendFor(ofSeconds(12));
+    Set<Long> expectedIds = Set.copyOf(connectionIds);
+
+    transferLeadership(nodeC);
+    producer.appendFor(ofMillis(200));
+
+    assertThat(producer.awaitAcknowledgements()).isLessThan(NORMAL_LATENCY);
+    assertThat(connectionIds).isEqualTo(expectedIds);
+  }
+
+  @Test
   void resumesAppendsWhenTargetOfTransferDies() {
     filter.holdMessagesTo(nodeB, ConsensusMessage.TimeoutNow.class);
     callNode(nodeA, new LogRequest.TransferLeadership(logId, nodeB.getNodeId()));
