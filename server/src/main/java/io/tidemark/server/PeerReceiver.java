@@ -40,7 +40,8 @@ final class PeerReceiver implements ConnectionListener {
   @Override
   public void onMessage(Connection connection, long requestId, Message message, ByteBuf payload) {
     long now = connection.getEventLoop().getNanoTime();
-    if (lastReceiptNanos == null || now - lastReceiptNanos >= PeerLink.RECEIPT_INTERVAL_NANOS) {
+    if (lastReceiptNanos == null || (now - lastReceiptNanos >= PeerLink.RECEIPT_INTERVAL_NANOS
+        && message instanceof PeerMessage peerMessage && peerMessage.requiresReceipt())) {
       lastReceiptNanos = now;
       connection.send(0, Response.DONE);
     }

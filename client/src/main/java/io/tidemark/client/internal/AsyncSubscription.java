@@ -12,6 +12,7 @@ import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.record.RecordBatches;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ public final class AsyncSubscription {
   private long nextOffset;
   private long stopOffset = Long.MAX_VALUE;
   private long silenceLimitNanos = NodeConnection.FAILOVER_SILENCE_NANOS;
+  private long quietNanos;
   private boolean awaitingBacklog;
   private long startFrameCount;
   /** Whether the latest attempt that ended was refused by its node, rather than lost. */
@@ -78,6 +80,14 @@ public final class AsyncSubscription {
     if (window.returnBytes(byteCount)) {
       context.loop.execute(this::grantCredit);
     }
+  }
+
+  /**
+   * Makes the pings of an open subscription less frequent by {@code quietTime}, which delays its failover as much. Call
+   * it on the client's event loop, before the subscription opens.
+   */
+  public void setQuietTime(Duration quietTime) {
+    quietNanos = quietTime.toNanos();
   }
 
   /** Ends the subscription without calling the listener. From another thread, it takes effect in a later task. */
@@ -165,6 +175,9 @@ public final class AsyncSubscription {
   }
 
   private void handleSubscribed(Response.Subscribed subscribed) {
+    if (exchange != null) {
+      exchange.setQuietNanos(quietNanos);
+    }
     if (!opened) {
       opened = true;
       nextOffset = nextOffset < 0 ? subscribed.startOffset() : nextOffset;

@@ -22,6 +22,7 @@ final class Exchange {
   private final ResponseHandler handler;
   private List<ByteBuf> payload;
   private long silenceLimitNanos = NodeConnection.DEFAULT_SILENCE_LIMIT_NANOS;
+  private long quietNanos;
   private EventLoop.@Nullable Timer timeoutTimer;
   private boolean sent;
   private boolean ended;
@@ -38,6 +39,15 @@ final class Exchange {
   Exchange setSilenceLimit(long limitNanos) {
     silenceLimitNanos = limitNanos;
     return this;
+  }
+
+  /** Lets the connection be quiet for this much longer before a ping, if no other exchange needs one earlier. */
+  void setQuietNanos(long nanos) {
+    quietNanos = nanos;
+  }
+
+  long getQuietNanos() {
+    return quietNanos;
   }
 
   /** Fails the exchange if its first response takes this long. */

@@ -39,6 +39,8 @@ final class NodeConnection implements ConnectionListener {
   /** Counted in checks rather than read from the clock, so that a pause of this process is not blamed on the node. */
   private long silenceNanos;
   private long lastQueuedBytes;
+  /** Whether the pending check is later than a new exchange allows. */
+  private boolean checkDeferred;
   private boolean connected;
   private boolean closed;
 
@@ -71,6 +73,11 @@ final class NodeConnection implements ConnectionListener {
     exchanges.put(lastRequestId, exchange);
     if (connected) {
       exchange.transmit();
+    }
+    if (checkDeferred) {
+      checkDeferred = false;
+      lastActivityNanos = loop.getNanoTime();
+      silenceCheck.cancel();
     }
     silenceCheck.scheduleIfIdle(PING_DELAY_NANOS);
     return exchange;
@@ -146,18 +153,31 @@ final class NodeConnection implements ConnectionListener {
       recordActivity();
     }
     lastQueuedBytes = queuedBytes;
+    checkDeferred = false;
     if (silenceNanos > 0) {
       silenceNanos += CHECK_INTERVAL_NANOS;
       silenceCheck.scheduleIfIdle(CHECK_INTERVAL_NANOS);
       failSilentExchanges();
     } else if (!exchanges.isEmpty()) {
-      long remainingNanos = lastActivityNanos + PING_DELAY_NANOS - loop.getNanoTime();
+      long remainingNanos = lastActivityNanos + PING_DELAY_NANOS + computeQuietNanos() - loop.getNanoTime();
+      checkDeferred = remainingNanos > PING_DELAY_NANOS;
       if (remainingNanos <= 0) {
         silenceNanos = PING_DELAY_NANOS;
         sendPing();
       }
       silenceCheck.scheduleIfIdle(remainingNanos > 0 ? remainingNanos : CHECK_INTERVAL_NANOS);
     }
+  }
+
+  private long computeQuietNanos() {
+    long quietNanos = Long.MAX_VALUE;
+    for (Exchange exchange : exchanges.values()) {
+      quietNanos = Math.min(quietNanos, exchange.getQuietNanos());
+      if (quietNanos == 0) {
+        break;
+      }
+    }
+    return quietNanos;
   }
 
   private void sendPing() {

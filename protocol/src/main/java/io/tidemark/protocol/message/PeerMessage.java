@@ -6,6 +6,11 @@ import java.util.Map;
 
 /** A one-way message between nodes. Each node sends on connections that it opened. */
 public sealed interface PeerMessage extends Message {
+  /** Returns whether the receiver confirms, from time to time, that the connection delivers such messages. */
+  default boolean requiresReceipt() {
+    return true;
+  }
+
   /** The first message of a connection between nodes. */
   @WireTag(200)
   record Hello(String clusterId, int senderId, int receiverId, int lane) implements PeerMessage {}
@@ -36,10 +41,17 @@ public sealed interface PeerMessage extends Message {
    * @param heardNonce the receiver's process if the sender currently hears it, or 0
    * @param heardSequence acknowledges the {@code sleepTerms} of that process's heartbeats up to this one
    * @param replyRequired whether the sender needs the receiver's heartbeats
+   * @param probe whether the sender needs one at once, because it has not confirmed that the receiver is up
    * @param sleepTerms unacknowledged changes by log id: the term in which the sender leads the log and sends no
    *        heartbeats for it, or 0 if that has ended
    */
   @WireTag(90)
   record NodeHeartbeat(long nonce, long sequence, long heardNonce, long heardSequence, boolean replyRequired,
-      Map<Long, Long> sleepTerms) implements PeerMessage {}
+      boolean probe, Map<Long, Long> sleepTerms) implements PeerMessage {
+    /** The receiver's own heartbeats confirm the others. */
+    @Override
+    public boolean requiresReceipt() {
+      return probe;
+    }
+  }
 }

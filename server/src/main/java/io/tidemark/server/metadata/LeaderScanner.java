@@ -41,6 +41,8 @@ final class LeaderScanner {
   private final ReplicaManager replicas;
   private final Shard shard;
   private final Map<Long, LedLog> logsById = new HashMap<>();
+  private long scannedTurnCount;
+  private boolean hasRates;
 
   LeaderScanner(ReplicaManager replicas, Shard shard) {
     this.replicas = replicas;
@@ -58,6 +60,10 @@ final class LeaderScanner {
    * @param successorIds present if this node is drained: the nodes to which it hands its leaderships
    */
   List<ControllerRequest.LogReport> scanLogs(boolean reportAll, Optional<Set<Integer>> successorIds) {
+    if (!reportAll && successorIds.isEmpty() && !hasRates && scannedTurnCount == shard.getReplicaTurnCount()) {
+      return List.of();
+    }
+    scannedTurnCount = shard.getReplicaTurnCount();
     List<ControllerRequest.LogReport> reports = new ArrayList<>();
     Map<Long, LogReplica> localReplicas = replicas.getReplicasOf(shard);
     logsById.keySet().retainAll(localReplicas.keySet());
@@ -80,6 +86,7 @@ final class LeaderScanner {
             .ifPresent(usage -> reports.add(new ControllerRequest.LogReport(logId, term, usage)));
       }
     });
+    hasRates = logsById.values().stream().anyMatch(log -> log.hasRate);
     return reports;
   }
 

@@ -86,13 +86,18 @@ public final class MetadataLocator {
     return Optional.ofNullable(membership);
   }
 
+  /** Returns whether this node is one of the replicas. */
+  boolean isLocalReplica() {
+    return location.replicas().stream().anyMatch(node -> node.nodeId() == config.nodeId());
+  }
+
   void acceptEntry(LogEntry entry) {
     acceptLocation(entry.toLocation(directory::listNodes, 0), entry.descriptor().membership());
   }
 
   /** Starts this node's replica without the catalog, which cannot be read if the log needs that replica's vote. */
   void startOwnReplica() {
-    if (membership != null && location.replicas().stream().anyMatch(node -> node.nodeId() == config.nodeId())) {
+    if (membership != null && isLocalReplica()) {
       replicas.startReplica(describeMetadataLog(membership), false);
     }
   }

@@ -36,6 +36,8 @@ import org.slf4j.LoggerFactory;
 public final class MetadataLog implements SubscriptionListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataLog.class);
   private static final long RESUBSCRIBE_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  /** All nodes ping the same few replicas. Those themselves fail over sooner, because the controller is among them. */
+  private static final Duration QUIET_TIME = Duration.ofSeconds(2);
 
   private record Waiter(long offset, CompletableFuture<Catalog> future) {}
 
@@ -92,6 +94,9 @@ public final class MetadataLog implements SubscriptionListener {
     Response.LogLocation location = getLocation();
     if (!closed && !restoring && !location.replicas().isEmpty()) {
       subscription = client.subscribe(location, SubscriptionSpec.followFrom(catalog.getNextOffset()), this);
+      if (!locator.isLocalReplica()) {
+        subscription.setQuietTime(QUIET_TIME);
+      }
     }
   }
 

@@ -66,7 +66,7 @@ final class NodeReporter {
     if (ownEntry.filter(entry -> entry.state() == NodeState.REMOVED).isPresent()) {
       if (!removalLogged) {
         removalLogged = true;
-        peerMonitor.watchPeers(this, Set.of(), () -> {});
+        peerMonitor.watchPeers(this, Set.of(), _ -> {});
         LOGGER.warn("node {} is decommissioned and can be stopped; to use this host again, start it with an empty data"
             + " directory and a new node-id", ownNode.nodeId());
       }
@@ -103,7 +103,7 @@ final class NodeReporter {
       List<Integer> upNodeIds = metadataLog.getCatalog().getNodes().stream().filter(NodeReporter::isListedAsUp)
           .map(NodeEntry::getNodeId).toList();
       peerMonitor.watchPeers(this,
-          new TreeSet<>(NodeRing.findSuccessors(ownNode.nodeId(), upNodeIds, RING_SUCCESSOR_COUNT)), () -> {});
+          new TreeSet<>(NodeRing.findSuccessors(ownNode.nodeId(), upNodeIds, RING_SUCCESSOR_COUNT)), _ -> {});
     }
   }
 

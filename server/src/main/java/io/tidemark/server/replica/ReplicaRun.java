@@ -9,6 +9,7 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.WitnessStore;
 import io.tidemark.core.replica.Replica;
+import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.NodeInfo;
@@ -112,11 +113,19 @@ final class ReplicaRun implements ReplicaHost {
   }
 
   void handleRequest(LogRequest request, ByteBuf payload, Responder responder) {
+    if (request instanceof LogRequest.DescribeReplica describe && describe.maxWaitMillis() > 0
+        && describe.knownTerm() == replica.getRaft().getTerm()) {
+      // The client waits for the successor of the current leader.
+      sleep.suspectLeader();
+    }
     requests.handleRequest(request, payload, responder);
   }
 
   void handlePeerMessage(int senderId, PeerMessage.Consensus envelope, List<Entry> entries) {
     relay.onMessage(senderId, envelope.body());
+    if (envelope.body() instanceof ConsensusMessage.PreVoteRequest) {
+      sleep.suspectLeader();
+    }
     replica.getRaft().onMessage(senderId, envelope, entries);
   }
 
@@ -230,6 +239,7 @@ final class ReplicaRun implements ReplicaHost {
 
   private void drain() {
     drainQueued = false;
+    setup.shard().countReplicaTurn();
     boolean isTick = eventLoop.getNanoTime() - nextTickNanos >= 0;
     if (isTick) {
       runTick();

@@ -6,6 +6,7 @@ import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.server.shard.PeerMonitor;
 import io.tidemark.transport.EventLoop;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -21,7 +22,7 @@ final class SleepController {
   private final ConsensusConfig config;
   private final PeerMonitor monitor;
   private final EventLoop eventLoop;
-  private final Runnable onPeerChanged;
+  private final PeerMonitor.Watcher watcher;
   private final Runnable onAnnouncementChanged;
   private Set<Integer> watchedNodeIds = Set.of();
   private Set<Integer> announcedNodeIds = Set.of();
@@ -34,6 +35,7 @@ final class SleepController {
   private long lastIndex;
   private long earliestSleepNanos;
   private boolean peerChanged;
+  private boolean followersProbed;
 
   /** {@code requestDrain} must lead to a call of {@link #updateState}. */
   SleepController(ConsensusConfig config, PeerMonitor monitor, EventLoop eventLoop, Runnable requestDrain) {
@@ -42,7 +44,7 @@ final class SleepController {
     this.eventLoop = eventLoop;
     earliestSleepNanos = eventLoop.getNanoTime();
     onAnnouncementChanged = () -> eventLoop.execute(requestDrain);
-    onPeerChanged = () -> eventLoop.execute(() -> {
+    watcher = _ -> eventLoop.execute(() -> {
       peerChanged = true;
       requestDrain.run();
     });
@@ -86,16 +88,30 @@ final class SleepController {
     setAsleep(raft.isIdle() && monitor.getSleepTerm(leaderId, config.logId()) == term);
   }
 
+  /** A follower that sleeps has no timeout of its own, so it has the leader's node probed when somebody misses it. */
+  void suspectLeader() {
+    if (asleep && leaderId != config.nodeId()) {
+      monitor.suspectPeer(leaderId);
+    }
+  }
+
   void close() {
     withdrawAnnouncement();
     monitor.removeSleepListener(config.logId(), onAnnouncementChanged);
-    monitor.watchPeers(this, Set.of(), () -> {});
+    monitor.watchPeers(this, Set.of(), _ -> {});
   }
 
   /** A round of heartbeats for a reader runs the clock, but does not withdraw the announcement. */
   private boolean updateLeader(RaftReplica raft, Leader leader) {
-    if (getNanoTime() - earliestSleepNanos <= 0 || !raft.isIdle()
-        || !leader.getFollowers().stream().allMatch(this::isCurrentOrDown)) {
+    if (getNanoTime() - earliestSleepNanos <= 0 || !raft.isIdle()) {
+      return false;
+    }
+    List<FollowerStatus> awaited = leader.getFollowers().stream().filter(follower -> !isCurrentOrDown(follower)).toList();
+    if (!awaited.isEmpty()) {
+      if (!followersProbed) {
+        followersProbed = true;
+        awaited.forEach(follower -> monitor.suspectPeer(follower.nodeId()));
+      }
       return false;
     }
     if (announcedNodeIds.isEmpty()) {
@@ -121,7 +137,7 @@ final class SleepController {
     }
     if (raft.getLeaderId() != 0 && !nodeIds.equals(watchedNodeIds)) {
       watchedNodeIds = nodeIds;
-      monitor.watchPeers(this, nodeIds, onPeerChanged);
+      monitor.watchPeers(this, nodeIds, watcher);
     }
   }
 
@@ -131,6 +147,7 @@ final class SleepController {
     lastIndex = raft.getTail().getIndex();
     earliestSleepNanos = getNanoTime() + Math.max(awakeNanos, earliestSleepNanos - getNanoTime());
     peerChanged = false;
+    followersProbed = false;
     withdrawAnnouncement();
   }
 

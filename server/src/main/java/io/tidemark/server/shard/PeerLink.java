@@ -80,7 +80,7 @@ public final class PeerLink implements ConnectionListener {
       payload.forEach(ByteBuf::release);
       return;
     }
-    if (!awaitingReceipt && now - lastReceiptNanos >= RECEIPT_INTERVAL_NANOS) {
+    if (!awaitingReceipt && now - lastReceiptNanos >= RECEIPT_INTERVAL_NANOS && message.requiresReceipt()) {
       awaitingReceipt = true;
       receiptDeadlineNanos = now + RECEIPT_TIMEOUT_NANOS;
     }

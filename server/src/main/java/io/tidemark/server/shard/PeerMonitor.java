@@ -11,43 +11,55 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exchanges heartbeats with the nodes that this one shares logs with: one stream for each pair, whatever the number of
  * logs. A peer is <em>up</em> while the two hear each other. The heartbeats also say which logs sleep, and then stand
  * in for those logs' own heartbeats. Only liveness depends on them. Thread-safe.
+ *
+ * <p>
+ * Regular heartbeats are infrequent, because they are most of an idle node's work. A peer whose heartbeat is late, or
+ * for which a log waits, is <em>probed</em>: it must answer within about the timeout of a log that is awake.
  */
 public final class PeerMonitor {
-  /** Receives the transitions of watched peers on the monitor's event loop. A peer that restarts goes down and up. */
-  public interface Listener {
-    void onPeerChanged(int nodeId, boolean up);
+  private static final long INTERVAL_NANOS = Duration.ofMillis(800).toNanos();
+  private static final long MIN_PROBE_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
+  /** A timer that fires this much before an instant of the wall clock counts for that instant. */
+  private static final long MIN_DELAY_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** Is told about the peers that it watches, on the monitor's event loop. */
+  public interface Watcher {
+    /**
+     * Runs once the peers are watched, and after each transition of one. A peer that restarts goes down and up.
+     *
+     * @param isLoss whether the cause is that a peer went down
+     */
+    void onPeersChanged(boolean isLoss);
   }
 
   private final Shard shard;
   private final EventLoop eventLoop;
   private final long processNonce;
-  private final long intervalNanos;
+  private final long probeIntervalNanos;
   private final Map<Integer, PeerState> peers = new ConcurrentSkipListMap<>();
   private final Map<Integer, PeerState> activePeers = new TreeMap<>();
   private final Map<Object, Set<Integer>> nodeIdsByWatcher = new HashMap<>();
   private final Map<Long, Runnable> sleepListeners = new ConcurrentHashMap<>();
-  private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private final Set<Integer> urgentNodeIds = new TreeSet<>();
-  private boolean timerScheduled;
+  private EventLoop.@Nullable Timer timer;
+  private long timerDueNanos;
+  private long nextHeartbeatNanos;
   private boolean closed;
 
-  /** A peer is down after {@code timeout} of silence, plus at most a third of that. */
-  public PeerMonitor(Shard shard, Duration timeout) {
+  /** A probed peer is down after {@code electionTimeout} without an answer, but no less than 500 ms. */
+  public PeerMonitor(Shard shard, Duration electionTimeout) {
     this.shard = shard;
     eventLoop = shard.eventLoop();
     processNonce = shard.random().nextLong() | 1;
-    intervalNanos = timeout.toNanos() / PeerState.MAX_MISSED_INTERVALS;
-  }
-
-  public void addListener(Listener listener) {
-    listeners.add(listener);
+    probeIntervalNanos = Math.max(MIN_PROBE_TIMEOUT_NANOS, electionTimeout.toNanos()) / PeerState.MAX_PROBE_COUNT;
+    nextHeartbeatNanos = eventLoop.getNanoTime();
   }
 
   public boolean isUp(int nodeId) {
@@ -66,22 +78,29 @@ public final class PeerMonitor {
     return peer == null ? 0 : peer.getSleepTerm(logId);
   }
 
-  /**
-   * Replaces the nodes that are watched under {@code key}; an empty set removes the key.
-   *
-   * @param onChanged runs on the monitor's event loop once they are watched, and after each transition of one of them
-   */
-  public void watchPeers(Object key, Set<Integer> nodeIds, Runnable onChanged) {
+  /** Replaces the nodes that are watched under {@code key}; an empty set removes the key. */
+  public void watchPeers(Object key, Set<Integer> nodeIds, Watcher watcher) {
     eventLoop.execute(() -> {
       Set<Integer> previous = nodeIds.isEmpty() ? nodeIdsByWatcher.remove(key) : nodeIdsByWatcher.put(key, nodeIds);
       if (previous != null) {
         previous.forEach(nodeId -> getPeer(nodeId).watchers.remove(key));
       }
       for (int nodeId : new TreeSet<>(nodeIds)) {
-        getPeer(nodeId).watchers.put(key, onChanged);
+        getPeer(nodeId).watchers.put(key, watcher);
         activatePeer(nodeId);
       }
-      onChanged.run();
+      watcher.onPeersChanged(false);
+    });
+  }
+
+  /** Probes a peer that is up without waiting until its next heartbeat is late. */
+  public void suspectPeer(int nodeId) {
+    eventLoop.execute(() -> {
+      PeerState peer = getPeer(nodeId);
+      if (peer.isUp() && !peer.isSuspected()) {
+        peer.restartProbes(eventLoop.getNanoTime());
+        scheduleTimer(0);
+      }
     });
   }
 
@@ -120,7 +139,7 @@ public final class PeerMonitor {
       PeerState peer = getPeer(nodeId);
       peer.markUnheard();
       if (peer.isUp()) {
-        reportTransition(nodeId, peer, false);
+        reportTransition(peer, false);
       }
     });
   }
@@ -133,7 +152,7 @@ public final class PeerMonitor {
     PeerState peer = getPeer(nodeId);
     boolean isNewContact = !peer.isHeard() || peer.getNonce() != heartbeat.nonce();
     if (isNewContact && peer.isUp()) {
-      reportTransition(nodeId, peer, false);
+      reportTransition(peer, false);
     }
     if (closed || !peer.acceptHeartbeat(heartbeat, processNonce)) {
       return;
@@ -143,11 +162,15 @@ public final class PeerMonitor {
     }
     if (activePeers.containsKey(nodeId)) {
       boolean up = heartbeat.heardNonce() == processNonce;
-      if (isNewContact || (up && !peer.isUp())) {
+      // Two nodes that hear each other are up after one exchange, and then their answers are not probes.
+      if (isNewContact || heartbeat.probe() || (up && !peer.isUp())) {
         requestHeartbeat(nodeId);
       }
       if (up != peer.isUp()) {
-        reportTransition(nodeId, peer, up);
+        reportTransition(peer, up);
+      }
+      if (up || peer.isReportedDown()) {
+        peer.restartProbes(eventLoop.getNanoTime() + INTERVAL_NANOS + probeIntervalNanos);
       }
     } else {
       peer.suspend();
@@ -164,7 +187,8 @@ public final class PeerMonitor {
   private void activatePeer(int nodeId) {
     if (activePeers.put(nodeId, getPeer(nodeId)) == null) {
       requestHeartbeat(nodeId);
-      scheduleInterval();
+      getPeer(nodeId).restartProbes(eventLoop.getNanoTime() + INTERVAL_NANOS);
+      scheduleTimer(Math.max(0, nextHeartbeatNanos - eventLoop.getNanoTime()));
     }
   }
 
@@ -179,51 +203,71 @@ public final class PeerMonitor {
   }
 
   private void sendHeartbeat(int nodeId) {
-    PeerLink link = closed ? null : shard.findLink(nodeId);
-    if (link != null) {
-      link.send(getPeer(nodeId).createHeartbeat(processNonce), List.of());
+    if (!closed) {
+      shard.sendToPeer(nodeId, getPeer(nodeId).createHeartbeat(processNonce), List.of());
     }
   }
 
-  private void scheduleInterval() {
-    if (!timerScheduled && !closed && !activePeers.isEmpty()) {
-      timerScheduled = true;
-      eventLoop.schedule(computeDelayNanos(), this::completeInterval);
+  /** Does nothing if the timer is due earlier. */
+  private void scheduleTimer(long delayNanos) {
+    long dueNanos = eventLoop.getNanoTime() + delayNanos;
+    if (closed || (timer != null && timerDueNanos - dueNanos <= 0)) {
+      return;
     }
+    if (timer != null) {
+      timer.cancel();
+    }
+    timerDueNanos = dueNanos;
+    timer = eventLoop.schedule(delayNanos, this::checkPeers);
   }
 
   /**
    * All nodes send at the same instants of the wall clock, so one wakeup receives many heartbeats. Whatever that clock
-   * does, the delay is between 1/2 and 3/2 of the interval.
+   * does, the delay is too short for a heartbeat to be late.
    */
   private long computeDelayNanos() {
-    long phaseNanos = Math.floorMod(TimeUnit.MILLISECONDS.toNanos(eventLoop.getTimeMillis()), intervalNanos);
-    return intervalNanos - phaseNanos + (phaseNanos > intervalNanos / 2 ? intervalNanos : 0);
+    long phaseNanos = Math.floorMod(TimeUnit.MILLISECONDS.toNanos(eventLoop.getTimeMillis()), INTERVAL_NANOS);
+    long delayNanos = INTERVAL_NANOS - phaseNanos;
+    return delayNanos < MIN_DELAY_NANOS ? delayNanos + INTERVAL_NANOS : delayNanos;
   }
 
-  private void completeInterval() {
-    timerScheduled = false;
-    for (int nodeId : List.copyOf(activePeers.keySet())) {
-      PeerState peer = getPeer(nodeId);
-      peer.countInterval();
-      if (peer.isUp() ? !peer.isHeard() : peer.isOverdue() && !peer.isReportedDown()) {
-        reportTransition(nodeId, peer, false);
-      }
-      // The last heartbeat tells the peer that no reply is required.
-      sendHeartbeat(nodeId);
-      if (!peer.isNeeded()) {
-        activePeers.remove(nodeId);
-        peer.suspend();
-      }
+  private void checkPeers() {
+    timer = null;
+    long now = eventLoop.getNanoTime();
+    boolean isHeartbeatDue = now - nextHeartbeatNanos >= 0;
+    if (isHeartbeatDue) {
+      nextHeartbeatNanos = now + computeDelayNanos();
     }
-    scheduleInterval();
+    long delayNanos = nextHeartbeatNanos - now;
+    for (var iterator = activePeers.entrySet().iterator(); iterator.hasNext();) {
+      Map.Entry<Integer, PeerState> entry = iterator.next();
+      PeerState peer = entry.getValue();
+      boolean isProbeDue = peer.getProbeDelayNanos(now) <= 0;
+      if (isProbeDue && !peer.tryCountProbe(now + probeIntervalNanos)) {
+        peer.markUnheard();
+        if (!peer.isReportedDown()) {
+          reportTransition(peer, false);
+        }
+      }
+      if (isHeartbeatDue || isProbeDue) {
+        // The last heartbeat tells the peer that no reply is required.
+        sendHeartbeat(entry.getKey());
+        if (!peer.isNeeded()) {
+          iterator.remove();
+          peer.suspend();
+        }
+      }
+      delayNanos = Math.min(delayNanos, peer.getProbeDelayNanos(now));
+    }
+    if (!activePeers.isEmpty()) {
+      scheduleTimer(delayNanos);
+    }
   }
 
-  private void reportTransition(int nodeId, PeerState peer, boolean up) {
+  private void reportTransition(PeerState peer, boolean up) {
     peer.setUp(up);
-    if (!closed && !peer.watchers.isEmpty()) {
-      peer.watchers.values().forEach(Runnable::run);
-      listeners.forEach(listener -> listener.onPeerChanged(nodeId, up));
+    if (!closed) {
+      peer.watchers.values().forEach(watcher -> watcher.onPeersChanged(!up));
     }
   }
 }

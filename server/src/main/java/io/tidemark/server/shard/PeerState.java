@@ -8,15 +8,15 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** What a {@link PeerMonitor} knows about one other node. Changed only on the monitor's event loop. */
 final class PeerState {
-  /** The heartbeat intervals without a message after which a peer is down. */
-  static final int MAX_MISSED_INTERVALS = 3;
+  /** The unanswered probes after which a peer is down. */
+  static final int MAX_PROBE_COUNT = 4;
   /** Keeps a heartbeat within the size limit of a message. */
   private static final int MAX_ANNOUNCEMENTS_PER_HEARTBEAT = 4096;
 
   private record Announcement(long term, long sequence) {}
 
   /** The callbacks of those who need to know about this peer, by their keys. */
-  final Map<Object, Runnable> watchers = new LinkedHashMap<>();
+  final Map<Object, PeerMonitor.Watcher> watchers = new LinkedHashMap<>();
   /** By log id, the terms in which the peer says that it leads a sleeping log. Read from any thread. */
   private final Map<Long, Long> receivedSleepTerms = new ConcurrentHashMap<>();
   private final Map<Long, Long> ownSleepTerms = new TreeMap<>();
@@ -25,9 +25,11 @@ final class PeerState {
   private long nonce;
   private long sentSequence;
   private long receivedSequence;
-  /** Intervals are counted, not timed, so that a node that was paused itself does not blame its peers. */
-  private int missedIntervalCount;
-  private int unconfirmedIntervalCount;
+  /** Probes are counted, not timed, so that a node that was paused itself does not report its peers as down. */
+  private int probeCount;
+  private long probeDueNanos;
+  /** Whether the peer is probed at {@link #probeDueNanos}. One that is down gets only the regular heartbeats. */
+  private boolean probeScheduled;
   private boolean heard;
   private boolean watchedByPeer;
   private volatile boolean up;
@@ -80,7 +82,7 @@ final class PeerState {
       });
     }
     return new PeerMessage.NodeHeartbeat(ownNonce, ++sentSequence, heard ? nonce : 0, receivedSequence,
-        !watchers.isEmpty(), sleepTerms);
+        !watchers.isEmpty(), !up || probeCount > 0, sleepTerms);
   }
 
   /** Returns whether {@code heartbeat} is newer than all before it, and records it if so. */
@@ -95,7 +97,6 @@ final class PeerState {
       return false;
     }
     heard = true;
-    missedIntervalCount = 0;
     watchedByPeer = heartbeat.replyRequired();
     if (heartbeat.heardNonce() == ownNonce) {
       // Only a heartbeat that is addressed to this process carries the announcements, so only it is acknowledged.
@@ -107,17 +108,28 @@ final class PeerState {
     return true;
   }
 
-  void countInterval() {
-    missedIntervalCount = Math.min(missedIntervalCount + 1, MAX_MISSED_INTERVALS + 1);
-    unconfirmedIntervalCount = up ? 0 : Math.min(unconfirmedIntervalCount + 1, MAX_MISSED_INTERVALS + 1);
-    if (missedIntervalCount > MAX_MISSED_INTERVALS) {
-      heard = false;
-    }
+  /** Forgets the unanswered probes, and sends the next at {@code dueNanos} unless a heartbeat arrives first. */
+  void restartProbes(long dueNanos) {
+    probeCount = 0;
+    probeDueNanos = dueNanos;
+    probeScheduled = true;
   }
 
-  /** Returns whether the peer has had its time to answer since it was first watched. */
-  boolean isOverdue() {
-    return unconfirmedIntervalCount > MAX_MISSED_INTERVALS;
+  /** Returns the time until the next probe is due, or {@link Long#MAX_VALUE}. */
+  long getProbeDelayNanos(long nowNanos) {
+    return probeScheduled ? probeDueNanos - nowNanos : Long.MAX_VALUE;
+  }
+
+  /** Returns whether a probe is unanswered. */
+  boolean isSuspected() {
+    return probeCount > 0;
+  }
+
+  /** Counts a probe that is due. Returns false, and ends the probes, if the peer has left too many unanswered. */
+  boolean tryCountProbe(long nextDueNanos) {
+    probeDueNanos = nextDueNanos;
+    probeScheduled = ++probeCount <= MAX_PROBE_COUNT;
+    return probeScheduled;
   }
 
   void markUnheard() {
@@ -134,6 +146,7 @@ final class PeerState {
     up = false;
     reportedDown = false;
     heard = false;
-    unconfirmedIntervalCount = 0;
+    probeCount = 0;
+    probeScheduled = false;
   }
 }

@@ -11,8 +11,6 @@ import io.tidemark.server.metrics.Meters;
 import io.tidemark.server.read.CatchUpBudget;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class Shard {
   /** Begins the actor of every command that a node issues itself. */
   public static final String NODE_ACTOR_PREFIX = "node:";
-  private static final Duration MIN_PEER_TIMEOUT = Duration.ofSeconds(1);
 
   private final NodeConfig config;
   private final Network network;
@@ -37,6 +34,7 @@ public final class Shard {
   private final ScrubScheduler scrubScheduler;
   private final Meters meters = new Meters();
   private final Map<Integer, PeerLink> links = new HashMap<>();
+  private long replicaTurnCount;
   private boolean closed;
 
   /** The first shard of a node creates the services that all share; {@code earlierShards} gives the others access. */
@@ -52,8 +50,7 @@ public final class Shard {
         .actor(NODE_ACTOR_PREFIX + config.nodeId()).build();
     client = new AsyncClient(network, eventLoop, List.of(config.getOwnNode().address()), options, random.split(),
         config::getDialAddress);
-    Duration peerTimeout = Collections.max(List.of(MIN_PEER_TIMEOUT, config.electionTimeout().multipliedBy(2)));
-    peerMonitor = lane == 0 ? new PeerMonitor(this, peerTimeout) : earlierShards.getFirst().peerMonitor;
+    peerMonitor = lane == 0 ? new PeerMonitor(this, config.electionTimeout()) : earlierShards.getFirst().peerMonitor;
     catchUpBudget = lane == 0
         ? new CatchUpBudget(config.catchUpBytesPerSecond(), eventLoop.getNanoTime())
         : earlierShards.getFirst().catchUpBudget;
@@ -92,6 +89,15 @@ public final class Shard {
 
   public NodeDirectory nodeDirectory() {
     return nodeDirectory;
+  }
+
+  public void countReplicaTurn() {
+    replicaTurnCount++;
+  }
+
+  /** Returns how often the replicas on this loop have run. While it is constant, none of them changes. */
+  public long getReplicaTurnCount() {
+    return replicaTurnCount;
   }
 
   /** Returns the link to a node, created on first use, or null if the node's address is not known yet. */
