@@ -37,6 +37,8 @@ final class ReplicaRun implements ReplicaHost {
   private static final long TIMER_TOLERANCE_NANOS = Duration.ofMillis(1).toNanos();
   /** Ticks go on for this long after the last entry, until the tail cache has expired and old blobs are deleted. */
   private static final long TICK_LINGER_NANOS = Duration.ofMillis(2500).toNanos();
+  /** The interval of those ticks while the replica sleeps and no service has work. */
+  private static final long LINGER_TICK_NANOS = Duration.ofMillis(1000).toNanos();
 
   record Setup(NodeConfig config, NodeEnvironment environment, Shard shard, LogDescriptor descriptor,
       ReplicaStore store) {}
@@ -57,6 +59,8 @@ final class ReplicaRun implements ReplicaHost {
   private boolean closed;
   private boolean failed;
   private boolean drainQueued;
+  /** Whether the timer is due no later than the next tick. */
+  private boolean ticking;
   private EventLoop.@Nullable Timer timer;
   private long timerNanos;
   private long nextTickNanos;
@@ -136,7 +140,7 @@ final class ReplicaRun implements ReplicaHost {
   /** Runs a task unless the run has ended. An exception means that its state can no longer be trusted. */
   void runGuarded(Runnable task) {
     runOrFail(task);
-    if (timer == null) {
+    if (!ticking) {
       // The task may have given a service of an idle log something to do.
       requestDrain();
     }
@@ -251,11 +255,15 @@ final class ReplicaRun implements ReplicaHost {
       owner.setLeaderId(replica.getRaft().getLeaderId());
     }
     sleep.updateState(replica.getRaft(), isTick);
+    ticking = !sleep.isAsleep() || !isTick || hasPendingWork();
+    long now = eventLoop.getNanoTime();
     if (!sleep.isAsleep()) {
       long delayNanos = replica.getRaft().getDeadlineNanos() - getNanoTime();
-      scheduleTimer(Math.min(delayNanos, nextTickNanos - eventLoop.getNanoTime()));
-    } else if (!isTick || needsTicks()) {
-      scheduleTimer(nextTickNanos - eventLoop.getNanoTime());
+      scheduleTimer(Math.min(delayNanos, nextTickNanos - now));
+    } else if (ticking) {
+      scheduleTimer(nextTickNanos - now);
+    } else if (now - lingerEndNanos < 0) {
+      scheduleTimer(LINGER_TICK_NANOS - Math.floorMod(now, LINGER_TICK_NANOS));
     } else {
       setup.store().startWriteBack();
     }
@@ -273,9 +281,8 @@ final class ReplicaRun implements ReplicaHost {
     fanOut.onTick();
   }
 
-  private boolean needsTicks() {
-    return eventLoop.getNanoTime() - lingerEndNanos < 0 || fanOut.hasPendingWork()
-        || services.stream().anyMatch(ReplicaService::hasPendingWork);
+  private boolean hasPendingWork() {
+    return fanOut.hasPendingWork() || services.stream().anyMatch(ReplicaService::hasPendingWork);
   }
 
   private void takeScrubTurn() {

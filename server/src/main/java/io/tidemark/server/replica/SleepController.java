@@ -34,6 +34,8 @@ final class SleepController {
   private int leaderId;
   private long lastIndex;
   private long earliestSleepNanos;
+  /** On the event loop's clock, which does not stop. */
+  private long lastEntryNanos;
   private boolean peerChanged;
   private boolean followersProbed;
 
@@ -43,6 +45,7 @@ final class SleepController {
     this.monitor = monitor;
     this.eventLoop = eventLoop;
     earliestSleepNanos = eventLoop.getNanoTime();
+    lastEntryNanos = earliestSleepNanos;
     onAnnouncementChanged = () -> eventLoop.execute(requestDrain);
     watcher = _ -> eventLoop.execute(() -> {
       peerChanged = true;
@@ -74,7 +77,7 @@ final class SleepController {
       // The leader takes this long to find out which followers still answer.
       recordActivity(raft, config.electionTimeoutNanos());
     } else if (raft.getTail().getIndex() != lastIndex) {
-      recordActivity(raft, 2 * config.heartbeatNanos());
+      recordEntry(raft);
     }
     Leader leader = raft.getLeader();
     if (leader != null) {
@@ -108,7 +111,7 @@ final class SleepController {
     }
     List<FollowerStatus> awaited = leader.getFollowers().stream().filter(follower -> !isCurrentOrDown(follower)).toList();
     if (!awaited.isEmpty()) {
-      if (!followersProbed) {
+      if (!followersProbed && !hasRecentEntry()) {
         followersProbed = true;
         awaited.forEach(follower -> monitor.suspectPeer(follower.nodeId()));
       }
@@ -139,6 +142,24 @@ final class SleepController {
       watchedNodeIds = nodeIds;
       monitor.watchPeers(this, nodeIds, watcher);
     }
+  }
+
+  /**
+   * After an isolated entry the announcement stands, and the leader sleeps as soon as its followers are current. Rounds
+   * of heartbeats and a new announcement would take more messages than the entry itself.
+   */
+  private void recordEntry(RaftReplica raft) {
+    if (announcedNodeIds.isEmpty() || hasRecentEntry()) {
+      recordActivity(raft, 2 * config.heartbeatNanos());
+    } else {
+      lastIndex = raft.getTail().getIndex();
+      followersProbed = false;
+    }
+    lastEntryNanos = eventLoop.getNanoTime();
+  }
+
+  private boolean hasRecentEntry() {
+    return eventLoop.getNanoTime() - lastEntryNanos < 2 * config.heartbeatNanos();
   }
 
   private void recordActivity(RaftReplica raft, long awakeNanos) {
