@@ -16,6 +16,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.model.MissingRange;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -127,6 +128,21 @@ class AsyncSubscriptionTest implements SubscriptionListener {
   void staysOnAnIdleReplicaThatAnswersPings() {
     subscribe(SubscriptionSpec.followFrom(0), 0, 0);
     assertThat(cluster.takeRequests(60_000)).isEmpty();
+  }
+
+  @Test
+  void pingsLessOftenWithAQuietTimeAndStillLeavesAPausedReplica() {
+    client.subscribe(LOCATION, SubscriptionSpec.followFrom(0), this).setQuietTime(Duration.ofSeconds(2));
+    Request request = cluster.takeRequest(0);
+    request.answer(new Response.Subscribed(0, 0));
+    int frameCount = cluster.getFrameCount();
+
+    assertThat(cluster.takeRequests(10_000)).isEmpty();
+    assertThat(cluster.getFrameCount() - frameCount).isEqualTo(4);
+
+    cluster.pauseNode(request.getNodeId());
+    assertThat(cluster.takeLogRequests(3_000)).singleElement().extracting(Request::getNodeId)
+        .isNotEqualTo(request.getNodeId());
   }
 
   @Test

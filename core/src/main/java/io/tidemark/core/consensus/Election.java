@@ -136,6 +136,10 @@ final class Election {
       deadlineNanos = context.getNanoTime() + config.heartbeatNanos()
           + context.host().nextRandom(config.heartbeatNanos());
     }
+    if (granted && phase == Phase.PRE_VOTE && hasPrecedence(senderId, request)) {
+      // Two candidates that both completed their rounds would split the vote, which costs an election timeout.
+      phase = Phase.IDLE;
+    }
     context.outbox().send(senderId, new ConsensusMessage.PreVoteReply(envelope.senderNonce(), request.round(), granted,
         log.getHardState().lost(), history.getToken()));
     if (phase == Phase.PRE_VOTE && !ballot.hasGrant(senderId) && ballot.getVoters().contains(senderId)
@@ -185,6 +189,19 @@ final class Election {
     } else if (phase == Phase.VOTE) {
       addOwnGrant();
     }
+  }
+
+  /** Orders two concurrent candidates, of which the sender is at least as current. */
+  private boolean hasPrecedence(int senderId, ConsensusMessage.PreVoteRequest request) {
+    LogPosition last = log.getTail().position();
+    boolean isAhead = request.lastTerm() != last.term() || request.lastIndex() != last.index();
+    return !transferring && ballot.getVoters().contains(senderId)
+        && (request.transfer() || isAhead || computeRank(senderId) < computeRank(config.nodeId()));
+  }
+
+  /** Rotates with the log's id, so that no node wins every tie. */
+  private int computeRank(int nodeId) {
+    return Math.floorMod(ballot.getVoters().indexOf(nodeId) - config.logId(), ballot.getVoters().size());
   }
 
   private void sendPreVoteRequest(int peer) {

@@ -38,7 +38,7 @@ final class ReplicaRun implements ReplicaHost {
   /** Ticks go on for this long after the last entry, until the tail cache has expired and old blobs are deleted. */
   private static final long TICK_LINGER_NANOS = Duration.ofMillis(2500).toNanos();
   /** The interval of those ticks while the replica sleeps and no service has work. */
-  private static final long LINGER_TICK_NANOS = Duration.ofMillis(1000).toNanos();
+  private static final long LINGER_TICK_NANOS = Duration.ofSeconds(1).toNanos();
 
   record Setup(NodeConfig config, NodeEnvironment environment, Shard shard, LogDescriptor descriptor,
       ReplicaStore store) {}

@@ -109,7 +109,8 @@ final class SleepController {
     if (getNanoTime() - earliestSleepNanos <= 0 || !raft.isIdle()) {
       return false;
     }
-    List<FollowerStatus> awaited = leader.getFollowers().stream().filter(follower -> !isCurrentOrDown(follower)).toList();
+    List<FollowerStatus> awaited =
+        leader.getFollowers().stream().filter(follower -> !isCurrentOrDown(follower)).toList();
     if (!awaited.isEmpty()) {
       if (!followersProbed && !hasRecentEntry()) {
         followersProbed = true;

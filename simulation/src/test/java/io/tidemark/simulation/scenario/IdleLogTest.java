@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.simulation.cluster.SimulatedNode;
+import io.tidemark.simulation.network.MessageRule;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +47,61 @@ class IdleLogTest extends Scenario {
   }
 
   @Test
+  void sendsNoRoundsOfHeartbeatsAfterIsolatedEntry() {
+    producer.appendRecord();
+    cluster.runFor(ofSeconds(2));
+    consensusMessageCount = 0;
+
+    producer.appendRecord();
+    cluster.runFor(ofSeconds(2));
+
+    // Each follower gets the entry, reports it and gets the commit point.
+    assertThat(consensusMessageCount).isEqualTo(3 * 4);
+  }
+
+  @Test
+  void sendsNoReceiptsForRegularHeartbeats() {
+    List<Message> messages = new ArrayList<>();
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.senderId() == nodeB.getNodeId() && frame.receiverId() == nodeA.getNodeId() && frame.requestId() == 0) {
+        messages.add(frame.message());
+      }
+    });
+
+    cluster.runFor(ofSeconds(8));
+
+    assertThat(messages).hasSizeBetween(9, 11).hasOnlyElementsOfType(PeerMessage.NodeHeartbeat.class);
+  }
+
+  @Test
+  void replacesPausedLeaderWithoutWaitingForHeartbeatWhenClientWaits() {
+    AtomicBoolean heartbeatSent = new AtomicBoolean();
+    cluster.getNetwork().addObserver(frame -> heartbeatSent.compareAndSet(false,
+        frame.senderId() == nodeA.getNodeId() && frame.message() instanceof PeerMessage.NodeHeartbeat));
+    runUntil("a heartbeat of the leader's node", heartbeatSent::get);
+    cluster.runFor(ofMillis(10));
+    nodeA.pause();
+
+    producer.appendRecord();
+
+    awaitOtherLeader(ofMillis(900));
+  }
+
+  @Test
+  void keepsLeaderThatPausesForLessThanProbeTimeout() {
+    long term = getStatus(nodeA).term();
+
+    for (int pauseIndex = 0; pauseIndex < 8; pauseIndex++) {
+      nodeA.pause();
+      cluster.runFor(ofMillis(450));
+      nodeA.resume();
+      cluster.runFor(ofMillis(1250));
+    }
+
+    assertThat(getStatus(nodeB).term()).isEqualTo(term);
+  }
+
+  @Test
   void reportsNoAppendRateAndAMissingVoterInItsMetricsWithoutWaking() {
     producer.appendRecord();
     nodeB.kill();
@@ -63,6 +123,20 @@ class IdleLogTest extends Scenario {
 
     awaitOtherLeader(ofMillis(200));
     assertFallsAsleep();
+  }
+
+  @Test
+  void electsLeaderInOneTermWhenPreVotesCross() {
+    long term = getStatus(nodeA).term();
+    MessageRule requests = filter.holdMessages(ConsensusMessage.PreVoteRequest.class, _ -> true);
+    nodeB.kill();
+    nodeA.kill();
+    runUntil("a round of each of the three voters", () -> requests.getMatchCount() >= 6);
+
+    requests.remove();
+    requests.deliverMessages();
+
+    assertThat(getStatus(cluster.awaitLeader(logId)).term()).isEqualTo(term + 1);
   }
 
   @Test
