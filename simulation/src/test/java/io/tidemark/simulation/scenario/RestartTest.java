@@ -112,8 +112,10 @@ class RestartTest extends Scenario {
     cluster.awaitConvergence(logId);
     long firstTerm = getStatus(nodeA).term();
     filter.isolateNodes(nodeA, nodeB);
-    long operationCount = nodeB.getFileSystem().getOperationCount();
     sendBatch(nodeA, sessionId, 0, 100);
+    // Before the record arrives, an operation of the disk belongs to another file.
+    runUntil("the arrival of the record", () -> getRaft(nodeB).getTail().getEndOffset() == 1);
+    long operationCount = nodeB.getFileSystem().getOperationCount();
     runUntil("the write of the record", () -> nodeB.getFileSystem().getOperationCount() > operationCount);
     nodeB.stallDisk();
     MessageRule olderAppends = filter.holdMessagesFrom(nodeC, ConsensusMessage.AppendEntries.class);
