@@ -177,6 +177,11 @@ public final class Leader {
         .isPresent();
   }
 
+  /** Makes a follower count as unresponsive until its next reply, for a host that has stopped the clock. */
+  public void markUnresponsive(int nodeId) {
+    Optional.ofNullable(replicators.get(nodeId)).ifPresent(Replicator::markUnresponsive);
+  }
+
   /** Appends an entry without records, and returns its index. */
   long appendPayload(EntryType type, byte[] payload) {
     return appendEntry(type, false, 0, allocateFrame(payload.length).writeBytes(payload)).index();

@@ -244,6 +244,12 @@ public final class RaftReplica {
     }
   }
 
+  /** Ends the leadership without a timeout, because the host has found that it cannot reach a majority. */
+  public void onQuorumLost() {
+    stepDown("the nodes of a majority are down");
+    context.host().requestDrain();
+  }
+
   /**
    * Does the work that events and time have made due.
    *

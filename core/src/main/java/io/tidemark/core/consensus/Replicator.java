@@ -88,6 +88,10 @@ final class Replicator {
     closed = true;
   }
 
+  void markUnresponsive() {
+    lastReplyNanos = context.getNanoTime() - context.config().electionTimeoutNanos();
+  }
+
   void onReply(PeerMessage.Consensus envelope) {
     nonce = envelope.senderNonce();
     active |= envelope.senderActive();

@@ -37,6 +37,7 @@ final class SleepController {
   /** On the event loop's clock, which does not stop. */
   private long lastEntryNanos;
   private boolean peerChanged;
+  private boolean peerLost;
   private boolean followersProbed;
 
   /** {@code requestDrain} must lead to a call of {@link #updateState}. */
@@ -47,8 +48,9 @@ final class SleepController {
     earliestSleepNanos = eventLoop.getNanoTime();
     lastEntryNanos = earliestSleepNanos;
     onAnnouncementChanged = () -> eventLoop.execute(requestDrain);
-    watcher = _ -> eventLoop.execute(() -> {
-      peerChanged = true;
+    watcher = isLoss -> eventLoop.execute(() -> {
+      peerLost |= isLoss;
+      peerChanged |= !isLoss;
       requestDrain.run();
     });
     monitor.addSleepListener(config.logId(), onAnnouncementChanged);
@@ -69,6 +71,10 @@ final class SleepController {
    * @param isTick whether to do the checks that are too costly for every turn of a busy log
    */
   void updateState(RaftReplica raft, boolean isTick) {
+    if (peerLost) {
+      peerLost = false;
+      handlePeerLoss(raft);
+    }
     boolean roleChanged = raft.getTerm() != term || raft.getLeaderId() != leaderId;
     if (isTick || roleChanged) {
       watchPeers(raft);
@@ -102,6 +108,33 @@ final class SleepController {
     withdrawAnnouncement();
     monitor.removeSleepListener(config.logId(), onAnnouncementChanged);
     monitor.watchPeers(this, Set.of(), _ -> {});
+  }
+
+  /**
+   * A leader that keeps its majority does not wake, so the loss of a rack wakes only the logs that need an election. A
+   * sleeping leader without one steps down, because the monitor has already waited for its followers.
+   */
+  private void handlePeerLoss(RaftReplica raft) {
+    Leader leader = raft.getLeader();
+    if (leader == null) {
+      return;
+    }
+    Set<Integer> upNodeIds = new TreeSet<>(Set.of(config.nodeId()));
+    for (FollowerStatus follower : leader.getFollowers()) {
+      if (monitor.isUp(follower.nodeId())) {
+        upNodeIds.add(follower.nodeId());
+      } else {
+        leader.markUnresponsive(follower.nodeId());
+      }
+    }
+    if (raft.getMembership().isQuorum(upNodeIds::contains)) {
+      return;
+    }
+    if (asleep) {
+      raft.onQuorumLost();
+    } else {
+      peerChanged = true;
+    }
   }
 
   /** A round of heartbeats for a reader runs the clock, but does not withdraw the announcement. */

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.consensus.FollowerStatus;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
@@ -48,15 +49,28 @@ class IdleLogTest extends Scenario {
 
   @Test
   void sendsNoRoundsOfHeartbeatsAfterIsolatedEntry() {
-    producer.appendRecord();
-    cluster.runFor(ofSeconds(2));
-    consensusMessageCount = 0;
+    for (int entryIndex = 0; entryIndex < 10; entryIndex++) {
+      producer.appendRecord();
+      cluster.runFor(ofSeconds(1));
+    }
 
-    producer.appendRecord();
-    cluster.runFor(ofSeconds(2));
+    // Each follower gets the entry, reports it and gets the commit point. A round is due for each 50 ms spent awake.
+    assertThat(consensusMessageCount).isBetween(10 * 3 * 4L, 10 * 3 * 4L + 2 * 2 * 4);
+  }
 
-    // Each follower gets the entry, reports it and gets the commit point.
-    assertThat(consensusMessageCount).isEqualTo(3 * 4);
+  @Test
+  void staysAsleepWhileMajorityIsUp() {
+    nodeD.pause();
+    nodeE.pause();
+
+    cluster.runFor(OBSERVATION_TIME);
+
+    assertThat(consensusMessageCount).isZero();
+    assertThat(getRaft(nodeA).getLeader().getFollowers()).filteredOn(FollowerStatus::responsive)
+        .extracting(FollowerStatus::nodeId).containsExactly(nodeB.getNodeId(), nodeC.getNodeId());
+
+    nodeC.pause();
+    cluster.runUntil("the end of the leadership", () -> !isLeader(nodeA), FAILOVER_LIMIT);
   }
 
   @Test
