@@ -36,7 +36,7 @@ final class WalWriter {
   WalWriter(StorageContext context, LongFunction<Path> getFilePath) {
     this.context = context;
     this.getFilePath = getFilePath;
-    executor = new SerialExecutor(context.writeExecutor());
+    executor = SerialExecutor.createForWrites(context.writeExecutor());
     saltGenerator = new SplittableRandom(context.random().nextLong());
   }
 

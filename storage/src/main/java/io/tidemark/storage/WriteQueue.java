@@ -8,9 +8,6 @@ import java.util.concurrent.Executor;
 
 /** Hands operations from the event loop to the writer, which takes all that arrived during its previous batch. */
 final class WriteQueue implements Closeable {
-  /** Consecutive batches stay on one thread, which saves a wakeup each. After this many, other logs get the thread. */
-  private static final int MAX_BATCHES_PER_TASK = 8;
-
   private final TaskScope scope;
   private final Executor executor;
   private final LogWriter writer;
@@ -18,13 +15,11 @@ final class WriteQueue implements Closeable {
   /** Operations that no flush has started yet; used only on the event loop. */
   private final List<WriteOperation> unstarted = new ArrayList<>();
   private List<WriteOperation> started = new ArrayList<>();
-  /** Whether a task is queued or running that will take {@code started}. */
-  private boolean taskSubmitted;
 
   WriteQueue(TaskScope scope, Executor writeExecutor, LogWriter writer, WriteAheadLog wal) {
     this.wal = wal;
     this.scope = scope;
-    this.executor = writeExecutor;
+    executor = SerialExecutor.createForWrites(writeExecutor);
     this.writer = writer;
   }
 
@@ -45,7 +40,7 @@ final class WriteQueue implements Closeable {
     boolean needsTask = addStarted(unstarted);
     unstarted.clear();
     if (needsTask) {
-      scope.submitTask(executor, this::writeBatches);
+      scope.submitTask(executor, this::writeBatch);
     }
   }
 
@@ -57,18 +52,8 @@ final class WriteQueue implements Closeable {
     writer.close();
   }
 
-  private void writeBatches() throws IOException {
-    for (int count = 0; count < MAX_BATCHES_PER_TASK && !scope.isStopped(); count++) {
-      List<WriteOperation> batch = takeStarted();
-      if (batch.isEmpty()) {
-        return;
-      }
-      writeBatch(batch);
-    }
-    scope.submitTask(executor, this::writeBatches);
-  }
-
-  private void writeBatch(List<WriteOperation> batch) throws IOException {
+  private void writeBatch() throws IOException {
+    List<WriteOperation> batch = takeStarted();
     try {
       wal.runSegmentFlush(() -> writer.writeBatch(batch));
     } finally {
@@ -78,16 +63,14 @@ final class WriteQueue implements Closeable {
 
   /** Returns whether the caller must submit a task. */
   private synchronized boolean addStarted(List<WriteOperation> operations) {
+    boolean needsTask = started.isEmpty();
     started.addAll(operations);
-    boolean needsTask = !taskSubmitted;
-    taskSubmitted = true;
     return needsTask;
   }
 
   private synchronized List<WriteOperation> takeStarted() {
     List<WriteOperation> batch = started;
     started = new ArrayList<>();
-    taskSubmitted = !batch.isEmpty();
     return batch;
   }
 }
