@@ -6,6 +6,7 @@ import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.shard.LoopLayout;
 import io.tidemark.server.shard.NodeDirectory;
 import io.tidemark.server.shard.PeerMonitor;
 import io.tidemark.server.shard.Shard;
@@ -31,13 +32,13 @@ import org.slf4j.LoggerFactory;
 /** The replicas of a node, by log id. Thread-safe. */
 public final class ReplicaManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaManager.class);
-  private static final int INGEST_LOOPS_PER_LOG = 2;
 
   private final AtomicInteger ingestConnectionCount = new AtomicInteger();
   private final NodeConfig config;
   private final NodeEnvironment environment;
   private final DataDirectory dataDirectory;
   private final List<Shard> shards;
+  private final LoopLayout layout;
   private final Map<Long, LogReplica> replicas = new ConcurrentHashMap<>();
   private final Map<Shard, Map<Long, LogReplica>> replicasByShard = new HashMap<>();
   private final Map<Long, String> logNames = new ConcurrentHashMap<>();
@@ -50,6 +51,7 @@ public final class ReplicaManager {
     this.environment = environment;
     this.dataDirectory = dataDirectory;
     this.shards = shards;
+    layout = new LoopLayout(shards.size());
     shards.forEach(shard -> replicasByShard.put(shard, new ConcurrentHashMap<>()));
   }
 
@@ -67,16 +69,12 @@ public final class ReplicaManager {
 
   /** Returns the shard that owns the log's replica. */
   public Shard getShard(long logId) {
-    return shards.get((int) (logId % shards.size()));
+    return shards.get(layout.getLogLoopIndex(logId));
   }
 
-  /**
-   * Returns a loop for a connection that appends to the log. The log's own loop is the busiest, so it is spared; few
-   * others are used, so that one wakeup serves the acknowledgements of many connections.
-   */
+  /** Returns a loop for a connection that appends to the log. */
   public EventLoop chooseIngestLoop(long logId) {
-    int loopCount = Math.clamp(shards.size() - 1, 1, INGEST_LOOPS_PER_LOG);
-    return getShard(logId + 1 + Math.floorMod(ingestConnectionCount.getAndIncrement(), loopCount)).eventLoop();
+    return shards.get(layout.getIngestLoopIndex(logId, ingestConnectionCount.getAndIncrement())).eventLoop();
   }
 
   public List<LogReplica> listReplicas() {

@@ -36,7 +36,6 @@ public final class PeerLink implements ConnectionListener {
   private static final long TLS_OFFLOAD_BYTES = 16 << 20;
   /** The same without TLS: 200 MB/s. See journal/25. */
   private static final long PLAINTEXT_OFFLOAD_BYTES = 180_000_000;
-  private static final int MAX_OFFLOAD_LOOPS = 5;
 
   private final Network network;
   private final EventLoop eventLoop;
@@ -122,15 +121,14 @@ public final class PeerLink implements ConnectionListener {
 
   /**
    * Keeps a busy connection on another event loop, so that a leader's loop does not copy or encrypt every entry once
-   * per follower. The loops before this one are used, because those after it serve the log's producers.
+   * per follower.
    */
   private void chooseSocketLoop(Connection source) {
     long offloadBytes = network.getCredentials().tls().isPresent() ? TLS_OFFLOAD_BYTES : PLAINTEXT_OFFLOAD_BYTES;
     List<EventLoop> loops = network.getEventLoops();
-    int distance = bytesSinceReceipt < offloadBytes
-        ? 0
-        : 1 + hello.receiverId() % Math.clamp(loops.size() - 1, 1, MAX_OFFLOAD_LOOPS);
-    EventLoop target = loops.get(Math.floorMod(hello.lane() - distance, loops.size()));
+    EventLoop target = bytesSinceReceipt < offloadBytes
+        ? eventLoop
+        : loops.get(new LoopLayout(loops.size()).getOffloadLoopIndex(hello.lane(), hello.receiverId()));
     if (!target.equals(source.getEventLoop())) {
       source.getEventLoop().dispatch(() -> source.moveTo(target, () -> true));
     }
