@@ -32,6 +32,12 @@ public interface EventLoop extends Executor {
   /** Returns the wall clock, which may jump. */
   long getTimeMillis();
 
+  /**
+   * Lets the loop start an iteration at most once per {@code intervalNanos}, so that the input and tasks that arrive
+   * meanwhile share one wakeup and one write per connection. 0, the initial value, adds no delay. Call it on this loop.
+   */
+  default void setMinIterationInterval(long intervalNanos) {}
+
   /** Runs a task now if the caller is on this loop, and queues it otherwise. */
   default void dispatch(Runnable task) {
     if (inEventLoop()) {

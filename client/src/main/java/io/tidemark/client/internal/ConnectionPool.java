@@ -66,6 +66,12 @@ final class ConnectionPool {
     return timeNanos != null && loop.getNanoTime() - timeNanos < SUSPICION_NANOS;
   }
 
+  /** Returns whether the node has acknowledged an append to any log in the last {@code durationNanos}. */
+  boolean hasAcknowledgedAppendWithin(Address address, long durationNanos) {
+    NodeConnection connection = requestConnections.get(address);
+    return connection != null && connection.hasAcknowledgedAppendWithin(durationNanos);
+  }
+
   void recordFrame(Address address) {
     frameCount++;
     if (!failureNanos.isEmpty()) {

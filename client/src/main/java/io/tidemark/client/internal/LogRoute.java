@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogRoute {
   private static final long SUSPICION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /** A node that acknowledges other appends is probably overloaded, and probes for all its logs would add to that. */
+  private static final long OVERLOAD_SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   /** A replica answers as soon as it has news. Shorter waits would add load to logs that are slow because of load. */
@@ -192,7 +194,7 @@ final class LogRoute {
       return;
     }
     long nowNanos = context.loop.getNanoTime();
-    if (leader == null || watchers.stream().anyMatch(watcher -> watcher.getWaitNanos(nowNanos) >= SUSPICION_NANOS)) {
+    if (leader == null || isOverdue(leader, nowNanos)) {
       location.replicas().stream().filter(node -> !node.equals(leader) && isVoterOrLearner(node))
           .forEach(this::probeReplica);
     } else {
@@ -201,6 +203,13 @@ final class LogRoute {
     }
     refreshLocation();
     probeAlarm.scheduleIfIdle(leader == null ? backoff.nextDelayNanos() : PROBE_INTERVAL_NANOS);
+  }
+
+  private boolean isOverdue(NodeInfo node, long nowNanos) {
+    long timeoutNanos = context.connections.hasAcknowledgedAppendWithin(node.address(), SUSPICION_NANOS)
+        ? OVERLOAD_SUSPICION_NANOS
+        : SUSPICION_NANOS;
+    return watchers.stream().anyMatch(watcher -> watcher.getWaitNanos(nowNanos) >= timeoutNanos);
   }
 
   private void probeReplica(NodeInfo node) {

@@ -36,6 +36,7 @@ final class NodeConnection implements ConnectionListener {
   private long lastRequestId;
   private long checkedRequestId;
   private long lastActivityNanos;
+  private long lastAppendedNanos;
   /** Counted in checks rather than read from the clock, so that a pause of this process is not blamed on the node. */
   private long silenceNanos;
   private long lastQueuedBytes;
@@ -49,6 +50,7 @@ final class NodeConnection implements ConnectionListener {
     this.loop = loop;
     this.address = address;
     silenceCheck = new Alarm(loop, this::checkSilence);
+    lastAppendedNanos = loop.getNanoTime() - DEFAULT_SILENCE_LIMIT_NANOS;
     connection = network.connect(address, loop, this);
   }
 
@@ -62,6 +64,10 @@ final class NodeConnection implements ConnectionListener {
 
   boolean isClosed() {
     return closed;
+  }
+
+  boolean hasAcknowledgedAppendWithin(long durationNanos) {
+    return !closed && loop.getNanoTime() - lastAppendedNanos < durationNanos;
   }
 
   /** Requests are held until the connection is established, so a refused connection proves that none was sent. */
@@ -125,6 +131,9 @@ final class NodeConnection implements ConnectionListener {
   public void onMessage(Connection unused, long requestId, Message message, ByteBuf payload) {
     recordActivity();
     pool.recordFrame(address);
+    if (message instanceof Response.Appended) {
+      lastAppendedNanos = lastActivityNanos;
+    }
     Exchange exchange = exchanges.get(requestId);
     if (exchange != null && message instanceof Response response) {
       exchange.deliverResponse(response, payload);

@@ -98,6 +98,22 @@ class AsyncSessionTest {
   }
 
   @Test
+  void probesNoReplicaWhileASlowLeaderAcknowledgesOtherBatches() {
+    IntStream.range(0, 12).forEach(unused -> appendRecord(900));
+    List<Request> window = cluster.takeRequests(0);
+    int frameCount = cluster.getFrameCount();
+
+    for (Request request : window.subList(1, window.size())) {
+      request.answer(new Response.Appended(getSequence(request)));
+      cluster.takeRequests(100);
+    }
+    assertThat(cluster.getFrameCount()).isEqualTo(frameCount);
+
+    cluster.takeRequests(200);
+    assertThat(cluster.getFrameCount()).isGreaterThan(frameCount);
+  }
+
+  @Test
   void doesNotResendToASlowLeaderThatAnswersPings() {
     appendAndTakeRequest();
     assertThat(cluster.takeLogRequests(20_000)).isEmpty();

@@ -237,7 +237,7 @@ final class Election {
 
   /** The timeout grows while elections fail, so that they succeed on disks and links slower than the timeout. */
   private void restartTimeout() {
-    long timeoutNanos = config.electionTimeoutNanos() << Math.min(failedCampaignCount / 2, MAX_BACKOFF_SHIFT);
+    long timeoutNanos = context.getElectionTimeoutNanos() << Math.min(failedCampaignCount / 2, MAX_BACKOFF_SHIFT);
     deadlineNanos = context.getNanoTime() + timeoutNanos + context.host().nextRandom(timeoutNanos / 2);
   }
 

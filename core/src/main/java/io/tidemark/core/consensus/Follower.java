@@ -25,6 +25,7 @@ final class Follower {
   private LogPosition matched;
   private LogPosition reportedDurable = LogPosition.START;
   private boolean reportedActive;
+  private boolean reportedNoticeOptional;
   private long unreportedBytes;
   private boolean reportRequired;
   private long readRound;
@@ -129,15 +130,17 @@ final class Follower {
   }
 
   /** Sends at most one report for all events since the last call. */
-  void sendProgress() {
+  void sendProgress(boolean commitNoticeOptional) {
     sendChangeProgress();
     LogPosition durable = getReportableDurable();
     boolean active = context.guard().isActive();
     if (reportRequired || durable.index() > reportedDurable.index() || active != reportedActive
-        || unreportedBytes >= REPORT_INTERVAL_BYTES) {
-      context.outbox().send(leaderId, new ConsensusMessage.Progress(matched.index(), durable, readRound));
+        || unreportedBytes >= REPORT_INTERVAL_BYTES || (reportedNoticeOptional && !commitNoticeOptional)) {
+      context.outbox().send(leaderId,
+          new ConsensusMessage.Progress(matched.index(), durable, readRound, commitNoticeOptional));
       reportedDurable = durable;
       reportedActive = active;
+      reportedNoticeOptional = commitNoticeOptional;
       unreportedBytes = 0;
       reportRequired = false;
     }

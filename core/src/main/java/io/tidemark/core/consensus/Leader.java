@@ -195,10 +195,10 @@ public final class Leader {
     return nextHeartbeatNanos;
   }
 
-  /** Returns whether a majority has answered the latest round, and no read, change or deletion is in progress. */
+  /** Returns whether a majority has answered the latest round, and no read, change, commit or deletion is pending. */
   boolean isSettled() {
     return confirmedRound == round && readRequests.isEmpty() && transferTargetId == 0
-        && !membershipChange.isInProgress()
+        && !membershipChange.isInProgress() && replicators.values().stream().noneMatch(Replicator::hasDeferredCommit)
         && log.getStorage().getUndeletedBytePosition() >= log.getSegments().getFirstStart().bytePosition();
   }
 
@@ -209,7 +209,7 @@ public final class Leader {
 
   /** Returns whether an active majority has answered recently. */
   boolean hasQuorum() {
-    return context.getNanoTime() - lastConfirmationNanos < 2 * config.electionTimeoutNanos();
+    return context.getNanoTime() - lastConfirmationNanos < 2 * context.getElectionTimeoutNanos();
   }
 
   /**
@@ -218,6 +218,9 @@ public final class Leader {
    * electing another.
    */
   boolean isBlocked() {
+    if (context.getNanoTime() - lastProgressNanos < config.heartbeatNanos()) {
+      return deletionHung;
+    }
     long visibleIndex = log.getWatermarks().getVisible().getIndex();
     long newProgress = visibleIndex;
     // A follower that keeps restarting reports the same entries again, which is no progress.
@@ -326,7 +329,7 @@ public final class Leader {
         || (!readRequests.isEmpty() && readRequests.getFirst().round() > round);
     if (startsRound) {
       round++;
-      nextHeartbeatNanos = now + config.heartbeatNanos();
+      nextHeartbeatNanos = now + context.getHeartbeatIntervalNanos();
     }
     for (Replicator replicator : replicators.values()) {
       replicator.sendEntries();

@@ -315,9 +315,14 @@ public final class RaftReplica {
     if (leader != null) {
       leader.sendMessages();
     } else if (follower != null && follower.getTerm() == log.getTerm()) {
-      follower.sendProgress();
+      follower.sendProgress(isCommitNoticeOptional());
     }
     feeds.sendMessages(leader != null);
+  }
+
+  private boolean isCommitNoticeOptional() {
+    return context.host().isCoalescing() && !context.host().hasSubscribers() && barriers.isEmpty()
+        && getMembership().readReplicas().isEmpty();
   }
 
   private void followLeader(int leaderId, ConsensusMessage.FromLeader message, List<Entry> entries) {
@@ -348,7 +353,7 @@ public final class RaftReplica {
   }
 
   private boolean hasLiveLeader() {
-    return getLeaderId() != 0 && getLeaderSilenceNanos() < config.electionTimeoutNanos() - config.heartbeatNanos();
+    return getLeaderId() != 0 && getLeaderSilenceNanos() < context.getElectionTimeoutNanos() - config.heartbeatNanos();
   }
 
   private void stepDown(String reason) {

@@ -24,6 +24,12 @@ public interface ReplicaHost {
   /** Asks for one call of {@code drain} after the events that are already queued, so that they share its work. */
   void requestDrain();
 
+  /** Returns whether many logs compete for the host, so that fewer messages are worth more than an earlier one. */
+  boolean isCoalescing();
+
+  /** Returns whether readers wait for this replica's next records. */
+  boolean hasSubscribers();
+
   /** Reports a disk read for a follower. {@code onResume} runs in a later task, once the next one may start. */
   void paceCatchUp(long readBytes, Runnable onResume);
 

@@ -23,6 +23,8 @@ import java.util.function.Consumer;
 /** One replica's entries and hard state, in memory and on their way to disk. It alone moves the durable point. */
 final class ReplicaLog {
   private static final long CACHE_AGE_MILLIS = 2_000;
+  /** The oldest entry is rarely in the processor's cache, so its age is not read in every turn. */
+  private static final long CACHE_AGE_CHECK_MILLIS = 100;
 
   /** A flush in progress. A truncation lowers its position, so it never vouches for entries written after it. */
   private static final class PendingFlush {
@@ -58,6 +60,7 @@ final class ReplicaLog {
   private boolean flushRequired;
   private long unflushedBytes;
   private long bytesSinceFlushStart;
+  private long lastTrimMillis;
 
   ReplicaLog(ConsensusConfig config, ReplicaHost host, LogStorage storage, RecoveredLog recovered) {
     this.config = config;
@@ -269,8 +272,14 @@ final class ReplicaLog {
 
   /** Drops old entries from memory. Those that are not yet both durable and committed stay. */
   void trimCache() {
+    long nowMillis = host.getTimeMillis();
+    if (cache.getSizeBytes() <= config.tailCacheBytes()
+        && Math.abs(nowMillis - lastTrimMillis) < CACHE_AGE_CHECK_MILLIS) {
+      return;
+    }
+    lastTrimMillis = nowMillis;
     long maxIndex = Math.min(watermarks.getDurable().getIndex(), committedPrefix.index());
-    long oldestTimeMillis = host.getTimeMillis() - CACHE_AGE_MILLIS;
+    long oldestTimeMillis = nowMillis - CACHE_AGE_MILLIS;
     while (cache.getFirstIndex() <= maxIndex && (cache.getSizeBytes() > config.tailCacheBytes()
         || cache.getEntry(cache.getFirstIndex()).header().timeMillis() < oldestTimeMillis)) {
       cache.removeFirst();

@@ -38,6 +38,7 @@ final class Replicator {
   private long nextIndex;
   private LogPosition lastSent;
   private long sentCommitIndex;
+  private boolean commitNoticeOptional;
   private boolean probing;
   /** Set while a probe is unanswered or after a failed read; the next reply that is old enough clears it. */
   private boolean paused;
@@ -76,6 +77,11 @@ final class Replicator {
     return readRound;
   }
 
+  /** Returns whether the follower has yet to get the commit point from a periodic heartbeat. */
+  boolean hasDeferredCommit() {
+    return commitNoticeOptional && log.getWatermarks().getCommit().getIndex() > sentCommitIndex;
+  }
+
   boolean needsRejoinEntry() {
     return !active && rejoinIndex == 0;
   }
@@ -102,6 +108,7 @@ final class Replicator {
     if (progress.receivedIndex() > log.getTail().getIndex()) {
       return;
     }
+    commitNoticeOptional = progress.commitNoticeOptional();
     readRound = Math.max(readRound, progress.readRound());
     if (progress.durable().index() > durable.getIndex()) {
       durable = new DurablePoint(progress.durable());
@@ -153,10 +160,10 @@ final class Replicator {
     }
   }
 
-  /** Sends a heartbeat, unless no reply is required and the follower has already been sent the commit point. */
+  /** Sends a heartbeat, unless no reply is required and the follower needs no new commit point. */
   void sendHeartbeat(long round, boolean replyRequired) {
     CommitPoint commit = log.getWatermarks().getCommit();
-    if (replyRequired || (commit.getIndex() > sentCommitIndex && getStatus().responsive())) {
+    if (replyRequired || (!commitNoticeOptional && commit.getIndex() > sentCommitIndex && getStatus().responsive())) {
       sentCommitIndex = commit.getIndex();
       Map<Integer, Long> nonces = replyRequired ? context.outbox().copyMemberNonces() : Map.of();
       context.outbox().send(nodeId, new ConsensusMessage.Heartbeat(commit.position(), round, replyRequired, nonces));

@@ -31,6 +31,7 @@ final class RestartGuard {
   private long unanimousEntryIndex = NONE;
   private long committedRejoinIndex = NONE;
   private LogPosition witnessedCommit = LogPosition.START;
+  private @Nullable Witness writtenWitness;
 
   RestartGuard(ConsensusConfig config, ReplicaHost host, ReplicaLog log, WitnessStore witnessStore) {
     this.config = config;
@@ -161,6 +162,10 @@ final class RestartGuard {
       witnessedCommit = log.getCommittedPrefix().min(durable);
     }
     HardState state = log.getDurableHardState();
-    witnessStore.writeWitness(new Witness(state.term(), state.voted(), durable, witnessedCommit));
+    Witness witness = new Witness(state.term(), state.voted(), durable, witnessedCommit);
+    if (!witness.equals(writtenWitness)) {
+      witnessStore.writeWitness(witness);
+      writtenWitness = witness;
+    }
   }
 }

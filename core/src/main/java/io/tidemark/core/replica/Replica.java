@@ -86,7 +86,7 @@ public final class Replica {
     raft.drain(() -> {
       Sequencer current = updateSequencer();
       if (current != null) {
-        current.appendQueuedProposals();
+        current.appendQueuedProposals(host.isCoalescing());
       }
     });
     if (announcedSegmentBytes != getRetention().getSegmentBytes()) {

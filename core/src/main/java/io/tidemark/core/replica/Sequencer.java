@@ -35,6 +35,8 @@ final class Sequencer {
    * the replicas' flushes, and cost more system calls; see journal/25.
    */
   private static final int MAX_ROUNDS_IN_FLIGHT = 2;
+  /** The same while many logs compete, and the fixed cost of an entry limits the throughput; see journal/60. */
+  private static final int MAX_COALESCING_ROUNDS_IN_FLIGHT = 1;
   /** A round of this size starts without waiting, so that a long round trip does not limit throughput. */
   private static final int FULL_ROUND_BYTES = 512 << 10;
   private static final int MAX_ENTRY_BYTES = 1 << 20;
@@ -83,9 +85,10 @@ final class Sequencer {
   }
 
   /** Appends the queued proposals, if it is time for a round. */
-  void appendQueuedProposals() {
+  void appendQueuedProposals(boolean isCoalescing) {
+    int maxRounds = isCoalescing ? MAX_COALESCING_ROUNDS_IN_FLIGHT : MAX_ROUNDS_IN_FLIGHT;
     if (queue.isEmpty() || !leader.isReady()
-        || (roundEndIndexes.size() >= MAX_ROUNDS_IN_FLIGHT && queuedBytes < FULL_ROUND_BYTES)) {
+        || (roundEndIndexes.size() >= maxRounds && queuedBytes < FULL_ROUND_BYTES)) {
       return;
     }
     if (speculativeSessions == null) {

@@ -77,9 +77,11 @@ public sealed interface ConsensusMessage {
    * @param receivedIndex for flow control only
    * @param durable the only position that counts toward commit
    * @param readRound the highest round that the follower has seen in this term
+   * @param commitNoticeOptional whether a new commit point may wait for the next append or periodic heartbeat
    */
   @WireTag(10)
-  record Progress(long receivedIndex, LogPosition durable, long readRound) implements ToLeader {}
+  record Progress(long receivedIndex, LogPosition durable, long readRound,
+      boolean commitNoticeOptional) implements ToLeader {}
 
   /** The follower lacks the entry at {@code rejectedIndex}; its log may match at the hint, and does at its commit. */
   @WireTag(11)

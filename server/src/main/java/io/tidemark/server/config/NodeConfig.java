@@ -2,6 +2,7 @@ package io.tidemark.server.config;
 
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.shard.CoalescingPolicy;
 import io.tidemark.server.shard.RackRelay;
 import io.tidemark.storage.WalOptions;
 import java.io.IOException;
@@ -35,7 +36,7 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
     long tailCacheBytes, long maxUnflushedBytes, long catchUpBytesPerSecond,
     long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
-    WalOptions.Mode sharedFlush, RackRelay.Mode rackRelay,
+    WalOptions.Mode sharedFlush, RackRelay.Mode rackRelay, CoalescingPolicy.Mode coalescing,
     ControllerConfig controller, Optional<Duration> trustDisksAfter, Optional<Address> httpListenAddress,
     boolean insecure, SecurityConfig security) {
   private static final long MAX_WAL_BYTES = 256 << 20;

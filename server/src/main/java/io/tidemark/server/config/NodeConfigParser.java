@@ -4,6 +4,7 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.shard.CoalescingPolicy;
 import io.tidemark.server.shard.RackRelay;
 import io.tidemark.storage.WalOptions;
 import io.tidemark.transport.tls.TlsFiles;
@@ -67,6 +68,7 @@ final class NodeConfigParser {
         parseValue(NodeSetting.REUSE_SEGMENTS, SettingValues::parseBoolean),
         parseValue(NodeSetting.SHARED_FLUSH, text -> SettingValues.parseMode(text, WalOptions.Mode.values())),
         parseValue(NodeSetting.RACK_RELAY, text -> SettingValues.parseMode(text, RackRelay.Mode.values())),
+        parseValue(NodeSetting.COALESCING, text -> SettingValues.parseMode(text, CoalescingPolicy.Mode.values())),
         buildControllerConfig(),
         parseValue(NodeSetting.TRUST_DISKS_AFTER, SettingValues::parseOptionalDuration),
         parseValue(NodeSetting.HTTP_LISTEN_ADDRESS,

@@ -44,6 +44,7 @@ public enum NodeSetting {
   CATALOG_SNAPSHOT_RECORDS("1000"),
   SHARED_FLUSH("auto"),
   RACK_RELAY("auto"),
+  COALESCING("auto"),
 
   /**
    * Lets a log resume without an operator when three hosts reboot together while another stays away. It is off because

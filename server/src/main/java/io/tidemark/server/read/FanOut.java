@@ -66,6 +66,10 @@ public final class FanOut {
     }
   }
 
+  public boolean hasSubscribers() {
+    return subscriptionCount > 0;
+  }
+
   public void onEntryApplied(Entry entry) {
     if (entry.header().type() != EntryType.DATA) {
       return;

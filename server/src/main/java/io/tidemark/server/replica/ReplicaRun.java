@@ -18,6 +18,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.read.FanOut;
 import io.tidemark.server.read.Subscription;
 import io.tidemark.server.retention.RetentionService;
+import io.tidemark.server.shard.CoalescingPolicy;
 import io.tidemark.server.shard.RackRelay;
 import io.tidemark.server.shard.Shard;
 import io.tidemark.storage.ReplicaStore;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
 /** One run of a replica, under one nonce: gives the deterministic core its clocks, its connections and its turns. */
 final class ReplicaRun implements ReplicaHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRun.class);
-  private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long TICK_NANOS = CoalescingPolicy.WINDOW_NANOS;
   /** The same deadline is computed from different readings of the clock. */
   private static final long TIMER_TOLERANCE_NANOS = Duration.ofMillis(1).toNanos();
   /** Ticks go on for this long after the last entry, until the tail cache has expired and old blobs are deleted. */
@@ -206,6 +207,16 @@ final class ReplicaRun implements ReplicaHost {
   }
 
   @Override
+  public boolean isCoalescing() {
+    return setup.shard().coalescing().isActive();
+  }
+
+  @Override
+  public boolean hasSubscribers() {
+    return fanOut.hasSubscribers();
+  }
+
+  @Override
   public void paceCatchUp(long readBytes, Runnable onResume) {
     eventLoop.schedule(setup.shard().catchUpBudget().chargeRead(readBytes, eventLoop.getNanoTime()),
         () -> runGuarded(onResume));
@@ -273,6 +284,7 @@ final class ReplicaRun implements ReplicaHost {
     long now = eventLoop.getNanoTime();
     // The replicas of an event loop tick at the same instants, so that they share one wakeup.
     nextTickNanos = now + TICK_NANOS - Math.floorMod(now, TICK_NANOS);
+    setup.shard().coalescing().recordEntries(replica.getRaft().getTail().getIndex() - lastTickedIndex, now);
     if (lastTickedIndex != replica.getRaft().getTail().getIndex()) {
       lastTickedIndex = replica.getRaft().getTail().getIndex();
       lingerEndNanos = now + TICK_LINGER_NANOS;

@@ -32,6 +32,7 @@ public final class Shard {
   private final PeerMonitor peerMonitor;
   private final CatchUpBudget catchUpBudget;
   private final ScrubScheduler scrubScheduler;
+  private final CoalescingPolicy coalescing;
   private final Meters meters = new Meters();
   private final Map<Integer, PeerLink> links = new HashMap<>();
   private long replicaTurnCount;
@@ -44,6 +45,7 @@ public final class Shard {
     this.nodeDirectory = nodeDirectory;
     lane = earlierShards.size();
     this.eventLoop = eventLoop;
+    coalescing = new CoalescingPolicy(config.coalescing(), eventLoop::setMinIterationInterval);
     network = environment.network();
     random = new SplittableRandom(environment.random().nextLong());
     ClientOptions options = ClientOptions.builder().rack(config.getOwnNode().rack())
@@ -81,6 +83,10 @@ public final class Shard {
 
   public ScrubScheduler scrubScheduler() {
     return scrubScheduler;
+  }
+
+  public CoalescingPolicy coalescing() {
+    return coalescing;
   }
 
   public Meters meters() {

@@ -30,7 +30,8 @@ public final class SimulationRun {
   public static RunResult runSeed(long seed, @Nullable Consumer<String> traceOutput) {
     SeededRandom random = new SeededRandom(seed);
     FaultParameters faultParameters = FaultParameters.draw(random);
-    ClusterBuilder builder = drawCluster(faultParameters, random);
+    ClusterBuilder builder =
+        drawCluster(faultParameters, random).nodeSetting("coalescing", seed % 4 == 0 ? "always" : "auto");
     boolean isManaged = random.drawChance(MANAGED_PROBABILITY);
     SimulatedCluster cluster =
         (isManaged ? drawControllerSettings(builder, random) : builder).trace(traceOutput).start();

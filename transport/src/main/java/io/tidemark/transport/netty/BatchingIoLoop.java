@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,8 @@ final class BatchingIoLoop extends SingleThreadIoEventLoop {
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
   private int remainingInitialTaskCount;
   private long taskPhaseStartNanos;
+  private long minIterationNanos;
+  private long iterationStartNanos = System.nanoTime();
 
   BatchingIoLoop(ThreadFactory threadFactory, IoHandlerFactory ioHandlerFactory) {
     super(null, threadFactory, ioHandlerFactory);
@@ -29,6 +32,21 @@ final class BatchingIoLoop extends SingleThreadIoEventLoop {
   /** Runs {@code flushTask} at the end of the current iteration. Call it on this loop. */
   void addFlushTask(Runnable flushTask) {
     flushTasks.add(flushTask);
+  }
+
+  /** Call it on this loop. */
+  void setMinIterationInterval(long intervalNanos) {
+    minIterationNanos = intervalNanos;
+  }
+
+  @Override
+  protected int runIo() {
+    if (minIterationNanos > 0) {
+      // Netty takes a parked loop to be running, so neither a socket nor a task from another thread wakes it.
+      LockSupport.parkNanos(iterationStartNanos + minIterationNanos - System.nanoTime());
+      iterationStartNanos = System.nanoTime();
+    }
+    return super.runIo();
   }
 
   @Override
@@ -42,7 +60,7 @@ final class BatchingIoLoop extends SingleThreadIoEventLoop {
   protected @Nullable Runnable pollTask() {
     if (remainingInitialTaskCount > 0) {
       remainingInitialTaskCount--;
-    } else if (System.nanoTime() - taskPhaseStartNanos > TASK_PHASE_NANOS) {
+    } else if (System.nanoTime() - taskPhaseStartNanos > Math.max(TASK_PHASE_NANOS, minIterationNanos)) {
       return null;
     }
     return super.pollTask();

@@ -55,6 +55,11 @@ final class NettyEventLoop implements EventLoop {
     return System.currentTimeMillis();
   }
 
+  @Override
+  public void setMinIterationInterval(long intervalNanos) {
+    ioLoop.setMinIterationInterval(intervalNanos);
+  }
+
   /** Queues a task, and returns false if the task was dropped because the loop has stopped. */
   boolean tryExecute(Runnable task) {
     if (stopped) {

@@ -30,6 +30,23 @@ class EventLoopTest extends LoopbackTest {
   }
 
   @Test
+  void startsAtMostOneIterationPerInterval() throws Exception {
+    long intervalNanos = TimeUnit.MILLISECONDS.toNanos(10);
+    EventLoop eventLoop = fixture.getClientLoop();
+    CompletableFuture.runAsync(() -> eventLoop.setMinIterationInterval(intervalNanos), eventLoop).get();
+    long startNanos = System.nanoTime();
+
+    for (int count = 0; count < 10; count++) {
+      // Timers become due only between iterations.
+      CompletableFuture<Boolean> fired = new CompletableFuture<>();
+      eventLoop.schedule(TimeUnit.MILLISECONDS.toNanos(1), () -> fired.complete(true));
+      fired.get();
+    }
+
+    assertThat(System.nanoTime() - startNanos).isGreaterThan(5 * intervalNanos);
+  }
+
+  @Test
   void runsTasksQueuedBeforeCloseAndDropsLaterOnes() {
     EventLoop eventLoop = fixture.getClientLoop();
 
