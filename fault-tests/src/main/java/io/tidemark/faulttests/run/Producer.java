@@ -33,6 +33,10 @@ final class Producer implements Worker {
 
   @Override
   public void runStep(RecordingClient client, BooleanSupplier isRunning) throws InterruptedException {
+    // Opening a session needs a majority, so during an outage only the previous session can submit an append.
+    if (previousHolder != null && !previousHolder.hasFailed) {
+      previousHolder.appendRecord();
+    }
     Holder holder = new Holder(client);
     Holder replacedHolder = previousHolder;
     previousHolder = holder;
