@@ -32,7 +32,7 @@ final class TargetSelector {
     int leaderId = needsLeader ? leaderFinder.getAsInt() : 0;
     synchronized (this) {
       List<NodeStatus> available = new ArrayList<>(nodes);
-      available.removeIf(node -> stoppedNodeIds.contains(node.nodeId()));
+      available.removeIf(node -> node.nodeId() > fault.maxNodeId() || stoppedNodeIds.contains(node.nodeId()));
       Collections.shuffle(available, random);
       List<Integer> availableIds = available.stream().map(NodeStatus::nodeId).toList();
       if (needsLeader && !availableIds.contains(leaderId)) {

@@ -160,7 +160,7 @@ public final class WorkloadParser {
       throw fields.createException("every_s", "set if independent is true");
     }
     return new Fault(fields.getNanos("at_s", 0, 0), kind, target, fields.getInt("count", 1, 1, MAX_FAULT_NODES),
-        durationNanos, periodNanos, independent,
+        fields.getInt("max_node_id", Integer.MAX_VALUE, 1, Integer.MAX_VALUE), durationNanos, periodNanos, independent,
         kind == Fault.Kind.PARTITION ? fields.getEnum("direction", Fault.Direction.BOTH) : Fault.Direction.BOTH,
         kind == Fault.Kind.RESTORE_OLD_DISK ? fields.getNanos("age_s", 2, 0) : 0);
   }

@@ -44,7 +44,13 @@ class TargetSelectorTest {
     assertThat(selector.acquireNodes(leaderKill, random)).containsExactly(2);
   }
 
+  @Test
+  void skipsNodesAboveMaxNodeId() {
+    Fault kill = new Fault(0, Fault.Kind.KILL, Fault.Target.ALL, 1, 3, 0, 0, false, Fault.Direction.BOTH, 0);
+    assertThat(selector.acquireNodes(kill, random)).containsExactly(1, 2, 3);
+  }
+
   private static Fault createKill(Fault.Target target, int count) {
-    return new Fault(0, Fault.Kind.KILL, target, count, 0, 0, false, Fault.Direction.BOTH, 0);
+    return new Fault(0, Fault.Kind.KILL, target, count, Integer.MAX_VALUE, 0, 0, false, Fault.Direction.BOTH, 0);
   }
 }
