@@ -56,6 +56,8 @@ the first commit.
 | [75 Web console](75-web-console.md) | Drawing watermarks, 120 consumers and 10,000 logs |
 | [78 Planned restarts](78-planned-restarts.md) | Handing over on SIGTERM, and choosing a successor |
 | [79 Install and start time](79-install-and-start-time.md) | What following the manual found; where a command's first second goes |
+| [80 Start time with TLS](80-tls-start-time.md) | A signed jar, a key store in memory, and initialization on several threads |
+| [81 Running the manual](81-running-the-manual.md) | Overtaken HTTP requests of a session, and the caveats that remain |
 | [83 1,000 nodes](83-thousand-nodes.md) | A fair baseline, and the rates that small machines allow |
 | [84 Aligned timers](84-aligned-timers.md) | Heartbeats and ticks that share wakeups |
 | [85 Controller admission](85-controller-admission.md) | Three bursts that deposed the controller |
