@@ -14,7 +14,9 @@ import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.network.MessageRule;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,13 +144,21 @@ class IdleLogTest extends Scenario {
   @Test
   void electsLeaderInOneTermWhenPreVotesCross() {
     long term = getStatus(nodeA).term();
-    MessageRule requests = filter.holdMessages(ConsensusMessage.PreVoteRequest.class, _ -> true);
+    Set<Integer> candidateIds = new HashSet<>();
+    MessageRule preVotes = filter.holdMessages(ConsensusMessage.PreVoteRequest.class, frame -> {
+      candidateIds.add(frame.senderId());
+      return true;
+    });
+    MessageRule voteRequests = filter.holdMessages(ConsensusMessage.VoteRequest.class, _ -> true);
     nodeB.kill();
     nodeA.kill();
-    runUntil("a round of each of the three voters", () -> requests.getMatchCount() >= 6);
+    runUntil("a round of each of the three voters", () -> candidateIds.size() == 3);
 
-    requests.remove();
-    requests.deliverMessages();
+    preVotes.remove();
+    preVotes.deliverMessages();
+    cluster.runFor(ofMillis(5));
+    voteRequests.remove();
+    voteRequests.deliverMessages();
 
     assertThat(getStatus(cluster.awaitLeader(logId)).term()).isEqualTo(term + 1);
   }
