@@ -159,7 +159,7 @@ public final class ClientOptions {
       return this;
     }
 
-    /** Sets the unanswered batches from which the next must hold 4 KiB for each batch too many. Default: 1. */
+    /** Sets the unanswered batches from which the next must hold 1 KiB for each batch too many. Default: 1. */
     public Builder batchesInFlight(int value) {
       batchesInFlight = checkRange("batchesInFlight", value, 1, Limits.SESSION_WINDOW_BATCHES);
       return this;

@@ -30,9 +30,9 @@ final class BatchSender implements Operation, LogRoute.Watcher {
 
   /**
    * Each unanswered batch raises the size of the next by this much. A busy session then does not wait a round trip to
-   * send, and a request is never spent on a few bytes. See journal/25.
+   * send, and a request is never spent on a few bytes. See journal/25 and journal/92.
    */
-  private static final long PIPELINE_STEP_BYTES = 4 << 10;
+  private static final long PIPELINE_STEP_BYTES = 1 << 10;
 
   private final ClientContext context;
   private final Response.LogLocation location;
