@@ -182,13 +182,13 @@ public final class DataDirectory implements Closeable {
   /** Atomically and durably removes a replica. Does nothing if it is missing. */
   public void deleteReplica(long logId) throws IOException {
     getReplicaDirectory(logId).deleteFiles();
-    wal.releaseEntries(logId, Integer.MAX_VALUE);
+    wal.releaseChunks(logId, Integer.MAX_VALUE);
   }
 
   /** Atomically and durably replaces a replica, which may be missing, by a tombstone. */
   public void retireReplica(long logId, Membership removal) throws IOException {
     tombstones.replaceReplica(getReplicaDirectory(logId).path(), logId, removal.index());
-    wal.releaseEntries(logId, Integer.MAX_VALUE);
+    wal.releaseChunks(logId, Integer.MAX_VALUE);
   }
 
   /** Returns whether {@code descriptor} is older than the removal of this node's replica. Does not block. */

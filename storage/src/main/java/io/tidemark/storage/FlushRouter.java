@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
 import io.tidemark.storage.fs.DiskFullException;
 import java.io.Closeable;
@@ -31,8 +32,7 @@ final class FlushRouter implements Closeable {
   private final WriteAheadLog wal;
   private final SharedFlushPolicy policy;
   private final List<WriteOperation> unflushed = new ArrayList<>();
-  /** Appends that went to the write-ahead log and have not been passed to the write queue. */
-  private final List<WriteOperation.Append> deferred = new ArrayList<>();
+  private final DeferredEntries deferred;
   /** The first index of each unfinished write-back, oldest first. */
   private final Deque<Long> writeBackIndexes = new ArrayDeque<>();
   private final Deque<PendingFlush> pendingFlushes = new ArrayDeque<>();
@@ -50,6 +50,7 @@ final class FlushRouter implements Closeable {
     this.scope = scope;
     this.writeQueue = writeQueue;
     this.wal = wal;
+    deferred = new DeferredEntries(directory.context().allocator());
     policy = new SharedFlushPolicy(wal, logId);
     wal.setWriteBackRequester(logId, () -> scope.postCallback(this::startWriteBack));
   }
@@ -96,7 +97,7 @@ final class FlushRouter implements Closeable {
 
   /** Runs {@code task} once the segment files hold the durable entries up to {@code index}; at once if they do. */
   void runWhenWritten(long index, Runnable task) {
-    boolean isDeferred = !deferred.isEmpty() && deferred.getFirst().entry().getIndex() <= index;
+    boolean isDeferred = !deferred.isEmpty() && deferred.getFirstIndex() <= index;
     if (isDeferred || writeBackIndexes.stream().anyMatch(firstIndex -> firstIndex <= index)) {
       startSegmentWrite(List.of(), task);
     } else {
@@ -116,19 +117,25 @@ final class FlushRouter implements Closeable {
   public void close() throws IOException {
     wal.setWriteBackRequester(logId, null);
     unflushed.forEach(WriteOperation::releaseEntries);
-    deferred.forEach(WriteOperation::releaseEntries);
+    deferred.takeChunks().forEach(ByteBuf::release);
     writeQueue.close();
   }
 
   private boolean tryShareFlush(PendingFlush flush, long sizeBytes) {
     List<Entry> entries = new ArrayList<>(unflushed.size());
     unflushed.forEach(operation -> entries.add(((WriteOperation.Append) operation).entry()));
-    scope.acquireReference();
-    if (!wal.tryAppend(logId, epoch, entries, failure -> handleSharedFlush(flush, failure))) {
-      scope.releaseReference();
-      return false;
+    ByteBuf chunk = deferred.retainChunk(Math.toIntExact(sizeBytes));
+    try {
+      scope.acquireReference();
+      if (!wal.tryAppend(logId, epoch, entries, chunk, failure -> handleSharedFlush(flush, failure))) {
+        scope.releaseReference();
+        return false;
+      }
+      deferred.addEntries(chunk, entries);
+    } finally {
+      chunk.release();
     }
-    unflushed.forEach(operation -> deferred.add((WriteOperation.Append) operation));
+    entries.forEach(Entry::release);
     if (policy.recordSharedFlush(sizeBytes)) {
       startWriteBack();
     }
@@ -155,17 +162,17 @@ final class FlushRouter implements Closeable {
 
   /** Passes the deferred appends and then {@code operations} to the write queue. */
   private void startSegmentWrite(List<WriteOperation> operations, Runnable onDurable) {
-    int deferredCount = deferred.size();
-    if (deferredCount > 0) {
-      writeBackIndexes.add(deferred.getFirst().entry().getIndex());
-      deferred.forEach(writeQueue::addOperation);
-      deferred.clear();
+    List<ByteBuf> chunks = deferred.takeChunks();
+    int chunkCount = chunks.size();
+    if (chunkCount > 0) {
+      writeBackIndexes.add(deferred.getFirstIndex());
+      chunks.forEach(chunk -> writeQueue.addOperation(new WriteOperation.WriteBack(chunk)));
       policy.recordWriteBack();
     }
     operations.forEach(writeQueue::addOperation);
-    writeQueue.flush(deferredCount == 0 ? onDurable : () -> {
+    writeQueue.flush(chunkCount == 0 ? onDurable : () -> {
       writeBackIndexes.removeFirst();
-      wal.releaseEntries(logId, deferredCount);
+      wal.releaseChunks(logId, chunkCount);
       onDurable.run();
     });
   }

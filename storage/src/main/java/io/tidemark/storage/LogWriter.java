@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import io.netty.buffer.ByteBuf;
 import io.tidemark.core.Invariants;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
@@ -54,6 +55,11 @@ final class LogWriter implements Closeable {
     for (WriteOperation operation : batch) {
       switch (operation) {
         case WriteOperation.Append(Entry entry) -> appendEntry(entry);
+        case WriteOperation.WriteBack(ByteBuf frames) -> {
+          for (Entry entry : Entry.readAll(frames)) {
+            appendEntry(entry);
+          }
+        }
         case WriteOperation.Flush(Runnable onDurable) -> waitingCallbacks.add(onDurable);
         case WriteOperation.SaveHardState(HardState hardState) -> {
           flushGroup();

@@ -34,7 +34,7 @@ final class SharedFlushPolicy {
       windowOwnBytes = (long) ((double) windowOwnBytes * SHARE_WINDOW_BYTES / 2 / windowBytes);
       windowStartBytes += windowBytes - SHARE_WINDOW_BYTES / 2;
     }
-    return switch (wal.getMode()) {
+    return sizeBytes < wal.getFileBytes() && switch (wal.getMode()) {
       case OFF -> false;
       case AUTO -> !isHot && (unwrittenBytes > 0 || wal.isDiskBusy());
       case ALWAYS -> true;

@@ -34,7 +34,7 @@ final class WalReplay {
     if (replica.log().hardState().lost() || count < later.size()) {
       wal.createUnusedEpoch(epoch).writeFile(directory);
     }
-    wal.releaseEntries(descriptor.logId(), Integer.MAX_VALUE);
+    wal.releaseChunks(descriptor.logId(), Integer.MAX_VALUE);
     return replica;
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
 import java.io.Closeable;
 import java.io.IOException;
@@ -33,13 +34,17 @@ final class WriteAheadLog implements Closeable {
   /** The number of segment flushes in progress from which further ones are worth sharing. */
   private static final int MIN_CONCURRENT_FLUSHES = 4;
 
-  /** An entry that may be durable only here. It holds one reference. */
-  private record UnwrittenEntry(Entry entry, WalEpoch epoch, long sequence) {}
+  /**
+   * The frames of entries that may be durable only here. It holds one reference.
+   *
+   * @param sequence the file of the first entry; files are reused in order, so the later ones are kept too
+   */
+  private record UnwrittenChunk(ByteBuf frames, WalEpoch epoch, long sequence) {}
 
   private final WalOptions.Mode mode;
   private final long fileBytes;
   private final WalWriter writer;
-  private final Map<Long, Deque<UnwrittenEntry>> unwrittenByLogId = new TreeMap<>();
+  private final Map<Long, Deque<UnwrittenChunk>> unwrittenByLogId = new TreeMap<>();
   private final Map<Long, Runnable> writeBackRequesters = new HashMap<>();
   private final Set<Long> loggedLogIds = new HashSet<>();
   private final int[] unwrittenCountByFile = new int[FILE_COUNT];
@@ -71,12 +76,16 @@ final class WriteAheadLog implements Closeable {
       sequence = content.sequence();
       content.entries().forEach(logged -> recordEpoch(logged.epoch()));
       content.entries().stream().filter(logged -> isStored.test(logged.logId()))
-          .forEach(logged -> addUnwritten(logged.logId(), logged.epoch(), logged.entry()));
+          .forEach(logged -> addUnwritten(logged.logId(), logged.epoch(), logged.entry().frame()));
     }
   }
 
   WalOptions.Mode getMode() {
     return mode;
+  }
+
+  long getFileBytes() {
+    return fileBytes;
   }
 
   long getCapacityBytes() {
@@ -114,11 +123,13 @@ final class WriteAheadLog implements Closeable {
   }
 
   /**
-   * Starts to make the entries durable, unless there is no room. They must be released by {@link #releaseEntries}.
+   * Starts to make the entries durable, unless there is no room.
    *
+   * @param chunk where the caller then copies the entries. If it is still empty, it is retained until
+   *        {@link #releaseChunks}; otherwise it must be the log's latest chunk
    * @param onDone called on any thread with null once they are durable, or else with the failure
    */
-  synchronized boolean tryAppend(long logId, WalEpoch epoch, List<Entry> entries,
+  synchronized boolean tryAppend(long logId, WalEpoch epoch, List<Entry> entries, ByteBuf chunk,
       Consumer<@Nullable IOException> onDone) {
     long sizeBytes = 0;
     for (Entry entry : entries) {
@@ -130,7 +141,10 @@ final class WriteAheadLog implements Closeable {
     recordEpoch(epoch);
     remainingFileBytes -= sizeBytes;
     loggedBytes = loggedBytes + sizeBytes;
-    entries.forEach(entry -> addUnwritten(logId, epoch, entry.retain().retain()));
+    entries.forEach(Entry::retain);
+    if (!chunk.isReadable()) {
+      addUnwritten(logId, epoch, chunk.retain());
+    }
     long fileSequence = sequence;
     writer.addRequest(new WalWriter.Request(fileSequence, logId, epoch, entries, failure -> {
       if (failure != null) {
@@ -150,9 +164,10 @@ final class WriteAheadLog implements Closeable {
    * Returns the log's entries of {@code epoch} that were not released, oldest first. They stay valid until they are.
    */
   synchronized List<Entry> listEntries(long logId, WalEpoch epoch) {
-    Deque<UnwrittenEntry> unwritten = unwrittenByLogId.get(logId);
+    Deque<UnwrittenChunk> unwritten = unwrittenByLogId.get(logId);
     return unwritten == null ? List.of()
-        : unwritten.stream().filter(logged -> logged.epoch().equals(epoch)).map(UnwrittenEntry::entry).toList();
+        : unwritten.stream().filter(logged -> logged.epoch().equals(epoch))
+            .flatMap(logged -> Entry.readAll(logged.frames()).stream()).toList();
   }
 
   /** Returns an epoch after {@code current} and after that of every entry in the files, released ones included. */
@@ -160,16 +175,16 @@ final class WriteAheadLog implements Closeable {
     return new WalEpoch(Math.max(highestEpochNumber, current.number()) + 1);
   }
 
-  /** Forgets up to {@code count} of the log's oldest entries, which are durable in a segment or no longer needed. */
-  synchronized void releaseEntries(long logId, int count) {
-    Deque<UnwrittenEntry> unwritten = unwrittenByLogId.get(logId);
+  /** Forgets up to {@code count} of the log's oldest chunks, which are durable in a segment or no longer needed. */
+  synchronized void releaseChunks(long logId, int count) {
+    Deque<UnwrittenChunk> unwritten = unwrittenByLogId.get(logId);
     if (unwritten == null) {
       return;
     }
     for (int index = 0; index < count && !unwritten.isEmpty(); index++) {
-      UnwrittenEntry oldest = unwritten.removeFirst();
+      UnwrittenChunk oldest = unwritten.removeFirst();
       unwrittenCountByFile[getSlot(oldest.sequence())]--;
-      oldest.entry().release();
+      oldest.frames().release();
     }
     if (unwritten.isEmpty()) {
       unwrittenByLogId.remove(logId);
@@ -179,7 +194,7 @@ final class WriteAheadLog implements Closeable {
   /** The caller closes the replicas first. Entries that were not written back are recovered at the next start. */
   @Override
   public synchronized void close() throws IOException {
-    List.copyOf(unwrittenByLogId.keySet()).forEach(logId -> releaseEntries(logId, Integer.MAX_VALUE));
+    List.copyOf(unwrittenByLogId.keySet()).forEach(logId -> releaseChunks(logId, Integer.MAX_VALUE));
     writer.closeFile();
   }
 
@@ -210,9 +225,9 @@ final class WriteAheadLog implements Closeable {
     }
   }
 
-  private void addUnwritten(long logId, WalEpoch epoch, Entry entry) {
+  private void addUnwritten(long logId, WalEpoch epoch, ByteBuf frames) {
     loggedLogIds.add(logId);
-    unwrittenByLogId.computeIfAbsent(logId, _ -> new ArrayDeque<>()).add(new UnwrittenEntry(entry, epoch, sequence));
+    unwrittenByLogId.computeIfAbsent(logId, _ -> new ArrayDeque<>()).add(new UnwrittenChunk(frames, epoch, sequence));
     unwrittenCountByFile[getSlot(sequence)]++;
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogTail;
@@ -9,6 +10,9 @@ import java.util.List;
 /** An element of a replica's write queue. It holds one reference to each of its entries. */
 sealed interface WriteOperation {
   record Append(Entry entry) implements WriteOperation {}
+
+  /** The frames of consecutive entries that the write-ahead log has made durable. */
+  record WriteBack(ByteBuf frames) implements WriteOperation {}
 
   record Truncate(LogTail tail) implements WriteOperation {}
 
@@ -25,6 +29,8 @@ sealed interface WriteOperation {
   default void releaseEntries() {
     if (this instanceof Append(Entry entry)) {
       entry.release();
+    } else if (this instanceof WriteBack(ByteBuf frames)) {
+      frames.release();
     } else if (this instanceof Repair(List<Entry> entries)) {
       entries.forEach(Entry::release);
     }
