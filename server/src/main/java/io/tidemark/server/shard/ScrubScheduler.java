@@ -13,8 +13,8 @@ public final class ScrubScheduler {
   public static final int TURNS_PER_SECOND = 10;
   private static final long TURN_NANOS = TimeUnit.SECONDS.toNanos(1) / TURNS_PER_SECOND;
   private static final long MIN_PASS_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
-  /** Keeps many small replicas from taking the turns that a large one needs. */
-  private static final long PASS_INTERVAL_PER_REPLICA_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** Keeps many small replicas from taking the turns that a large one needs, and an idle node cheap. */
+  private static final long PASS_INTERVAL_PER_REPLICA_NANOS = TimeUnit.SECONDS.toNanos(6);
 
   private final EventLoop eventLoop;
   private final Set<Runnable> turns = new LinkedHashSet<>();
