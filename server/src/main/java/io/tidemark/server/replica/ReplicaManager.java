@@ -1,9 +1,7 @@
 package io.tidemark.server.replica;
 
 import io.tidemark.core.log.LogDescriptor;
-import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Membership;
-import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.shard.LoopLayout;
@@ -97,12 +95,6 @@ public final class ReplicaManager {
 
   public @Nullable LogReplica findReplica(long logId) {
     return replicas.get(logId);
-  }
-
-  /** Returns the log's replicas under the addresses at which this node reaches them. */
-  public Response.LogLocation locateForNode(LogDescriptor descriptor) {
-    List<NodeInfo> nodes = getNodeDirectory().listDialedNodes(descriptor.voters());
-    return new Response.LogLocation(descriptor.logId(), descriptor.name(), nodes, 0);
   }
 
   /**
