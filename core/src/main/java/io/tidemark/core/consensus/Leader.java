@@ -28,26 +28,18 @@ public final class Leader {
   /** A restarted JVM is still compiling the data path for about this long. */
   private static final long WARM_UP_MILLIS = Duration.ofSeconds(30).toMillis();
 
-  private record ReadRequest(int nodeId, long nonce, long requestId, long round) {}
-
   private final ConsensusContext context;
   private final ConsensusConfig config;
   private final ReplicaLog log;
-  private final ReadBarriers ownBarriers;
   private final Map<Integer, Replicator> replicators = new TreeMap<>();
   private final Map<Integer, Long> highestDurableIndexes = new TreeMap<>();
-  private final Deque<ReadRequest> readRequests = new ArrayDeque<>();
   /** A follower that this leader reaches may be unable to win an election, so repeated transfers change the target. */
   private final Map<Integer, Integer> failedTransferCounts = new TreeMap<>();
   private final Map<Integer, Long> restartMillisByFollower = new TreeMap<>();
   private final MembershipChange membershipChange;
+  private final HeartbeatRounds rounds;
   private final long termStartIndex;
 
-  /** Each heartbeat that requires a reply has a new round, so that a delayed reply confirms no later request. */
-  private long round;
-  private long confirmedRound;
-  private long lastConfirmationNanos;
-  private long nextHeartbeatNanos;
   private long nextAnnouncementNanos;
   /** Set once a membership in which this node is no voter is committed. */
   private boolean leaving;
@@ -64,16 +56,14 @@ public final class Leader {
 
   Leader(ConsensusContext context, ReadBarriers ownBarriers, List<Long> unanimousNonces) {
     this.context = context;
-    this.ownBarriers = ownBarriers;
     config = context.config();
     log = context.log();
     membershipChange = new MembershipChange(context, this);
     updateReplicators(false);
-    lastConfirmationNanos = context.getNanoTime();
-    nextHeartbeatNanos = lastConfirmationNanos;
-    nextAnnouncementNanos = lastConfirmationNanos;
-    transferDeadlineNanos = lastConfirmationNanos;
-    lastProgressNanos = lastConfirmationNanos;
+    rounds = new HeartbeatRounds(context, ownBarriers);
+    nextAnnouncementNanos = context.getNanoTime();
+    transferDeadlineNanos = nextAnnouncementNanos;
+    lastProgressNanos = nextAnnouncementNanos;
     termStartIndex = appendNonces(EntryType.TERM_START, unanimousNonces);
     if (!context.guard().isActive()) {
       appendNonces(EntryType.REJOIN, List.of(config.nonce()));
@@ -192,24 +182,24 @@ public final class Leader {
   }
 
   long getDeadlineNanos() {
-    return nextHeartbeatNanos;
+    return rounds.getNextRoundNanos();
   }
 
   /** Returns whether a majority has answered the latest round, and no read, change, commit or deletion is pending. */
   boolean isSettled() {
-    return confirmedRound == round && readRequests.isEmpty() && transferTargetId == 0
+    return rounds.isSettled() && transferTargetId == 0
         && !membershipChange.isInProgress() && replicators.values().stream().noneMatch(Replicator::hasDeferredCommit)
         && log.getStorage().getUndeletedBytePosition() >= log.getSegments().getFirstStart().bytePosition();
   }
 
   /** Makes the next heartbeats due now. */
   void requestRound() {
-    nextHeartbeatNanos = context.getNanoTime();
+    rounds.requestRound();
   }
 
   /** Returns whether an active majority has answered recently. */
   boolean hasQuorum() {
-    return context.getNanoTime() - lastConfirmationNanos < 2 * context.getElectionTimeoutNanos();
+    return rounds.isRecentlyConfirmed();
   }
 
   /**
@@ -300,7 +290,7 @@ public final class Leader {
   }
 
   void addReadRequest(int nodeId, long nonce, long requestId) {
-    readRequests.add(new ReadRequest(nodeId, nonce, requestId, round + 1));
+    rounds.addReadRequest(nodeId, nonce, requestId);
   }
 
   /** Commits what a quorum of active voters has flushed. The leader's own disk can be among them, but need not. */
@@ -323,21 +313,14 @@ public final class Leader {
 
   /** Sends entries, the commit point and due heartbeats, and answers the read requests that are confirmed. */
   void sendMessages() {
-    long now = context.getNanoTime();
-    // Requests that arrive while a round is unanswered share the next one.
-    boolean startsRound = now - nextHeartbeatNanos >= 0
-        || (!readRequests.isEmpty() && readRequests.getFirst().round() > round);
-    if (startsRound) {
-      round++;
-      nextHeartbeatNanos = now + context.getHeartbeatIntervalNanos();
-    }
+    boolean startsRound = rounds.startRoundIfDue();
     for (Replicator replicator : replicators.values()) {
       replicator.sendEntries();
-      replicator.sendHeartbeat(round, startsRound);
+      replicator.sendHeartbeat(rounds.getRound(), startsRound);
     }
     sendAnnouncements();
-    confirmRounds();
-    answerReadRequests();
+    rounds.confirmRound(Quorums.findReachedValue(log.getMembership(), this::getCountedRound));
+    rounds.answerReadRequests(termStartIndex);
     continueTransfer();
   }
 
@@ -380,7 +363,7 @@ public final class Leader {
 
   private long getCountedRound(int nodeId) {
     if (nodeId == config.nodeId()) {
-      return context.guard().isActive() ? round : 0;
+      return context.guard().isActive() ? rounds.getRound() : 0;
     }
     Replicator replicator = Objects.requireNonNull(replicators.get(nodeId));
     return replicator.isActive() ? replicator.getReadRound() : 0;
@@ -397,32 +380,6 @@ public final class Leader {
         listUsableVoters().stream().map(FollowerStatus::nodeId).toList());
     committed.listMembers(Membership.Role.READ_REPLICA).stream().filter(nodeId -> nodeId != config.nodeId())
         .forEach(nodeId -> context.outbox().send(nodeId, announcement));
-  }
-
-  private void confirmRounds() {
-    long reachedRound = Quorums.findReachedValue(log.getMembership(), this::getCountedRound);
-    if (reachedRound > confirmedRound) {
-      confirmedRound = reachedRound;
-      lastConfirmationNanos = context.getNanoTime();
-    }
-  }
-
-  private void answerReadRequests() {
-    long commitIndex = log.getWatermarks().getCommit().getIndex();
-    // Until its first entry commits, a leader may know a lower commit point than its predecessor announced.
-    while (commitIndex >= termStartIndex && !readRequests.isEmpty()
-        && readRequests.getFirst().round() <= confirmedRound) {
-      ReadRequest request = readRequests.removeFirst();
-      var reply = new ConsensusMessage.ReadIndexReply(request.nonce(), request.requestId(), commitIndex);
-      if (request.nodeId() == config.nodeId()) {
-        ownBarriers.onReply(reply);
-      } else {
-        context.outbox().send(request.nodeId(), reply);
-      }
-      if (!readRequests.isEmpty() && readRequests.getFirst().round() > round) {
-        context.host().requestDrain();
-      }
-    }
   }
 
   private void continueTransfer() {
