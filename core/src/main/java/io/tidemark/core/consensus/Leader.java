@@ -11,9 +11,7 @@ import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,12 +30,12 @@ public final class Leader {
   private final ConsensusConfig config;
   private final ReplicaLog log;
   private final Map<Integer, Replicator> replicators = new TreeMap<>();
-  private final Map<Integer, Long> highestDurableIndexes = new TreeMap<>();
   /** A follower that this leader reaches may be unable to win an election, so repeated transfers change the target. */
   private final Map<Integer, Integer> failedTransferCounts = new TreeMap<>();
   private final Map<Integer, Long> restartMillisByFollower = new TreeMap<>();
   private final MembershipChange membershipChange;
   private final HeartbeatRounds rounds;
+  private final ProgressWatchdog watchdog;
   private final long termStartIndex;
 
   private long nextAnnouncementNanos;
@@ -46,13 +44,6 @@ public final class Leader {
   private int transferTargetId;
   private boolean transferRequested;
   private long transferDeadlineNanos;
-  /** A sum of indexes that grows whenever this leader gets closer to applying its entries. */
-  private long progress;
-  private long lastProgressNanos;
-  /** The start of the undeleted segments when an append last had to wait for their deletion, and since when. */
-  private long awaitedBytePosition = -1;
-  private long deletionWaitNanos;
-  private boolean deletionHung;
 
   Leader(ConsensusContext context, ReadBarriers ownBarriers, List<Long> unanimousNonces) {
     this.context = context;
@@ -63,7 +54,7 @@ public final class Leader {
     rounds = new HeartbeatRounds(context, ownBarriers);
     nextAnnouncementNanos = context.getNanoTime();
     transferDeadlineNanos = nextAnnouncementNanos;
-    lastProgressNanos = nextAnnouncementNanos;
+    watchdog = new ProgressWatchdog(context);
     termStartIndex = appendNonces(EntryType.TERM_START, unanimousNonces);
     if (!context.guard().isActive()) {
       appendNonces(EntryType.REJOIN, List.of(config.nonce()));
@@ -202,29 +193,14 @@ public final class Leader {
     return rounds.isRecentlyConfirmed();
   }
 
-  /**
-   * Returns whether entries have waited for long while nothing was flushed, applied or deleted. Replicas answer
-   * heartbeats with a hung disk, so this leader may keep a quorum that cannot commit, and keep one that can from
-   * electing another.
-   */
+  /** Returns whether a hung disk keeps this leader from committing or from deleting segments. */
   boolean isBlocked() {
-    if (context.getNanoTime() - lastProgressNanos < config.heartbeatNanos()) {
-      return deletionHung;
-    }
-    long visibleIndex = log.getWatermarks().getVisible().getIndex();
-    long newProgress = visibleIndex;
-    // A follower that keeps restarting reports the same entries again, which is no progress.
-    for (Map.Entry<Integer, Replicator> follower : replicators.entrySet()) {
-      if (isVoter(follower.getKey())) {
-        newProgress += highestDurableIndexes.merge(follower.getKey(), follower.getValue().getDurable().getIndex(),
-            Math::max);
-      }
-    }
-    if (newProgress != progress || visibleIndex == log.getTail().getIndex()) {
-      progress = newProgress;
-      lastProgressNanos = context.getNanoTime();
-    }
-    return deletionHung || isLongAgo(lastProgressNanos);
+    return watchdog.isBlocked(replicators);
+  }
+
+  /** Records that an append was refused because this replica has yet to delete segments. */
+  void recordWaitForDeletion() {
+    watchdog.recordWaitForDeletion();
   }
 
   /** Returns whether this node is no longer a voter, and has told a successor to campaign or found none. */
@@ -246,16 +222,6 @@ public final class Leader {
     } else if (membershipChange.appendNextEntry()) {
       updateReplicators(true);
     }
-  }
-
-  /** Records that an append was refused because this replica has yet to delete segments. */
-  void recordWaitForDeletion() {
-    long undeletedPosition = log.getStorage().getUndeletedBytePosition();
-    if (undeletedPosition != awaitedBytePosition) {
-      awaitedBytePosition = undeletedPosition;
-      deletionWaitNanos = context.getNanoTime();
-    }
-    deletionHung = isLongAgo(deletionWaitNanos);
   }
 
   void onMessage(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.ToLeader message) {
@@ -326,10 +292,6 @@ public final class Leader {
 
   void close() {
     replicators.values().forEach(Replicator::close);
-  }
-
-  private boolean isLongAgo(long nanoTime) {
-    return context.getNanoTime() - nanoTime > 2 * (config.leaderStallNanos() + config.electionTimeoutNanos());
   }
 
   private boolean isVoter(int nodeId) {

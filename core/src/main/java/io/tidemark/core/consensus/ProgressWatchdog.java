@@ -1,0 +1,65 @@
+package io.tidemark.core.consensus;
+
+import io.tidemark.protocol.model.Membership;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Detects a leader whose entries have waited for long while nothing was flushed, applied or deleted. Replicas answer
+ * heartbeats with a hung disk, so a leader may keep a quorum that cannot commit, and keep one that can from electing
+ * another.
+ */
+final class ProgressWatchdog {
+  private final ConsensusContext context;
+  private final ConsensusConfig config;
+  private final ReplicaLog log;
+  private final Map<Integer, Long> highestDurableIndexes = new TreeMap<>();
+  /** A sum of indexes that grows whenever the leader gets closer to applying its entries. */
+  private long progress;
+  private long lastProgressNanos;
+  /** The start of the undeleted segments when an append last had to wait for their deletion, and since when. */
+  private long awaitedBytePosition = -1;
+  private long deletionWaitNanos;
+  private boolean deletionHung;
+
+  ProgressWatchdog(ConsensusContext context) {
+    this.context = context;
+    config = context.config();
+    log = context.log();
+    lastProgressNanos = context.getNanoTime();
+  }
+
+  boolean isBlocked(Map<Integer, Replicator> replicators) {
+    if (context.getNanoTime() - lastProgressNanos < config.heartbeatNanos()) {
+      return deletionHung;
+    }
+    long visibleIndex = log.getWatermarks().getVisible().getIndex();
+    long newProgress = visibleIndex;
+    // A follower that keeps restarting reports the same entries again, which is no progress.
+    for (Map.Entry<Integer, Replicator> follower : replicators.entrySet()) {
+      if (log.getMembership().getRole(follower.getKey()) == Membership.Role.VOTER) {
+        newProgress += highestDurableIndexes.merge(follower.getKey(), follower.getValue().getDurable().getIndex(),
+            Math::max);
+      }
+    }
+    if (newProgress != progress || visibleIndex == log.getTail().getIndex()) {
+      progress = newProgress;
+      lastProgressNanos = context.getNanoTime();
+    }
+    return deletionHung || isLongAgo(lastProgressNanos);
+  }
+
+  /** Records that an append was refused because this replica has yet to delete segments. */
+  void recordWaitForDeletion() {
+    long undeletedPosition = log.getStorage().getUndeletedBytePosition();
+    if (undeletedPosition != awaitedBytePosition) {
+      awaitedBytePosition = undeletedPosition;
+      deletionWaitNanos = context.getNanoTime();
+    }
+    deletionHung = isLongAgo(deletionWaitNanos);
+  }
+
+  private boolean isLongAgo(long nanoTime) {
+    return context.getNanoTime() - nanoTime > 2 * (config.leaderStallNanos() + config.electionTimeoutNanos());
+  }
+}
