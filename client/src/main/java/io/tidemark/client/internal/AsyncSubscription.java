@@ -177,6 +177,9 @@ public final class AsyncSubscription {
   private void handleSubscribed(Response.Subscribed subscribed) {
     if (exchange != null) {
       exchange.setQuietNanos(quietNanos);
+      // Bytes that were released before the request was sent are not in its credit, which may be too small to cause
+      // another grant.
+      grantCredit();
     }
     if (!opened) {
       opened = true;

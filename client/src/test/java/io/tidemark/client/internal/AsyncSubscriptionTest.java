@@ -178,6 +178,24 @@ class AsyncSubscriptionTest implements SubscriptionListener {
   }
 
   @Test
+  void grantsCreditThatWasReturnedWhileItConnectedToTheNextReplica() {
+    Request first = subscribe(SubscriptionSpec.followFrom(0), 0, 0);
+    byte[] backlog = encodeBatch(0, 1_000);
+    first.answer(LEADER_RECORDS, backlog);
+    assertThat(backlog).hasSizeGreaterThan(WINDOW_BYTES);
+    assertThat(cluster.takeRequests(1_000)).isEmpty();
+
+    cluster.loop.execute(() -> subscription.returnCredit(backlog.length));
+    byte[] lastBatch = encodeBatch(1_000, 1_001);
+    first.answer(LEADER_RECORDS, lastBatch);
+    Request second = takeResubscription(0, 1_001);
+
+    assertThat(((LogRequest.Subscribe) second.message()).creditBytes()).isOne();
+    assertThat(cluster.takeRequest(0).message())
+        .isEqualTo(new StreamControl.AddCredit(WINDOW_BYTES - lastBatch.length - 1));
+  }
+
+  @Test
   void endsWithATypedExceptionBelowTheFloor() {
     MissingRange range = new MissingRange(0, 50, Optional.empty(), true, 0);
     subscribe(SubscriptionSpec.followFrom(0), 0, 0)
