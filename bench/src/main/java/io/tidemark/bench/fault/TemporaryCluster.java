@@ -24,9 +24,10 @@ import org.slf4j.LoggerFactory;
 /** A local cluster in a new directory, ready for faults. Closing it or ending the JVM removes it, unless it is kept. */
 public final class TemporaryCluster implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TemporaryCluster.class);
-  // Below Linux's ephemeral range, so that no outgoing connection takes the port of a killed node.
-  private static final int FIRST_FREE_PORT = 30_000;
-  private static final int LAST_FREE_PORT = 32_767;
+  private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+  private static final int DEFAULT_FIRST_EPHEMERAL_PORT = 32_768;
+  private static final int FIRST_UNPRIVILEGED_PORT = 1_024;
+  private static final int CANDIDATE_PORT_COUNT = 2_768;
   private static final int MAX_PORT_ATTEMPTS = 100;
 
   private final Path directory;
@@ -52,14 +53,17 @@ public final class TemporaryCluster implements AutoCloseable {
   /** Returns a base port from which the ports of {@code nodeCount} nodes are free now. */
   public static int findFreeBasePort(int nodeCount) throws IOException {
     int portCount = nodeCount * ClusterOptions.PORTS_PER_NODE;
-    for (int attempt = 0; attempt < MAX_PORT_ATTEMPTS && FIRST_FREE_PORT + portCount < LAST_FREE_PORT; attempt++) {
-      int basePort = ThreadLocalRandom.current().nextInt(FIRST_FREE_PORT, LAST_FREE_PORT - portCount);
+    // Below the ephemeral range, so that no outgoing connection takes the port of a killed node.
+    int firstPort = Math.max(readFirstEphemeralPort() - CANDIDATE_PORT_COUNT, FIRST_UNPRIVILEGED_PORT);
+    int lastPort = firstPort + CANDIDATE_PORT_COUNT - 1;
+    for (int attempt = 0; attempt < MAX_PORT_ATTEMPTS && firstPort + portCount < lastPort; attempt++) {
+      int basePort = ThreadLocalRandom.current().nextInt(firstPort, lastPort - portCount);
       if (IntStream.range(basePort, basePort + portCount).allMatch(TemporaryCluster::isPortFree)) {
         return basePort;
       }
     }
-    throw new IOException("found no " + portCount + " consecutive free ports in [" + FIRST_FREE_PORT + ", "
-        + LAST_FREE_PORT + "]; choose them with --base-port");
+    throw new IOException("found no " + portCount + " consecutive free ports in [" + firstPort + ", " + lastPort
+        + "]; choose them with --base-port");
   }
 
   /** Prepares {@link FaultInjector#stallFlushes}. Call it before {@link #start}. */
@@ -124,6 +128,12 @@ public final class TemporaryCluster implements AutoCloseable {
     } catch (IOException e) {
       LOGGER.warn("Cannot remove the cluster in {}; run 'tidemark cluster stop' and delete it", directory, e);
     }
+  }
+
+  private static int readFirstEphemeralPort() throws IOException {
+    return Files.isReadable(EPHEMERAL_RANGE_FILE)
+        ? Integer.parseInt(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().replaceFirst("\\s.*", ""))
+        : DEFAULT_FIRST_EPHEMERAL_PORT;
   }
 
   private static boolean isPortFree(int port) {
