@@ -1,0 +1,46 @@
+package io.tidemark.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.ClusterAdmin;
+import io.tidemark.client.LogProblem;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.server.WarmUpControl;
+import io.tidemark.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class WarmUpReadinessTest {
+  private static final class FakeWarmUp implements WarmUpControl {
+    volatile boolean running;
+
+    @Override
+    public void countRecords(int recordCount) {}
+
+    @Override
+    public boolean isRunning() {
+      return running;
+    }
+  }
+
+  @Test
+  void nodeIsNotReadyDuringWarmUp(@TempDir Path directory) throws IOException {
+    NodeConfig config = TestNode.formatCluster(directory);
+    var warmUp = new FakeWarmUp();
+    try (NodeProcess _ = NodeProcess.start(config, warmUp);
+        TidemarkClient client = TidemarkClient.connect(config.listenAddress().toString())) {
+      client.getAdmin().createLog("orders");
+      ClusterAdmin admin = client.getClusterAdmin();
+
+      warmUp.running = true;
+      assertThat(admin.checkReadiness(1)).contains(new LogProblem("orders", "node 1 is warming up"));
+
+      warmUp.running = false;
+      assertThat(admin.checkReadiness(1)).isEmpty();
+    }
+  }
+}
