@@ -12,3 +12,5 @@ A planned transfer has no detection time, yet its slowest append took 130 to 260
 first transfer of a run is the slowest, since clients then open their other connections. The rest is the new leader's
 cold code under 30,000 requests a second. Loading classes in advance would save only a part. An ahead-of-time cache with
 method profiles might remove it, but needs a training run for each JDK build; we did not try it.
+
+[Entry 29](29-warm-up-and-standby-connections.md) has the timeline of a transfer, and the remedies.

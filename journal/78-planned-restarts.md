@@ -32,3 +32,5 @@ All on a 32-core machine that other work kept at a load average of 20 to 45, so 
 - A node that leads for the first time loads about 110 classes in that moment. Following warms none of the leader's code, so
   an old follower is colder than the 30 s rule assumes. Preloading those classes was not tried.
 - `cluster stop` signals all nodes at once. A leader can start a transfer to a node that then exits, which cost 0.6 s.
+
+[Entry 29](29-warm-up-and-standby-connections.md) adds a warm-up of the leader's code, and runs on a quiet machine.
