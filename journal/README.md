@@ -34,6 +34,8 @@ the first commit.
 | [26 Replication topology](26-replication-topology.md) | Direct sends against relays; one connection against several |
 | [27 Runtime choices](27-runtime-choices.md) | G1 and ZGC, polling, io_uring, the page cache |
 | [28 Failover time](28-failover-time.md) | What a killed leader and a planned transfer cost |
+| [29 Warm-up and standby connections](29-warm-up-and-standby-connections.md) | The timeline of a transfer, and what each change gains |
+| [30 Relay after bursts](30-relay-after-bursts.md) | Why every new leader switched to relaying |
 | [35 Maintenance backlog](35-maintenance-backlog.md) | Why 60 small logs stalled and refused appends |
 | [36 Paced deletion](36-paced-deletion.md) | Deletion and snapshot downloads that stalled the disk |
 | [37 Retention review](37-retention-review.md) | What `explain` got wrong, and a review of changed tests |
