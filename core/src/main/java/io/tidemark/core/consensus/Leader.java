@@ -172,6 +172,15 @@ public final class Leader {
     return Optional.ofNullable(replicators.get(nodeId)).map(Replicator::getStatus);
   }
 
+  /** Returns the index up to which every follower is durable. */
+  long findLowestDurableIndex() {
+    long index = Long.MAX_VALUE;
+    for (Replicator replicator : replicators.values()) {
+      index = Math.min(index, replicator.getDurable().getIndex());
+    }
+    return index;
+  }
+
   long getDeadlineNanos() {
     return rounds.getNextRoundNanos();
   }

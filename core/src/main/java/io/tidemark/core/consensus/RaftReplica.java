@@ -270,7 +270,7 @@ public final class RaftReplica {
     sendMessages();
     barriers.completeBarriers(getWatermarks().getVisible(), canServeReads());
     applier.reclaimSegments();
-    log.trimCache();
+    log.trimCache(findUnneededIndex());
   }
 
   public void close() {
@@ -315,13 +315,22 @@ public final class RaftReplica {
     if (leader != null) {
       leader.sendMessages();
     } else if (follower != null && follower.getTerm() == log.getTerm()) {
-      follower.sendProgress(isCommitNoticeOptional());
+      follower.sendProgress(isCoalescingWithoutReaders());
     }
     feeds.sendMessages(leader != null);
   }
 
-  private boolean isCommitNoticeOptional() {
-    return context.host().isCoalescing() && !context.host().hasSubscribers() && barriers.isEmpty()
+  /** Returns the index up to which nobody is expected to read. The cached entries of many logs lengthen GC pauses. */
+  private long findUnneededIndex() {
+    if (!isCoalescingWithoutReaders()) {
+      return 0;
+    }
+    return Math.min(getWatermarks().getVisible().getIndex(),
+        leader == null ? Long.MAX_VALUE : leader.findLowestDurableIndex());
+  }
+
+  private boolean isCoalescingWithoutReaders() {
+    return context.host().isCoalescing() && !context.host().hasReaders() && barriers.isEmpty()
         && getMembership().readReplicas().isEmpty();
   }
 

@@ -27,8 +27,8 @@ public interface ReplicaHost {
   /** Returns whether many logs compete for the host, so that fewer messages are worth more than an earlier one. */
   boolean isCoalescing();
 
-  /** Returns whether readers wait for this replica's next records. */
-  boolean hasSubscribers();
+  /** Returns whether this replica has subscribers, or had any recently. */
+  boolean hasReaders();
 
   /** Reports a disk read for a follower. {@code onResume} runs in a later task, once the next one may start. */
   void paceCatchUp(long readBytes, Runnable onResume);

@@ -270,15 +270,21 @@ final class ReplicaLog {
     }
   }
 
-  /** Drops old entries from memory. Those that are not yet both durable and committed stay. */
-  void trimCache() {
+  /**
+   * Drops old entries from memory, and those up to {@code unneededIndex}. Those that are not yet both durable and
+   * committed stay.
+   */
+  void trimCache(long unneededIndex) {
+    long maxIndex = Math.min(watermarks.getDurable().getIndex(), committedPrefix.index());
+    while (cache.getFirstIndex() <= Math.min(maxIndex, unneededIndex)) {
+      cache.removeFirst();
+    }
     long nowMillis = host.getTimeMillis();
     if (cache.getSizeBytes() <= config.tailCacheBytes()
         && Math.abs(nowMillis - lastTrimMillis) < CACHE_AGE_CHECK_MILLIS) {
       return;
     }
     lastTrimMillis = nowMillis;
-    long maxIndex = Math.min(watermarks.getDurable().getIndex(), committedPrefix.index());
     long oldestTimeMillis = nowMillis - CACHE_AGE_MILLIS;
     while (cache.getFirstIndex() <= maxIndex && (cache.getSizeBytes() > config.tailCacheBytes()
         || cache.getEntry(cache.getFirstIndex()).header().timeMillis() < oldestTimeMillis)) {

@@ -30,6 +30,7 @@ public final class FanOut {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final int MAX_UNPUBLISHED_BYTES = 512 << 10;
+  private static final int READER_LINGER_TICKS = 50;
 
   private final ReplicaContext context;
   private final Replica replica;
@@ -40,6 +41,7 @@ public final class FanOut {
   private List<RecordChunk> unpublished = new ArrayList<>();
   private long unpublishedBytes;
   private int subscriptionCount;
+  private int remainingReaderTicks;
   private long publishedOffset;
   private long nextPublishNanos;
   private boolean publishScheduled;
@@ -66,8 +68,9 @@ public final class FanOut {
     }
   }
 
-  public boolean hasSubscribers() {
-    return subscriptionCount > 0;
+  /** Returns whether there are subscriptions, or were recently, as with a reader that polls. */
+  public boolean hasReaders() {
+    return subscriptionCount > 0 || remainingReaderTicks > 0;
   }
 
   public void onEntryApplied(Entry entry) {
@@ -130,6 +133,7 @@ public final class FanOut {
       groups.values().forEach(group -> group.failSubscriptions(failure, false));
     }
     backlog.checkTimeout(now);
+    remainingReaderTicks = Math.max(0, remainingReaderTicks - 1);
   }
 
   /** Returns whether {@link #onTick} must go on although the log is idle. */
@@ -155,6 +159,7 @@ public final class FanOut {
     context.guardedExecutor().execute(() -> {
       backlog.cancelRead(subscription);
       subscriptionCount--;
+      remainingReaderTicks = READER_LINGER_TICKS;
       if (group.countRemoval() == 0) {
         groups.remove(group.getEventLoop());
       }

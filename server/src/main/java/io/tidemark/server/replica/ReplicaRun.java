@@ -212,8 +212,8 @@ final class ReplicaRun implements ReplicaHost {
   }
 
   @Override
-  public boolean hasSubscribers() {
-    return fanOut.hasSubscribers();
+  public boolean hasReaders() {
+    return fanOut.hasReaders();
   }
 
   @Override
