@@ -50,6 +50,7 @@ the first commit.
 | [57 Idle logs](57-idle-logs.md) | Stopping a replica's clock, and heartbeats per pair of nodes |
 | [58 Shared flush](58-shared-flush.md) | A write-ahead log for quiet logs against a flush per log |
 | [59 Small footprint](59-small-footprint.md) | Hundreds of nodes on one machine, and the scale benchmark |
+| [60 Many logs](60-many-logs-profile.md) | The profile of 500 busy logs, coalescing, and the limit that remains |
 | [63 Kafka listener](63-kafka-listener.md) | Translating to native messages; producer sessions, groups, and what the real clients did |
 | [68 Identities and rights](68-identities-and-rights.md) | One rights check for three listeners, stale copies and quick refusals |
 | [69 The cost of TLS](69-tls-cost.md) | Measured latency and CPU, and encryption off the leader's event loop |
