@@ -8,7 +8,7 @@ of about 22 ms at 150,000/s. It is still missed.
 async-profiler and `perf stat` ran on a machine with other load, where timings vary twofold, so this section gives shares and counts.
 
 - The profile is flat. A replica's `drain` is 27 to 34% of a node, reading and handling messages about 16%, socket writes 7 to 13%,
-  and the write threads 13 to 21%. No single method has more than 3%.
+  and the write threads 13 to 21%. No Java method has more than 3% by itself.
 - A `drain` took 6 to 15 µs although it does little. We attribute that to cache misses, since a log is visited only every few
   milliseconds: a dependent load from 256 MiB took 477 ns on that machine, and 308 ns with huge pages. It has no hardware counters.
 - So the cost follows the number of visits to a replica, and the remedy is fewer entries and fewer messages per entry.
