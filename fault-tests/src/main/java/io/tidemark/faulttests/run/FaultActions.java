@@ -106,8 +106,14 @@ final class FaultActions {
       throws IOException, InterruptedException {
     printProgress(description);
     long start = recording.getClock().getTimeMicros();
+    if (majorityDown) {
+      recording.setMajorityDown(true);
+    }
     duringFault.run();
     recording.writeEvent(new Event.Fault(recording.getClock().measureSince(start), description, majorityDown));
+    if (majorityDown) {
+      recording.setMajorityDown(false);
+    }
   }
 
   /** Holds wherever the five voters of a log are. */

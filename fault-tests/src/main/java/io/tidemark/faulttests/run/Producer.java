@@ -66,6 +66,20 @@ final class Producer implements Worker {
     holder.session.flush();
   }
 
+  /**
+   * Opens a session, and appends one record to it once the majority is down. The other producers of a quiet log may
+   * then be pausing, or waiting for a new session.
+   */
+  void appendInNextOutage(RecordingClient client, BooleanSupplier isRunning, BooleanSupplier isMajorityDown)
+      throws InterruptedException {
+    Holder holder = new Holder(client);
+    while (isRunning.getAsBoolean() && !isMajorityDown.getAsBoolean()) {
+      Thread.sleep(TICK_MILLIS);
+    }
+    holder.appendRecord();
+    holder.closeSession();
+  }
+
   private final class Holder {
     private final RecordingClient client;
     private final String sessionId;

@@ -28,6 +28,7 @@ final class Recorder {
   private static final int MAX_READ_NODE_COUNT = 7;
   private static final int MAX_PAUSED_PROBE_GAP_MILLIS = 6_000;
   private static final String PROBE_PREFIX = "probe";
+  private static final String OUTAGE_PRODUCER_NAME = "outage-producer";
   private static final Map<String, Integer> CHECKPOINT_GAPS_MILLIS = Map.of("auditor", 300, "indexer", 3_000);
 
   private final Workload workload;
@@ -36,6 +37,7 @@ final class Recorder {
   private final List<Thread> threads = new ArrayList<>();
   private final KnownReplicas replicas = new KnownReplicas();
   private volatile boolean running = true;
+  private volatile boolean majorityDown;
 
   Recorder(Workload workload, HistoryWriter history) {
     this.workload = workload;
@@ -63,6 +65,8 @@ final class Recorder {
           new Producer(index < 2 ? "" : "outbox-" + index, (double) workload.recordsPerSecond() / PRODUCER_COUNT));
     }
     Map<String, Worker> workers = new HashMap<>();
+    workers.put(OUTAGE_PRODUCER_NAME,
+        (client, _) -> new Producer("", 0).appendInNextOutage(client, () -> running, () -> majorityDown));
     for (int index = 0; index < Math.min(nodeCount, MAX_READ_NODE_COUNT); index++) {
       workers.put("follower" + index, Readers.createFollower(replicas.createSelector(index)));
       workers.put(PROBE_PREFIX + index, Readers.createProbe(replicas.createSelector(index)));
@@ -82,6 +86,10 @@ final class Recorder {
   /** Starts workers beside those of {@link #startLoad}. */
   void addWorkers(Map<String, Worker> workers) {
     workers.forEach((name, worker) -> startWorker(name, LONG_APPEND_TIMEOUT, worker));
+  }
+
+  void setMajorityDown(boolean majorityDown) {
+    this.majorityDown = majorityDown;
   }
 
   void stopLoad() {
@@ -168,6 +176,9 @@ final class Recorder {
 
   /** A probe sometimes returns early, so that replicas are also asked while they sleep. */
   private void waitWhilePaused(RecordingClient client) throws InterruptedException {
+    if (client.name.equals(OUTAGE_PRODUCER_NAME)) {
+      return;
+    }
     long endMicros = client.name.startsWith(PROBE_PREFIX)
         ? history.getTimeMicros() + 1_000L * client.random.nextInt(MAX_PAUSED_PROBE_GAP_MILLIS)
         : Long.MAX_VALUE;

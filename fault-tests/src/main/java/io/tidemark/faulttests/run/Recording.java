@@ -52,6 +52,10 @@ final class Recording implements Closeable {
     histories.forEach(history -> history.writeEvent(event));
   }
 
+  void setMajorityDown(boolean majorityDown) {
+    recorders.forEach(recorder -> recorder.setMajorityDown(majorityDown));
+  }
+
   void finishHistories() throws InterruptedException {
     recorders.forEach(Recorder::stopLoad);
     for (Recorder recorder : recorders) {
