@@ -47,6 +47,8 @@ the first commit.
 | [47 Read replicas](47-read-replicas.md) | Feeding read replicas without load on the leader |
 | [51 Controller](51-controller.md) | Reports in place of polling, batched creation, and a bounded metadata log |
 | [52 Copysets and moves](52-copysets-and-moves.md) | Placement with tens of peers; the rules of repair and rebalancing |
+| [53 Probes and idle cost](53-probes-and-idle-cost.md) | Infrequent heartbeats with probes, and what an idle node and a quiet log cost |
+| [54 Rack loss timeline](54-rack-loss-timeline.md) | Detection, split votes, and saturation that remains |
 | [57 Idle logs](57-idle-logs.md) | Stopping a replica's clock, and heartbeats per pair of nodes |
 | [58 Shared flush](58-shared-flush.md) | A write-ahead log for quiet logs against a flush per log |
 | [59 Small footprint](59-small-footprint.md) | Hundreds of nodes on one machine, and the scale benchmark |
