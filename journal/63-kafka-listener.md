@@ -44,7 +44,24 @@ In the comparison with Kafka, the readers therefore commit on Tidemark.
 
 ## Against Kafka
 
-The figures are in [performance.md](../docs/performance.md#kafka-clients); each is one run. The goal was half the append
+Each row is one run of 15 s after 12 s of warm-up, in ms and CPU seconds per million records. [64](64-kafka-client-speed.md)
+repeats them with longer runs.
+
+| Server | Records/s | Stalls | Append p50 | Append p99 | Append p99.9 | Append to read p99 | CPU |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Tidemark | 150,000 | | 3.5 | 8.6 | 12.7 | 10.3 | 33 |
+| Kafka, no fsync | 150,000 | | 7.9 | 116 | 192 | 126 | 42 |
+| Kafka, fsync | 150,000 | | 188 | 358 | 404 | 1,199 | 18 |
+| Tidemark | 150,000 | yes | 3.9 | 31.8 | 140 | 35.8 | 33 |
+| Kafka, no fsync | 150,000 | yes | 7.2 | 35.0 | 107 | 39.8 | 40 |
+| Kafka, fsync | 220,000 | | 545 | 11,248 | 11,436 | 11,510 | 14 |
+| Tidemark | 300,000 | | 14.9 | 98 | 158 | 2,546 | 16 |
+| Kafka, no fsync | 300,000 | | 17.2 | 106 | 157 | 140 | 21 |
+
+Kafka with fsync at 220,000/s was still draining a backlog from its warm-up. Tidemark did not sustain 440,000/s: its readers
+fell behind, their checkpoints filled the log's budget, and it refused appends.
+
+The goal was half the append
 p99 of Kafka without fsync. Without stalls it was met, at 8.6 ms against 116. With stalls it was missed, at 31.8 against
 35.0. Computing the stall schedule afterwards showed three nodes overlapping for 92 ms, 30.6 s after a common start. That
 fits the observed gap of 117 ms, which is 0.8% of the 15 s that were measured; the gap's time was not recorded. A longer

@@ -54,6 +54,7 @@ the first commit.
 | [59 Small footprint](59-small-footprint.md) | Hundreds of nodes on one machine, and the scale benchmark |
 | [60 Many logs](60-many-logs-profile.md) | The profile of 500 busy logs, coalescing, and the limit that remains |
 | [63 Kafka listener](63-kafka-listener.md) | Translating to native messages; producer sessions, groups, and what the real clients did |
+| [64 Speed with Kafka clients](64-kafka-client-speed.md) | Longer runs against Kafka, and a profile that found no bottleneck in the listener |
 | [68 Identities and rights](68-identities-and-rights.md) | One rights check for three listeners, stale copies and quick refusals |
 | [69 The cost of TLS](69-tls-cost.md) | Measured latency and CPU, and encryption off the leader's event loop |
 | [73 HTTP listener](73-http-listener.md) | The server, pooled sessions, and the time of appends and reads |
