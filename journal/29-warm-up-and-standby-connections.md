@@ -63,6 +63,11 @@ quiet for standby connections, where it opens one connection instead of four. No
 already faster there than the earlier 247 and 293 ms, for a reason that we did not isolate; every row has the change of
 [entry 30](30-relay-after-bursts.md).
 
+The full workloads at `5db5784` gave 42 ms for the transfer, 181 after the kill and 618 after the pause. Two rolling restarts gave 66 ms,
+and 129 ms with 37 s of steal. One figure got worse: while a two-node rack caught up, four seconds had appends of 234 to 391 ms, against 93
+and 174 before. The last of them came about 4 s after the two warm-ups should have ended, so we suspect the shared disk, but there was no second
+run. The client's batches became smaller after these runs; that raises the request rate, and its effect on a transfer was not measured.
+
 ## What remains
 
 The votes take 3 to 14 ms to flush. In rolling restarts the time from the start of a transfer to the election reached 32 ms, and 61 ms on
