@@ -73,3 +73,6 @@ the first commit.
 | [91 Strictness review](91-strictness-review.md) | Which changes to tests and invariants made them weaker, and what was tightened |
 | [95 Assumptions review](95-assumptions-review.md) | Netty, the JDK, Linux and Kafka against their sources; five mismatches |
 | [96 Design review](96-design-review.md) | Classes that were split, code that was removed, and what was left |
+| [97 Soak](97-soak.md) | A reader that stopped forever, ports in the ephemeral range, and a resident size that rises |
+| [98 Separate machines again](98-separate-machines-again.md) | The relay switched too early, but the limit is the leader's machine and one stream |
+| [99 Final check](99-final-check.md) | Fault runs of the last commit, a defect of the recorder, and one failing seed |

@@ -1,0 +1,45 @@
+# The final check
+
+The brief's five promises map to the checker's verdicts as follows. The other verdicts cover what docs/guarantees.md adds.
+
+| Promise | Verdicts |
+| --- | --- |
+| An acknowledged append keeps its offset and bytes | `DURABILITY` |
+| Dense offsets; only committed records; the same on every node | `DENSE_OFFSETS`, `AGREEMENT`, `REAL_TIME_ORDER` |
+| Session order; a retry is stored at most once | `SESSION_ORDER`, `AT_MOST_ONCE` |
+| A checkpoint holds the floor; a read below it names a snapshot | `CHECKPOINT_HOLDS_FLOOR`, `BELOW_FLOOR_NAMES_SNAPSHOT`, `DECISIONS_RECORDED` |
+| Nothing is acknowledged or cut without a majority | `MAJORITY_REQUIRED` |
+
+## Separate machines
+
+Five 4-core machines ran two clusters with TLS, one with the defaults and one with `shared-flush=always` and `rack-relay=always`. A sixth ran
+`record --duration 290s --logs 4` against each, and `tidemark bench` at 10,000 appends/s against the first. One power loss of all nodes came during
+a partition, and was followed by an emptied and an old disk together. Witnesses were deleted after every power loss but one.
+
+| Commit | Seed | Acknowledged | Histories that passed |
+| --- | --- | --- | --- |
+| `b0c78c6` with the 500 ms relay rule | 1 | 1,653,816 | 8 of 8 |
+| `823c09f` | 2 | 1,589,445 | 8 of 8 |
+| `b1d6de4` | 3 | 1,341,095 | 8 of 8, after a budget was raised by hand |
+| `b1d6de4` with the recorder corrected | 3 | 1,652,222 | 8 of 8 |
+
+The benchmark verified its 2,902,036 records each time. A quiet producer now appends on its previous session first, which closes the
+[gap in the evidence](90-second-check.md#a-run-on-separate-machines). Not checked here: the Kafka and HTTP listeners, and a volatile device cache.
+
+**The full log.** In the third run one log refused appends from about second 75 on, and the recorder could not finish. The error named the cause: the
+newest `ledger` snapshot held the floor. The recorded operator publishes only at an offset above its last one, of either kind, and had published a `search`
+snapshot at the end of the full log. The correction keeps one offset per kind; no verdict changed.
+
+## The two allowances of the second check
+
+| Allowance | Finding |
+| --- | --- |
+| A read from a node that the log has left may be refused | It also forgives that message from a current replica, but only with spare nodes. Every final replica must still serve a full read, so only a temporary false refusal passes |
+| Damage in the write-ahead log stops counting once the node is active | It permits more faults, so it cannot hide a violation. A damaged `wal-epoch` reads as 0 for both the writer and the replay |
+
+## One failing seed
+
+One of 549,000 seeds failed, and it is not fixed. In seed 24001254, node 6 finds a segment missing and restarts its replica without state. Meanwhile the leader,
+node 2, goes to sleep, since node 6 had reported every entry. A restarted replica wakes its leader with a pre-vote, but node 6 knows only the voters from when it was
+created, and node 2 joined later. The node's process did not restart, so nothing else wakes the leader. No answer is wrong. A replica without state should also
+ask the voters that the catalog names now, or the follower that refuses its pre-vote should tell the leader.
