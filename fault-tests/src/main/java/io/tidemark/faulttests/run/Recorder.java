@@ -1,6 +1,5 @@
 package io.tidemark.faulttests.run;
 
-import io.tidemark.client.AppendException;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.client.TidemarkClient;
@@ -131,7 +130,7 @@ final class Recorder {
   private void appendFinalRecord(RecordingClient client) {
     try {
       new Producer("", 0).appendOnce(client);
-    } catch (AppendException e) {
+    } catch (TidemarkException e) {
       if (e.getCode() == ErrorCode.DISK_FULL) {
         client.admin.updateSettings(client.logName, Map.of("max-bytes", Long.toString(2 * workload.getBudgetBytes())));
       }

@@ -1,6 +1,8 @@
 package io.tidemark.faulttests.run;
 
 import io.tidemark.faulttests.history.Event;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
@@ -11,7 +13,7 @@ final class RetentionOperator implements Worker {
   private static final int MAX_SNAPSHOT_BYTES = 3 << 20;
 
   private final int maxSnapshotBytes;
-  private long publishedOffset;
+  private final Map<String, Long> publishedOffsetByKind = new HashMap<>();
   private long nextDecisionId = 1;
 
   RetentionOperator(Workload workload) {
@@ -37,10 +39,10 @@ final class RetentionOperator implements Worker {
 
   void publishSnapshot(RecordingClient client, String kind) {
     long offset = client.queryOffsets().endOffset();
-    if (offset <= publishedOffset) {
+    if (offset <= publishedOffsetByKind.getOrDefault(kind, 0L)) {
       return;
     }
-    publishedOffset = offset;
+    publishedOffsetByKind.put(kind, offset);
     byte[] content = new byte[client.random.nextInt(MIN_SNAPSHOT_BYTES, maxSnapshotBytes)];
     client.random.nextBytes(content);
     AtomicLong snapshotId = new AtomicLong(-1);
