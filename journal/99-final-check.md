@@ -39,7 +39,7 @@ snapshot at the end of the full log. The correction keeps one offset per kind; n
 
 ## One failing seed
 
-One of 549,000 seeds failed, and it is not fixed. In seed 24001254, node 6 finds a segment missing and restarts its replica without state. Meanwhile the leader,
+One of 549,000 seeds failed. In seed 24001254, node 6 finds a segment missing and restarts its replica without state. Meanwhile the leader,
 node 2, goes to sleep, since node 6 had reported every entry. A restarted replica wakes its leader with a pre-vote, but node 6 knows only the voters from when it was
-created, and node 2 joined later. The node's process did not restart, so nothing else wakes the leader. No answer is wrong. A replica without state should also
-ask the voters that the catalog names now, or the follower that refuses its pre-vote should tell the leader.
+created, and node 2 joined later. The node's process did not restart, so nothing else wakes the leader. No answer is wrong. The first ideas were to
+ask the voters that the catalog names, or to let a follower forward the pre-vote. [Entry 55](55-waking-a-sleeping-leader.md) says why neither is enough, and has the fix.

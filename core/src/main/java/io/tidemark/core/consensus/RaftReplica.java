@@ -244,6 +244,14 @@ public final class RaftReplica {
     }
   }
 
+  /**
+   * Makes {@code nodeId} send a round of heartbeats if it leads, whatever its term. The request is a pre-vote of round
+   * 0, which no campaign uses, for an empty log, which takes precedence over no candidate that has an entry.
+   */
+  public void requestHeartbeat(int nodeId) {
+    context.outbox().send(nodeId, new ConsensusMessage.PreVoteRequest(0, 0, 0, false));
+  }
+
   /** Ends the leadership without a timeout, because the host has found that it cannot reach a majority. */
   public void onQuorumLost() {
     stepDown("the nodes of a majority are down");

@@ -34,6 +34,7 @@ final class SleepController {
   private int leaderId;
   private long lastIndex;
   private long earliestSleepNanos;
+  private long nextWakeRequestNanos;
   /** On the event loop's clock, which does not stop. */
   private long lastEntryNanos;
   private boolean peerChanged;
@@ -46,6 +47,7 @@ final class SleepController {
     this.monitor = monitor;
     this.eventLoop = eventLoop;
     earliestSleepNanos = eventLoop.getNanoTime();
+    nextWakeRequestNanos = earliestSleepNanos;
     lastEntryNanos = earliestSleepNanos;
     onAnnouncementChanged = () -> eventLoop.execute(requestDrain);
     watcher = isLoss -> eventLoop.execute(() -> {
@@ -95,6 +97,9 @@ final class SleepController {
       raft.onPeerDisconnected(leaderId);
     }
     setAsleep(raft.isIdle() && monitor.getSleepTerm(leaderId, config.logId()) == term);
+    if (leaderId == 0) {
+      wakeSleepingLeaders(raft);
+    }
   }
 
   /** A follower that sleeps has no timeout of its own, so it has the leader's node probed when somebody misses it. */
@@ -134,6 +139,18 @@ final class SleepController {
       raft.onQuorumLost();
     } else {
       peerChanged = true;
+    }
+  }
+
+  /**
+   * A leader sleeps on the reports of one run of this replica, and does not notice a new run in the same process. That
+   * run's pre-votes may not reach it: the replica's membership can lack the leader, or forbid a campaign. The node
+   * still has the leader's announcement, which depends on no membership.
+   */
+  private void wakeSleepingLeaders(RaftReplica raft) {
+    if (raft.getLeaderSilenceNanos() >= config.electionTimeoutNanos() && getNanoTime() - nextWakeRequestNanos >= 0) {
+      nextWakeRequestNanos = getNanoTime() + config.electionTimeoutNanos();
+      monitor.listSleepingLeaders(config.logId()).forEach(raft::requestHeartbeat);
     }
   }
 

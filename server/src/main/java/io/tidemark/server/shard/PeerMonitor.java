@@ -78,6 +78,11 @@ public final class PeerMonitor {
     return peer == null ? 0 : peer.getSleepTerm(logId);
   }
 
+  /** Returns the peers for which {@link #getSleepTerm} is not 0. A deposed leader can be among them. */
+  public List<Integer> listSleepingLeaders(long logId) {
+    return peers.keySet().stream().filter(nodeId -> getSleepTerm(nodeId, logId) != 0).toList();
+  }
+
   /** Replaces the nodes that are watched under {@code key}; an empty set removes the key. */
   public void watchPeers(Object key, Set<Integer> nodeIds, Watcher watcher) {
     eventLoop.execute(() -> {
