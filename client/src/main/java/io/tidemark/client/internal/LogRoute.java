@@ -154,7 +154,7 @@ final class LogRoute {
   /** Counts an acknowledged batch. A busy log's client keeps connections to all replicas that may lead next. */
   void countAcknowledgement() {
     if (++acknowledgedBatchCount % BATCHES_PER_STANDBY_PING == 0) {
-      location.replicas().stream().filter(node -> !node.equals(leader) && isVoterOrLearner(node))
+      streamPossibleSuccessors()
           .forEach(node -> context.connections.send(node.address(), new NodeRequest.Ping(), List.of(),
               (response, unused) -> {}));
     }
@@ -195,8 +195,7 @@ final class LogRoute {
     }
     long nowNanos = context.loop.getNanoTime();
     if (leader == null || isOverdue(leader, nowNanos)) {
-      location.replicas().stream().filter(node -> !node.equals(leader) && isVoterOrLearner(node))
-          .forEach(this::probeReplica);
+      streamPossibleSuccessors().forEach(this::probeReplica);
     } else {
       backoff.reset();
       lastRefreshNanos = nowNanos;
@@ -257,6 +256,11 @@ final class LogRoute {
       // A voter that is becoming a read replica may still lead.
       reported.filter(node -> !isVoterOrLearner(node)).ifPresent(this::probeReplica);
     }
+  }
+
+  /** Returns the voters and learners other than the known leader. */
+  private Stream<NodeInfo> streamPossibleSuccessors() {
+    return location.replicas().stream().filter(node -> !node.equals(leader) && isVoterOrLearner(node));
   }
 
   private boolean isVoterOrLearner(NodeInfo node) {
