@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import io.tidemark.core.log.EmptyWitnessStore;
 import io.tidemark.core.log.Witness;
 import io.tidemark.core.log.WitnessStore;
 import io.tidemark.protocol.model.LogPosition;
@@ -199,19 +200,5 @@ public final class MappedWitnessStore implements WitnessStore {
 
   private static String escapeName(String name) {
     return URLEncoder.encode(name, StandardCharsets.UTF_8);
-  }
-
-  /** Records nothing, so that its replica always recovers from its peers. */
-  private static final class EmptyWitnessStore implements WitnessStore {
-    @Override
-    public Optional<Witness> readWitness() {
-      return Optional.empty();
-    }
-
-    @Override
-    public void writeWitness(Witness witness) {}
-
-    @Override
-    public void clearWitness() {}
   }
 }

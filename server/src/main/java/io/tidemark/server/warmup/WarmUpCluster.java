@@ -2,8 +2,7 @@ package io.tidemark.server.warmup;
 
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.core.log.Witness;
-import io.tidemark.core.log.WitnessStore;
+import io.tidemark.core.log.EmptyWitnessStore;
 import io.tidemark.server.Node;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
@@ -17,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -76,7 +74,8 @@ final class WarmUpCluster implements AutoCloseable {
     try {
       Node.format(config, storage);
       return Node.start(config,
-          new NodeEnvironment(network, storage, _ -> new NoWitness(), random, fatalError::completeExceptionally));
+          new NodeEnvironment(network, storage, _ -> new EmptyWitnessStore(), random,
+              fatalError::completeExceptionally));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -96,19 +95,5 @@ final class WarmUpCluster implements AutoCloseable {
 
   private static <T> T awaitResult(CompletableFuture<T> result) {
     return result.orTimeout(TIMEOUT.toNanos(), TimeUnit.NANOSECONDS).join();
-  }
-
-  /** These nodes never restart, so nothing reads a witness. */
-  private static final class NoWitness implements WitnessStore {
-    @Override
-    public Optional<Witness> readWitness() {
-      return Optional.empty();
-    }
-
-    @Override
-    public void writeWitness(Witness witness) {}
-
-    @Override
-    public void clearWitness() {}
   }
 }
