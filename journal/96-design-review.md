@@ -14,7 +14,7 @@ they stay, and `docs/architecture.md` now names them.
 
 | Finding | Change |
 | --- | --- |
-| `Leader`, the largest class, also confirmed its leadership for reads and watched for hung disks | `HeartbeatRounds` and `ProgressWatchdog`, each with its own state; from 458 to 377 lines |
+| `Leader`, the largest class, also confirmed its leadership for reads and watched for hung disks | `HeartbeatRounds` and `ProgressWatchdog`, each with its own state; from 458 to 377 lines. `LeadershipTransfer` followed later, for 299 lines, with the same fingerprint over 3,000 seeds |
 | `AsyncSubscription` mixed failover with flow control | `CreditWindow` |
 | `NodeConfigParser` mixed the syntax of values with the rules between settings | `SettingValues` |
 | `NettyConnection` and `OutboundQueue` both maintained the count of queued bytes | The queue writes its own frames |
@@ -36,7 +36,7 @@ limit is back at two. A test now shows this; the code is unchanged.
 
 | Finding | Reason |
 | --- | --- |
-| `Leader` still holds the transfer of leadership; native and Kafka batches are validated by two similar methods | Both paths were being changed for speed at the same time |
+| Native and Kafka batches are validated by two methods | Both call `validateRecords` for every shared check. One adds the maximum timestamp, the other the producer's fields and a hash |
 | `RaftReplica` and `NettyConnection` have over 300 lines | One is mostly delegation. In the other, opening, moving and closing share all their state |
 | A search for six or more similar lines found 251 pairs, 249 of them by shape alone | By their locations, the first 60 are mostly constructors, message records and command options |
 | The LZ4 frame, the Snappy stream, the frame decoder and the Kafka encoding are written here | The libraries' streams allocate too much, and Netty's decoder copies; see each class, and [63](63-kafka-listener.md) |

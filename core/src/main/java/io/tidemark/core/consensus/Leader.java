@@ -10,30 +10,20 @@ import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
-import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** The leader of one term: appends entries, moves the commit point and confirms that it still leads. */
 public final class Leader {
-  /** Appends stop until the successor has every entry, so it may lag the commit point by no more than this. */
-  private static final int MAX_SUCCESSOR_LAG_ENTRIES = 64;
-  /** A restarted JVM is still compiling the data path for about this long. */
-  private static final long WARM_UP_MILLIS = Duration.ofSeconds(30).toMillis();
-
   private final ConsensusContext context;
   private final ConsensusConfig config;
   private final ReplicaLog log;
   private final Map<Integer, Replicator> replicators = new TreeMap<>();
-  /** A follower that this leader reaches may be unable to win an election, so repeated transfers change the target. */
-  private final Map<Integer, Integer> failedTransferCounts = new TreeMap<>();
-  private final Map<Integer, Long> restartMillisByFollower = new TreeMap<>();
   private final MembershipChange membershipChange;
+  private final LeadershipTransfer transfer;
   private final HeartbeatRounds rounds;
   private final ProgressWatchdog watchdog;
   private final long termStartIndex;
@@ -41,9 +31,6 @@ public final class Leader {
   private long nextAnnouncementNanos;
   /** Set once a membership in which this node is no voter is committed. */
   private boolean leaving;
-  private int transferTargetId;
-  private boolean transferRequested;
-  private long transferDeadlineNanos;
 
   Leader(ConsensusContext context, ReadBarriers ownBarriers, List<Long> unanimousNonces) {
     this.context = context;
@@ -53,7 +40,7 @@ public final class Leader {
     updateReplicators(false);
     rounds = new HeartbeatRounds(context, ownBarriers);
     nextAnnouncementNanos = context.getNanoTime();
-    transferDeadlineNanos = nextAnnouncementNanos;
+    transfer = new LeadershipTransfer(context, this);
     watchdog = new ProgressWatchdog(context);
     termStartIndex = appendNonces(EntryType.TERM_START, unanimousNonces);
     if (!context.guard().isActive()) {
@@ -68,12 +55,7 @@ public final class Leader {
 
   /** Returns whether memory and the state of a handover allow more entries. */
   public boolean canAppend() {
-    return transferTargetId == 0 && log.getUnflushedBytes() < config.maxUnflushedBytes();
-  }
-
-  /** Returns the follower to which leadership is being handed, or 0. */
-  public int getTransferTargetId() {
-    return transferTargetId;
+    return !transfer.isInProgress() && log.getUnflushedBytes() < config.maxUnflushedBytes();
   }
 
   public LogTail getTail() {
@@ -82,6 +64,10 @@ public final class Leader {
 
   public MembershipChange getMembershipChange() {
     return membershipChange;
+  }
+
+  public LeadershipTransfer getTransfer() {
+    return transfer;
   }
 
   /** Returns the other voters and the learners. */
@@ -111,53 +97,6 @@ public final class Leader {
     return header;
   }
 
-  /**
-   * Stops appending and hands leadership to a follower once that has every entry.
-   *
-   * @param nodeId the follower, or 0 for the most current of those with the fewest failed transfers
-   * @return false if there is no such voter that is active and responsive
-   */
-  public boolean startTransfer(int nodeId, String reason) {
-    Optional<FollowerStatus> target = listUsableVoters().stream()
-        .filter(follower -> nodeId == 0 || follower.nodeId() == nodeId)
-        .max(Comparator.<FollowerStatus>comparingInt(
-            follower -> -failedTransferCounts.getOrDefault(follower.nodeId(), 0))
-            .thenComparingLong(follower -> follower.durable().getIndex()));
-    target.ifPresent(follower -> {
-      transferTargetId = follower.nodeId();
-      transferRequested = false;
-      transferDeadlineNanos = context.getNanoTime() + 2 * config.electionTimeoutNanos();
-      context.host().reportEvent(ReplicaEvent.TRANSFER_STARTED, "to node " + transferTargetId + ": " + reason);
-      context.host().requestDrain();
-    });
-    return target.isPresent();
-  }
-
-  /**
-   * Returns the voter to which a planned transfer should go: one that is current and, if possible, has not just
-   * restarted.
-   *
-   * @param rotation selects among equally good voters
-   */
-  public Optional<Integer> chooseSuccessor(Set<Integer> eligibleIds, long rotation) {
-    List<Integer> currentIds = listUsableVoters().stream().map(FollowerStatus::nodeId)
-        .filter(nodeId -> eligibleIds.contains(nodeId) && !isCatchingUp(nodeId)).toList();
-    long warmBeforeMillis = context.host().getTimeMillis() - WARM_UP_MILLIS;
-    List<Integer> warmIds = currentIds.stream()
-        .filter(nodeId -> restartMillisByFollower.getOrDefault(nodeId, Long.MIN_VALUE) < warmBeforeMillis).toList();
-    return warmIds.isEmpty()
-        ? currentIds.stream().min(Comparator.comparing(restartMillisByFollower::get))
-        : Optional.of(warmIds.get(Math.floorMod(rotation, warmIds.size())));
-  }
-
-  /** Returns whether the node answers, but is so far behind that a transfer to it would delay appends. */
-  public boolean isCatchingUp(int nodeId) {
-    long requiredIndex = log.getCommittedPrefix().index() - MAX_SUCCESSOR_LAG_ENTRIES;
-    return findFollower(nodeId)
-        .filter(follower -> follower.responsive() && follower.durable().getIndex() < requiredIndex)
-        .isPresent();
-  }
-
   /** Makes a follower count as unresponsive until its next reply, for a host that has stopped the clock. */
   public void markUnresponsive(int nodeId) {
     Optional.ofNullable(replicators.get(nodeId)).ifPresent(Replicator::markUnresponsive);
@@ -170,6 +109,12 @@ public final class Leader {
 
   Optional<FollowerStatus> findFollower(int nodeId) {
     return Optional.ofNullable(replicators.get(nodeId)).map(Replicator::getStatus);
+  }
+
+  /** Returns the other voters that are active and responsive. */
+  List<FollowerStatus> listUsableVoters() {
+    return getFollowers().stream()
+        .filter(follower -> follower.active() && follower.responsive() && isVoter(follower.nodeId())).toList();
   }
 
   /** Returns the index up to which every follower is durable. */
@@ -187,7 +132,7 @@ public final class Leader {
 
   /** Returns whether a majority has answered the latest round, and no read, change, commit or deletion is pending. */
   boolean isSettled() {
-    return rounds.isSettled() && transferTargetId == 0
+    return rounds.isSettled() && !transfer.isInProgress()
         && !membershipChange.isInProgress() && replicators.values().stream().noneMatch(Replicator::hasDeferredCommit)
         && log.getStorage().getUndeletedBytePosition() >= log.getSegments().getFirstStart().bytePosition();
   }
@@ -214,7 +159,7 @@ public final class Leader {
 
   /** Returns whether this node is no longer a voter, and has told a successor to campaign or found none. */
   boolean hasHandedOver() {
-    return leaving && (transferRequested || transferTargetId == 0);
+    return leaving && !transfer.isWaitingForTarget();
   }
 
   /** Appends the next entry of a membership change if it is due. A leader that the change has removed hands over. */
@@ -224,8 +169,8 @@ public final class Leader {
     }
     if (!isVoter(config.nodeId()) && log.getMemberships().isCurrentCommitted()) {
       leaving = true;
-      if (transferTargetId == 0) {
-        startTransfer(0, "this node is no longer a voter");
+      if (!transfer.isInProgress()) {
+        transfer.startTransfer(0, "this node is no longer a voter");
       }
       context.host().requestDrain();
     } else if (membershipChange.appendNextEntry()) {
@@ -245,7 +190,7 @@ public final class Leader {
     if (replicator.getNonce() != 0 && replicator.getNonce() != envelope.senderNonce()) {
       // Nothing that an earlier run reported says anything about the disk of this one.
       replicator.close();
-      restartMillisByFollower.put(senderId, context.host().getTimeMillis());
+      transfer.recordRestart(senderId);
       replicator = new Replicator(context, senderId, true);
       replicators.put(senderId, replicator);
     }
@@ -296,7 +241,7 @@ public final class Leader {
     sendAnnouncements();
     rounds.confirmRound(Quorums.findReachedValue(log.getMembership(), this::getCountedRound));
     rounds.answerReadRequests(termStartIndex);
-    continueTransfer();
+    transfer.continueTransfer();
   }
 
   void close() {
@@ -305,11 +250,6 @@ public final class Leader {
 
   private boolean isVoter(int nodeId) {
     return log.getMembership().getRole(nodeId) == Membership.Role.VOTER;
-  }
-
-  private List<FollowerStatus> listUsableVoters() {
-    return getFollowers().stream()
-        .filter(follower -> follower.active() && follower.responsive() && isVoter(follower.nodeId())).toList();
   }
 
   private void updateReplicators(boolean probing) {
@@ -351,33 +291,6 @@ public final class Leader {
         listUsableVoters().stream().map(FollowerStatus::nodeId).toList());
     committed.listMembers(Membership.Role.READ_REPLICA).stream().filter(nodeId -> nodeId != config.nodeId())
         .forEach(nodeId -> context.outbox().send(nodeId, announcement));
-  }
-
-  private void continueTransfer() {
-    boolean pastDeadline = context.getNanoTime() - transferDeadlineNanos >= 0;
-    if (transferTargetId == 0) {
-      if (pastDeadline && isDiskStalled()) {
-        startTransfer(0, "a flush has taken " + Duration.ofNanos(log.getFlushAgeNanos()).toMillis() + " ms");
-      }
-    } else if (pastDeadline) {
-      failedTransferCounts.merge(transferTargetId, 1, Integer::sum);
-      transferTargetId = 0;
-      transferDeadlineNanos = context.getNanoTime() + config.leaderStallNanos();
-      context.host().requestDrain();
-    } else if (!transferRequested && log.getCommittedPrefix().index() == log.getTail().getIndex()
-        && Objects.requireNonNull(replicators.get(transferTargetId)).getDurable().getIndex() == log.getTail()
-            .getIndex()) {
-      transferRequested = true;
-      context.outbox().send(transferTargetId, new ConsensusMessage.TimeoutNow());
-      context.host().requestDrain();
-    }
-  }
-
-  /** A handover helps only if the others are flushing, which they show by committing without this disk. */
-  private boolean isDiskStalled() {
-    long limitNanos = canAppend() ? config.leaderStallNanos() : 2 * config.electionTimeoutNanos();
-    return log.getFlushAgeNanos() > limitNanos
-        && log.getWatermarks().getCommit().getIndex() > log.getWatermarks().getDurable().getIndex();
   }
 
   private long appendNonces(EntryType type, List<Long> nonces) {

@@ -168,7 +168,7 @@ public final class Replica {
     Sequencer previous = sequencer;
     if (previous != null && !previous.getLeader().equals(leader)) {
       sequencer = null;
-      successorId = previous.getLeader().getTransferTargetId();
+      successorId = previous.getLeader().getTransfer().getTargetId();
       successorTerm = raft.getTerm();
       previous.failAll(createNotLeaderFailure());
     }

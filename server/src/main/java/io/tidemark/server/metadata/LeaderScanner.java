@@ -120,7 +120,7 @@ final class LeaderScanner {
 
   /** The log id picks the successor, which spreads the node's logs. After a failed attempt the next one is tried. */
   private static void handOver(long logId, LogReplica logReplica, Leader leader, LedLog log, Set<Integer> nodeIds) {
-    leader.chooseSuccessor(nodeIds, logId + log.handoverCount++).ifPresent(nodeId -> logReplica
+    leader.getTransfer().chooseSuccessor(nodeIds, logId + log.handoverCount++).ifPresent(nodeId -> logReplica
         .submitRequest(new LogRequest.TransferLeadership(logId, nodeId), Unpooled.EMPTY_BUFFER, (_, _) -> {}));
   }
 }

@@ -122,11 +122,11 @@ final class ReplicaRequests {
     if (leader == null) {
       return replica.createNotLeaderFailure();
     }
-    if (leader.isCatchingUp(nodeId)) {
+    if (leader.getTransfer().isCatchingUp(nodeId)) {
       return Failure.of(ErrorCode.OVERLOADED, "node " + nodeId + " is still catching up with log "
           + context.descriptor().name() + "; retry after 'tidemark node wait-ready " + nodeId + "'");
     }
-    if (nodeId == context.config().nodeId() || leader.startTransfer(nodeId, "an operator asked for it")) {
+    if (nodeId == context.config().nodeId() || leader.getTransfer().startTransfer(nodeId, "an operator asked for it")) {
       return Response.DONE;
     }
     return Failure.of(ErrorCode.INVALID_ARGUMENT, (nodeId == 0 ? "no node is" : "node " + nodeId + " is not")

@@ -88,8 +88,8 @@ public final class ShutdownHandover {
     }
     attemptsByLogId.put(logId, new Attempt(count + 1, now));
     // A leader that was just elected knows no successor yet; the attempt then only waits for its followers.
-    leader.chooseSuccessor(upNodeIds, logId + count)
-        .ifPresent(nodeId -> leader.startTransfer(nodeId, "this node is shutting down"));
+    leader.getTransfer().chooseSuccessor(upNodeIds, logId + count)
+        .ifPresent(nodeId -> leader.getTransfer().startTransfer(nodeId, "this node is shutting down"));
     return true;
   }
 }
