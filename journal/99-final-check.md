@@ -37,6 +37,16 @@ snapshot at the end of the full log. The correction keeps one offset per kind; n
 | A read from a node that the log has left may be refused | It also forgives that message from a current replica, but only with spare nodes. Every final replica must still serve a full read, so only a temporary false refusal passes |
 | Damage in the write-ahead log stops counting once the node is active | It permits more faults, so it cannot hide a violation. A damaged `wal-epoch` reads as 0 for both the writer and the replay |
 
+## Three changed tests
+
+A model that wrote none of these changes compared each with the test that it replaced.
+
+| Change | Finding |
+| --- | --- |
+| `9d161f3`: a producer appends on its previous session before it opens one | As strict. The append after the opening, which tests the fence, remains. The earlier one can end the session first only if the server fences it or it fails anyway |
+| `86c60e2`: one more producer, exempt from the pauses, appends in every outage | As strict: no verdict changed, and `MAJORITY_REQUIRED` gets more evidence. It wakes a quiet log about 5 ms into an outage, so only the simulator still sees a leader lose its majority while it stays asleep |
+| `4540e60`: `RackRelayTest` congests the links for 800 ms, and adds short bursts | The longer load follows the new rule, and fails with a threshold of 800 ms. The bursts were too short to test the rule: a threshold of 5 ms passed. With a new test of 400 ms, thresholds of 400 to 700 ms pass, and 0, 5, 200, 300 and 800 ms fail |
+
 ## One failing seed
 
 One of 549,000 seeds failed. In seed 24001254, node 6 finds a segment missing and restarts its replica without state. Meanwhile the leader,

@@ -106,11 +106,25 @@ class RackRelayTest {
     }
 
     @Test
+    void sendsDirectlyAfterCongestionOf400Millis() {
+      congestLinks(400);
+
+      assertThat(traceAppend()).containsExactlyInAnyOrder("3>1", "3>4", "3>2", "3>5");
+    }
+
+    @Test
     void relaysOnlyAfterLinksWereCongested() {
       assertThat(traceAppend()).containsExactlyInAnyOrder("3>1", "3>4", "3>2", "3>5");
 
+      congestLinks(800);
+
+      assertThat(traceAppend()).containsExactlyInAnyOrder("3>1", "1>4", "3>2", "2>5");
+    }
+
+    /** Appends 40 MB/s over slow links, and then appends until no rejection suspends the relaying any more. */
+    private void congestLinks(int durationMillis) {
       cluster.getNetwork().setConditions(new NetworkConditions(ofMillis(20).toNanos(), 1 << 16, 0, 0, 0, 0));
-      for (int step = 0; step < 80; step++) {
+      for (int step = 0; step < durationMillis / 10; step++) {
         producer.startAppend(400_000);
         cluster.runFor(ofMillis(10));
       }
@@ -118,8 +132,6 @@ class RackRelayTest {
       cluster.getNetwork().setConditions(NetworkConditions.RELIABLE);
       producer.appendFor(ofSeconds(6));
       producer.awaitOutcomes();
-
-      assertThat(traceAppend()).containsExactlyInAnyOrder("3>1", "1>4", "3>2", "2>5");
     }
   }
 }
