@@ -13,8 +13,8 @@ partition.
 
 The first fix raised Netty's limit of 16 accepts per iteration to 512, and the second run below had only that. The unit test
 then passed with NIO and failed with epoll, which stopped after the first connection whatever the limit, because it takes an
-accept for a short read. With that check turned off, both accept 100 connections in one iteration. **The effective fix has
-not run on the large cluster.**
+accept for a short read. With that check turned off, both accept 100 connections in one iteration. In a [later run](83-thousand-nodes.md#the-second-series) with
+that fix and other changes, the reports of a missing leader ended 13 s after the return.
 
 **Polling for a leader.** A client with a request older than 200 ms asked four replicas for news every 100 ms, and one that had
 never seen a leader asked five every 10 to 25 ms. A replica now holds the request for up to a second, and answers as soon
