@@ -3,30 +3,25 @@ package io.tidemark.storage;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs tasks one at a time, in order, on a shared executor. */
 final class SerialExecutor implements Executor {
-  private static final int MAX_WRITES_PER_TURN = 8;
-
   private final Executor delegate;
-  private final int maxTasksPerTurn;
+  private final BooleanSupplier mayKeepThread;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private boolean scheduled;
 
   /** Creates an executor that yields the thread after each task. */
   SerialExecutor(Executor delegate) {
-    this(delegate, 1);
+    this(delegate, () -> false);
   }
 
-  private SerialExecutor(Executor delegate, int maxTasksPerTurn) {
+  /** @param mayKeepThread whether the next task may follow on the same thread, which saves a wakeup */
+  SerialExecutor(Executor delegate, BooleanSupplier mayKeepThread) {
     this.delegate = delegate;
-    this.maxTasksPerTurn = maxTasksPerTurn;
-  }
-
-  /** Returns an executor that keeps its thread for several consecutive tasks, which saves a wakeup each. */
-  static SerialExecutor createForWrites(Executor delegate) {
-    return new SerialExecutor(delegate, MAX_WRITES_PER_TURN);
+    this.mayKeepThread = mayKeepThread;
   }
 
   @Override
@@ -46,13 +41,13 @@ final class SerialExecutor implements Executor {
 
   private void runTurn() {
     try {
-      for (int count = 0; count < maxTasksPerTurn; count++) {
+      do {
         Runnable task = pollTask();
         if (task == null) {
           return;
         }
         task.run();
-      }
+      } while (mayKeepThread.getAsBoolean());
     } finally {
       scheduleTurn();
     }

@@ -36,7 +36,8 @@ final class WalWriter {
   WalWriter(StorageContext context, LongFunction<Path> getFilePath) {
     this.context = context;
     this.getFilePath = getFilePath;
-    executor = SerialExecutor.createForWrites(context.writeExecutor());
+    // Many logs wait for each of these flushes, so they never queue behind the segment writes of one.
+    executor = new SerialExecutor(context.writeExecutor(), () -> true);
     saltGenerator = new SplittableRandom(context.random().nextLong());
   }
 

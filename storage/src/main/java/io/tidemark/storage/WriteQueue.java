@@ -19,7 +19,8 @@ final class WriteQueue implements Closeable {
   WriteQueue(TaskScope scope, Executor writeExecutor, LogWriter writer, WriteAheadLog wal) {
     this.wal = wal;
     this.scope = scope;
-    executor = SerialExecutor.createForWrites(writeExecutor);
+    // On a busy disk other logs may be waiting for the thread, and a later batch is a larger one; see journal/61.
+    executor = new SerialExecutor(writeExecutor, () -> !wal.isDiskBusy());
     this.writer = writer;
   }
 
