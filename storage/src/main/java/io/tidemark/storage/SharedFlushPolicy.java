@@ -8,6 +8,11 @@ package io.tidemark.storage;
 final class SharedFlushPolicy {
   /** A log with at least this fraction of the node's bytes flushes its own segment. */
   private static final int HOT_SHARE_DIVISOR = 32;
+  /**
+   * Writing this much twice takes a disk longer than a flush of its own. Flushes grow when the disk falls behind, so
+   * the bytes that it must write then shrink; see journal/61.
+   */
+  private static final long MAX_SHARED_FLUSH_BYTES = 64 << 10;
   private static final long SHARE_WINDOW_BYTES = 8 << 20;
   private static final long MAX_UNWRITTEN_BYTES = Blocks.MAX_TRANSFER_BYTES / 2;
 
@@ -36,7 +41,7 @@ final class SharedFlushPolicy {
     }
     return sizeBytes < wal.getFileBytes() && switch (wal.getMode()) {
       case OFF -> false;
-      case AUTO -> !isHot && (unwrittenBytes > 0 || wal.isDiskBusy());
+      case AUTO -> !isHot && sizeBytes < MAX_SHARED_FLUSH_BYTES && (unwrittenBytes > 0 || wal.isDiskBusy());
       case ALWAYS -> true;
     };
   }
