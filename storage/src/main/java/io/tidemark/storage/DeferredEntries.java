@@ -26,7 +26,7 @@ final class DeferredEntries {
     return chunks.isEmpty();
   }
 
-  /** Returns the index of the oldest entry that is held, or was last taken. */
+  /** Returns the index of the oldest entry that is held. */
   long getFirstIndex() {
     return firstIndex;
   }

@@ -30,6 +30,7 @@ final class FlushRouter implements Closeable {
   private final TaskScope scope;
   private final WriteQueue writeQueue;
   private final WriteAheadLog wal;
+  private final WriteBackScheduler writeBackScheduler;
   private final SharedFlushPolicy policy;
   private final List<WriteOperation> unflushed = new ArrayList<>();
   private final DeferredEntries deferred;
@@ -52,7 +53,8 @@ final class FlushRouter implements Closeable {
     this.wal = wal;
     deferred = new DeferredEntries(directory.context().allocator());
     policy = new SharedFlushPolicy(wal, logId);
-    wal.setWriteBackRequester(logId, () -> scope.postCallback(this::startWriteBack));
+    writeBackScheduler = wal.getWriteBackScheduler();
+    writeBackScheduler.addReplica(logId, () -> scope.postCallback(this::startScheduledWriteBack));
   }
 
   void addOperation(WriteOperation operation) {
@@ -115,10 +117,18 @@ final class FlushRouter implements Closeable {
   /** Runs after the scope has stopped and its tasks have ended. The write-ahead log keeps its entries for recovery. */
   @Override
   public void close() throws IOException {
-    wal.setWriteBackRequester(logId, null);
+    writeBackScheduler.removeReplica(logId);
     unflushed.forEach(WriteOperation::releaseEntries);
     deferred.takeChunks().forEach(ByteBuf::release);
     writeQueue.close();
+  }
+
+  private void startScheduledWriteBack() {
+    if (deferred.isEmpty()) {
+      writeBackScheduler.finishWriteBack(logId);
+    } else {
+      startSegmentWrite(List.of(), () -> writeBackScheduler.finishWriteBack(logId));
+    }
   }
 
   private boolean tryShareFlush(PendingFlush flush, long sizeBytes) {
@@ -137,7 +147,7 @@ final class FlushRouter implements Closeable {
     }
     entries.forEach(Entry::release);
     if (policy.recordSharedFlush(sizeBytes)) {
-      startWriteBack();
+      writeBackScheduler.requestWriteBack(logId);
     }
     return true;
   }
@@ -162,13 +172,13 @@ final class FlushRouter implements Closeable {
 
   /** Passes the deferred appends and then {@code operations} to the write queue. */
   private void startSegmentWrite(List<WriteOperation> operations, Runnable onDurable) {
-    List<ByteBuf> chunks = deferred.takeChunks();
-    int chunkCount = chunks.size();
-    if (chunkCount > 0) {
+    if (!deferred.isEmpty()) {
       writeBackIndexes.add(deferred.getFirstIndex());
-      chunks.forEach(chunk -> writeQueue.addOperation(new WriteOperation.WriteBack(chunk)));
       policy.recordWriteBack();
     }
+    List<ByteBuf> chunks = deferred.takeChunks();
+    int chunkCount = chunks.size();
+    chunks.forEach(chunk -> writeQueue.addOperation(new WriteOperation.WriteBack(chunk)));
     operations.forEach(writeQueue::addOperation);
     writeQueue.flush(chunkCount == 0 ? onDurable : () -> {
       writeBackIndexes.removeFirst();

@@ -9,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +44,7 @@ final class WriteAheadLog implements Closeable {
   private final long fileBytes;
   private final WalWriter writer;
   private final Map<Long, Deque<UnwrittenChunk>> unwrittenByLogId = new TreeMap<>();
-  private final Map<Long, Runnable> writeBackRequesters = new HashMap<>();
+  private final WriteBackScheduler writeBackScheduler = new WriteBackScheduler();
   private final Set<Long> loggedLogIds = new HashSet<>();
   private final int[] unwrittenCountByFile = new int[FILE_COUNT];
   private final AtomicInteger segmentFlushCount = new AtomicInteger();
@@ -117,9 +116,8 @@ final class WriteAheadLog implements Closeable {
     return writer.isWriting() || segmentFlushCount.get() >= MIN_CONCURRENT_FLUSHES;
   }
 
-  /** Sets what asks the log's open replica to write back, on any thread; null when the replica closes. */
-  synchronized void setWriteBackRequester(long logId, @Nullable Runnable requester) {
-    writeBackRequesters.compute(logId, (_, _) -> requester);
+  WriteBackScheduler getWriteBackScheduler() {
+    return writeBackScheduler;
   }
 
   /**
@@ -211,7 +209,7 @@ final class WriteAheadLog implements Closeable {
     remainingFileBytes = fileBytes - WalFile.HEADER_BYTES;
     unwrittenByLogId.forEach((logId, unwritten) -> {
       if (sequence - unwritten.getFirst().sequence() >= MAX_FILE_AGE) {
-        writeBackRequesters.getOrDefault(logId, () -> {}).run();
+        writeBackScheduler.requestWriteBack(logId);
       }
     });
     return true;
