@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -106,7 +107,10 @@ public final class SnapshotClient {
     return content;
   }
 
-  /** Writes a stored snapshot to {@code file}, which is replaced only once the content has passed its SHA-256 check. */
+  /**
+   * Writes a stored snapshot to {@code file}, which is replaced only once the content has passed its SHA-256 check.
+   * Returns after flushing the file and its directory.
+   */
   public SnapshotInfo fetchSnapshot(String logName, long snapshotId, Path file) {
     return fetchSnapshot(logName, snapshotId, file, ProgressListener.NONE);
   }
@@ -130,6 +134,7 @@ public final class SnapshotClient {
           output.getFD().sync();
         }
         Files.move(partialFile, target, StandardCopyOption.ATOMIC_MOVE);
+        flushDirectory(target.toAbsolutePath().resolveSibling(""));
       } finally {
         Files.deleteIfExists(partialFile);
       }
@@ -150,6 +155,15 @@ public final class SnapshotClient {
     download(location, snapshot, sink);
     sink.writeHeldChunk();
     return snapshot;
+  }
+
+  /** Makes a rename durable. Only a POSIX file system can open a directory. */
+  private static void flushDirectory(Path directory) throws IOException {
+    if (directory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      try (FileChannel channel = FileChannel.open(directory)) {
+        channel.force(true);
+      }
+    }
   }
 
   private SnapshotInfo upload(String logName, long offset, String kind, long sizeBytes, SnapshotUpload.Source source) {

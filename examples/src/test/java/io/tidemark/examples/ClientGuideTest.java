@@ -30,6 +30,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -146,6 +148,20 @@ class ClientGuideTest {
     assertThat(admin.listDecisions(logName)).contains(admin.findDecision(logName, 1).orElseThrow());
     client.getSnapshots().fetchSnapshot(logName, snapshot.snapshotId(), directory.resolve("fetched"));
     assertThat(directory.resolve("fetched")).hasBinaryContent(content);
+  }
+
+  @Test
+  void fetchFlushesTheDirectoryOfItsOutputFile(@TempDir Path directory) throws IOException {
+    SnapshotInfo snapshot = client.getSnapshots().publishSnapshot(logName, 0, "search", new byte[1]);
+    Path eventFile = directory.resolve("events.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      client.getSnapshots().fetchSnapshot(logName, snapshot.snapshotId(), directory.resolve("fetched"));
+      recording.dump(eventFile);
+    }
+    assertThat(RecordingFile.readAllEvents(eventFile)).extracting(event -> event.getString("path"))
+        .contains(directory.toString());
   }
 
   @Test
