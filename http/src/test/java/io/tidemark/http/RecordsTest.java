@@ -1,6 +1,7 @@
 package io.tidemark.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.AppendSession;
 import io.tidemark.client.LogReader;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -228,6 +230,16 @@ class RecordsTest {
 
     assertThat(responses).containsSubsequence("connection: keep-alive", "cluster_id", "\r\n\r\n{\"offset\":0")
         .doesNotContain("chunked");
+  }
+
+  @Test
+  void resetsTheConnectionOfAnHttp10StreamThatFails() throws IOException {
+    try (Socket socket = NODE.getNode().sendRaw("GET /api/v1/" + records + "?follow HTTP/1.0\nHost: localhost\n\n")) {
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+      api.send("DELETE", "logs/" + logName, "").assertSuccess();
+
+      assertThatThrownBy(socket.getInputStream()::readAllBytes).isInstanceOf(SocketException.class);
+    }
   }
 
   private List<String> readValues(String query) {

@@ -1,6 +1,7 @@
 package io.tidemark.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
@@ -14,7 +15,9 @@ import io.tidemark.transport.tls.PemFile;
 import io.tidemark.transport.tls.TlsContext;
 import io.tidemark.transport.tls.TlsFiles;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -153,6 +156,21 @@ class RightsTest {
     nativeAdmin.getAccess().revokeToken(Tokens.getTokenId(Tokens.computeHash(leaver.token())));
 
     leaver.get("cluster").assertFailure(401, "UNAUTHENTICATED");
+  }
+
+  @Test
+  void sendsNoCloseNotifyAlertAfterAnHttp10StreamThatFails() throws IOException {
+    admin.createLog("streamed");
+    try (Socket socket = admin.http().sslContext().getSocketFactory().createSocket(node.getHttpAddress().host(),
+        node.getHttpAddress().port())) {
+      socket.setSoTimeout(30_000);
+      socket.getOutputStream().write("GET /api/v1/logs/streamed/records?follow HTTP/1.0\r\nHost: localhost\r\n\r\n"
+          .getBytes(StandardCharsets.UTF_8));
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.0 200");
+      admin.send("DELETE", "logs/streamed", "").assertSuccess();
+
+      assertThatThrownBy(socket.getInputStream()::readAllBytes).hasMessageContaining("reset");
+    }
   }
 
   private static ApiClient signIn(String user) {

@@ -2,13 +2,16 @@ package io.tidemark.http.exchange;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.tidemark.protocol.Units;
 import java.io.IOException;
@@ -42,6 +45,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Duration idleTimeout;
   private final BlockingQueue<Input> inputs = new LinkedBlockingQueue<>();
   private @Nullable ChannelFuture lastWrite;
+  private volatile boolean resetsOnClose;
 
   HttpConnection(Channel channel, Consumer<Exchange> handler, Duration idleTimeout) {
     this.channel = channel;
@@ -77,7 +81,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOGGER.debug("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
-    context.close();
+    closeChannel();
   }
 
   Channel getChannel() {
@@ -90,7 +94,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     try {
       Input input = inputs.poll(idleTimeout.toNanos(), TimeUnit.NANOSECONDS);
       if (input == null || input instanceof Input.End) {
-        channel.close();
+        closeChannel();
         throw new IOException(input == null
             ? "the client sent nothing for " + Units.formatDuration(idleTimeout)
             : "the request ended before its body did");
@@ -116,9 +120,45 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     lastWrite = channel.writeAndFlush(message);
   }
 
+  /**
+   * Makes any close a TCP reset, including the kernel's close when the process is killed. A client takes an orderly
+   * close for the end of a body that has neither a length nor chunks.
+   */
+  void enableResetOnClose() throws IOException {
+    resetsOnClose = true;
+    setLingerSeconds(0);
+  }
+
+  /** Restores the orderly close, once the last message has reached the socket. */
+  void disableResetOnClose() throws IOException {
+    if (resetsOnClose) {
+      awaitLastWrite();
+      setLingerSeconds(-1);
+      resetsOnClose = false;
+    }
+  }
+
+  private void setLingerSeconds(int lingerSeconds) throws IOException {
+    try {
+      channel.config().setOption(ChannelOption.SO_LINGER, lingerSeconds);
+    } catch (ChannelException e) {
+      throw new IOException("the client closed the connection", e);
+    }
+  }
+
+  private void closeChannel() {
+    ChannelHandlerContext tlsContext = channel.pipeline().context(SslHandler.class);
+    if (resetsOnClose && tlsContext != null) {
+      // Starts below the TLS handler, whose close_notify alert would also mark the body as complete.
+      tlsContext.close();
+    } else {
+      channel.close();
+    }
+  }
+
   private void awaitLastWrite() throws IOException {
     if (lastWrite != null && !(lastWrite.awaitUninterruptibly(idleTimeout.toMillis()) && lastWrite.isSuccess())) {
-      channel.close();
+      closeChannel();
       throw new IOException("the client closed the connection or stopped reading", lastWrite.cause());
     }
   }
@@ -135,7 +175,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } catch (IOException e) {
       LOGGER.debug("The HTTP connection from {} ended: {}", channel.remoteAddress(), e.getMessage());
     } finally {
-      channel.close();
+      closeChannel();
     }
   }
 }

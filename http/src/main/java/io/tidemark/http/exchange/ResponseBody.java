@@ -56,6 +56,7 @@ final class ResponseBody extends OutputStream {
       if (head.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
         // HTTP/1.0, the default of some proxies, has no chunks: the end of the connection ends the body.
         HttpUtil.setKeepAlive(head, false);
+        connection.enableResetOnClose();
       } else {
         HttpUtil.setTransferEncodingChunked(head, !HttpUtil.isContentLengthSet(head));
       }
@@ -78,6 +79,7 @@ final class ResponseBody extends OutputStream {
     ByteBuf content = Unpooled.wrappedBuffer(buffer, 0, bufferedBytes);
     if (committed) {
       connection.sendMessage(new DefaultLastHttpContent(content));
+      connection.disableResetOnClose();
     } else {
       HttpUtil.setContentLength(head, bufferedBytes);
       connection.sendMessage(new DefaultFullHttpResponse(head.protocolVersion(), head.status(), content, head.headers(),
