@@ -5,6 +5,7 @@ import io.tidemark.kafka.data.FetchHandler;
 import io.tidemark.kafka.data.ProduceHandler;
 import io.tidemark.kafka.group.GroupListHandler;
 import io.tidemark.kafka.group.MembershipHandler;
+import io.tidemark.kafka.group.ObservedEpochs;
 import io.tidemark.kafka.group.OffsetHandler;
 import io.tidemark.kafka.topic.CreateTopicsHandler;
 import io.tidemark.kafka.topic.DescribeConfigsHandler;
@@ -32,7 +33,7 @@ final class RequestDispatcher {
     produce = new ProduceHandler(caller, listener.refusals());
     fetch = new FetchHandler(listener.cluster(), caller, listener.refusals());
     membership = new MembershipHandler(listener.cluster(), listener.coordinator(), caller);
-    offsets = new OffsetHandler(listener.coordinator(), caller, listener.refusals());
+    offsets = new OffsetHandler(listener.coordinator(), caller, listener.refusals(), new ObservedEpochs());
     groupLists = new GroupListHandler(listener.cluster(), listener.coordinator(), caller);
   }
 

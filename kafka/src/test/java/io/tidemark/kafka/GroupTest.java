@@ -119,6 +119,40 @@ class GroupTest {
   }
 
   @Test
+  void refusesANonMembersCommitAfterARewindUntilItReadsTheCheckpoint() {
+    for (long offset : List.of(8L, 4L, 9L)) {
+      assertThat(commitOffset(client, group, null, log, offset)).isEqualTo(Errors.NONE);
+    }
+    cluster.getAdmin().rewindConsumer(log, group, 1);
+    for (long offset : List.of(10L, 10L, 0L)) {
+      assertThat(commitOffset(client, group, null, log, offset)).isEqualTo(Errors.POLICY_VIOLATION);
+    }
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(1);
+    assertThat(commitOffset(client, group, null, log, 2)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void refusesANonMembersFirstCommitIfARewindFollowedItsOffsetFetch() {
+    cluster.getAdmin().registerConsumer(log, ConsumerRegistration.fromOffset(group, 5));
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(5);
+    cluster.getAdmin().rewindConsumer(log, group, 1);
+    assertThat(commitOffset(client, group, null, log, 7)).isEqualTo(Errors.POLICY_VIOLATION);
+
+    assertThat(commitOffset(client, group, null, log, 1)).as("a commit of the checkpoint").isEqualTo(Errors.NONE);
+    assertThat(commitOffset(client, group, null, log, 2)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void fencesANonMemberAfterAToolResetsTheOffset() throws IOException {
+    assertThat(commitOffset(client, group, null, log, 8)).isEqualTo(Errors.NONE);
+    try (WireClient tool = cluster.connectTo(1)) {
+      assertThat(commitOffset(tool, group, null, log, 3)).isEqualTo(Errors.NONE);
+    }
+    assertThat(commitOffset(client, group, null, log, 9)).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(3);
+  }
+
+  @Test
   void fencesTheCommitsOfAnEarlierGenerationAndOfOutsiders() throws IOException {
     JoinGroupResponseData first = joinGroup(client, group, log);
     assertThat(commitOffset(client, group, null, log, 1)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);

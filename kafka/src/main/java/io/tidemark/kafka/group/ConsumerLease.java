@@ -40,10 +40,30 @@ final class ConsumerLease {
     return new ConsumerLease(location, name, eventLoop, NOT_OPENED);
   }
 
-  /** Commits for a client outside the group's membership: a reader with {@code assign}, or a tool. */
-  static CompletableFuture<Response> commitWithoutEpoch(Caller caller, Response.LogLocation location, String name,
-      EventLoop eventLoop, long offset) {
-    return new ConsumerLease(location, name, eventLoop, Command.Checkpoint.ANY_EPOCH).commitOffset(caller, offset);
+  /**
+   * Commits for a client outside the group's membership: a reader with {@code assign}, or a tool. If the epoch has
+   * changed since its connection observed it, only the current checkpoint is accepted. That lets the client repeat a
+   * registration or a backward commit whose outcome is unknown.
+   */
+  static CompletableFuture<Response> commitForNonMember(Caller caller, Response.LogLocation location, String name,
+      EventLoop eventLoop, ObservedEpochs observedEpochs, long offset) {
+    var lease = new ConsumerLease(location, name, eventLoop, NOT_OPENED);
+    return Futures.chainResponse(lease.findStart(caller), Response.StartPoint.class, start -> {
+      lease.epoch = getEpoch(start);
+      long checkpointOffset = start.consumer().map(ConsumerInfo::checkpointOffset).orElse(offset);
+      if (offset != checkpointOffset && observedEpochs.isStale(location.name(), name, lease.epoch)) {
+        return CompletableFuture.completedFuture(Failure.of(ErrorCode.CONSUMER_FENCED, "consumer '" + name
+            + "' of log '" + location.name() + "' was rewound, registered or opened elsewhere, so offset " + offset
+            + " is refused; read the committed offset again and seek to it (" + checkpointOffset + ")"));
+      }
+      return lease.commitOffset(caller, offset)
+          .whenComplete((_, _) -> observedEpochs.recordEpoch(location.name(), name, lease.epoch));
+    });
+  }
+
+  /** Returns the consumer's epoch, or a negative value if the consumer does not exist. */
+  static long getEpoch(Response.StartPoint start) {
+    return start.consumer().map(ConsumerInfo::epoch).orElse(UNREGISTERED);
   }
 
   /** Returns the failure of a group that has no checkpoint although records have been deleted. */
@@ -108,18 +128,13 @@ final class ConsumerLease {
   }
 
   private CompletableFuture<Response> storeOffset(Caller caller, long offset) {
-    Command registration = new Command.RegisterConsumer(name, offset, false, "", caller.getActor());
     if (epoch == UNREGISTERED) {
-      return commitCommand(caller, registration);
+      return commitCommand(caller, new Command.RegisterConsumer(name, offset, false, "", caller.getActor()));
     }
     return commitCommand(caller, new Command.Checkpoint(name, epoch, offset)).thenCompose(response -> {
-      ErrorCode code = response instanceof Failure failure ? failure.code() : null;
       // The log has checked the epoch before it found the offset to be below the checkpoint.
-      if (code == ErrorCode.INVALID_ARGUMENT) {
-        return commitCommand(caller, new Command.RewindConsumer(name, offset));
-      }
-      return code == ErrorCode.UNKNOWN_CONSUMER && epoch == Command.Checkpoint.ANY_EPOCH
-          ? commitCommand(caller, registration)
+      return response instanceof Failure failure && failure.code() == ErrorCode.INVALID_ARGUMENT
+          ? commitCommand(caller, new Command.RewindConsumer(name, offset))
           : CompletableFuture.completedFuture(response);
     });
   }

@@ -112,14 +112,16 @@ public final class GroupCoordinator {
         group -> CompletableFuture.completedFuture(group.removeMember(key.memberId(), key.instanceId())));
   }
 
-  CompletableFuture<KafkaError> commitOffset(Caller caller, Request header, MemberKey key, Partition<Long> offset) {
+  CompletableFuture<KafkaError> commitOffset(Caller caller, Request header, MemberKey key, Partition<Long> offset,
+      ObservedEpochs observedEpochs) {
     return resolveConsumer(caller, key.groupId(), offset).thenCompose(resolved -> callGroup(caller, key.groupId(),
         Function.identity(), group -> {
           if (!(resolved instanceof Response.LogLocation location)) {
             return CompletableFuture.completedFuture(translateCommit(header, key, resolved));
           }
           if (key.generation() < 0 && group.isEmpty()) {
-            return ConsumerLease.commitWithoutEpoch(caller, location, key.groupId(), eventLoop, offset.value())
+            return ConsumerLease
+                .commitForNonMember(caller, location, key.groupId(), eventLoop, observedEpochs, offset.value())
                 .thenApply(response -> translateCommit(header, key, caller.checkLocation(offset.topic(), response)));
           }
           KafkaError error = group.checkCommit(key);

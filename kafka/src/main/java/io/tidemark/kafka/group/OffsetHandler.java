@@ -16,7 +16,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads and moves the checkpoints of a group's consumers. */
-public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusals refusals) {
+public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusals refusals,
+    ObservedEpochs observedEpochs) {
   private record Committed(KafkaError error, long offset, String metadata) {}
 
   public CompletableFuture<Reply> handleOffsetCommit(Request request) {
@@ -30,7 +31,8 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
       request.readNullableString(); // Metadata: OffsetFetch uses that field for the snapshot.
       return offset;
     });
-    return Futures.mapPartitions(offsets, offset -> coordinator.commitOffset(caller, request, key, offset))
+    return Futures
+        .mapPartitions(offsets, offset -> coordinator.commitOffset(caller, request, key, offset, observedEpochs))
         .thenApply(errors -> output -> output.writeThrottleTime(3).writePartitions(errors, output::writeError));
   }
 
@@ -43,7 +45,8 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
     }
     if (partitions == null) {
       return ConsumerScan.findRegistrations(caller, groupId).thenApply(found -> createReply(
-          found.orElse(List.of()).stream().map(it -> it.withValue(describeStart(it.value()))).toList(),
+          found.orElse(List.of()).stream().map(it -> it.withValue(observeStart(it.topic(), groupId, it.value())))
+              .toList(),
           found.isPresent() ? KafkaError.NONE : KafkaError.COORDINATOR_LOAD_IN_PROGRESS));
     }
     return Futures.mapPartitions(partitions, partition -> findCommitted(request, partition)).thenApply(
@@ -59,7 +62,7 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
         return new Committed(KafkaError.fromGroupResponse(response), -1, "");
       }
       if (start.consumer().isPresent() || start.floorOffset() == 0) {
-        return describeStart(start);
+        return observeStart(partition.topic(), groupId, start);
       }
       refusals.recordRefusal(KafkaRefusal.OFFSET_FETCH, request, groupId,
           ConsumerLease.createUnregisteredFailure(partition.topic(), groupId, start).message());
@@ -67,7 +70,8 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
     });
   }
 
-  private static Committed describeStart(Response.StartPoint start) {
+  private Committed observeStart(String logName, String groupId, Response.StartPoint start) {
+    observedEpochs.recordEpoch(logName, groupId, ConsumerLease.getEpoch(start));
     return new Committed(KafkaError.NONE, start.consumer().map(ConsumerInfo::checkpointOffset).orElse(0L),
         start.snapshot().map(snapshot -> "snapshot " + DescribeConfigsHandler.describeSnapshot(snapshot)).orElse(""));
   }
