@@ -33,7 +33,7 @@ public final class Output {
 
   /** The process that read standard output has closed it. */
   public static final class ClosedPipeException extends UncheckedIOException {
-    ClosedPipeException(IOException cause) {
+    public ClosedPipeException(IOException cause) {
       super(cause);
     }
   }
@@ -130,6 +130,15 @@ public final class Output {
           : new UncheckedIOException(new IOException("cannot write to standard output: " + e.getMessage(), e));
     } finally {
       bufferedBytes = 0;
+    }
+  }
+
+  /** Like {@link #flush()}, but keeps the last byte in the buffer. */
+  public void flushExceptLastByte() {
+    if (bufferedBytes > 0) {
+      byte lastByte = buffer[--bufferedBytes];
+      flush();
+      writeByte(lastByte);
     }
   }
 

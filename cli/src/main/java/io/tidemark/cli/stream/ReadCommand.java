@@ -9,6 +9,7 @@ import io.tidemark.client.LogRecord;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.RecordBatch;
 import io.tidemark.client.TidemarkClient;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Iterator;
@@ -38,7 +39,7 @@ public final class ReadCommand extends LogCommand {
   private @Nullable String consumerName;
 
   @Option(names = "--commit", description = "With --consumer: fence its running instance, and move its checkpoint "
-      + "past the records that were written to standard output.")
+      + "past the records that the reader of standard output has taken.")
   private boolean commit;
 
   @Option(names = {"-f", "--follow"}, description = "Wait for new records at the end of the log.")
@@ -62,7 +63,7 @@ public final class ReadCommand extends LogCommand {
   private boolean valuesOnly;
 
   @Override
-  protected void run(TidemarkClient client) {
+  protected void run(TidemarkClient client) throws IOException {
     if (Stream.of(fromOffset, fromTime, consumerName).filter(Objects::nonNull).count() > 1) {
       throw createUsageError("--from, --from-time and --consumer exclude each other");
     }
@@ -77,17 +78,22 @@ public final class ReadCommand extends LogCommand {
     } else {
       LogReader reader = client.openReader(logName, options);
       while (remainingCount > 0 && !reader.isAtEnd()) {
-        writeBatch(reader.poll(POLL_TIMEOUT), printer);
+        printBatch(reader.poll(POLL_TIMEOUT), printer);
+        getOutput().flush();
       }
     }
   }
 
-  private void consumeRecords(LogConsumer consumer, RecordPrinter printer) {
+  private void consumeRecords(LogConsumer consumer, RecordPrinter printer) throws IOException {
+    var delivery = new OutputDelivery(getOutput());
     long writtenOffset = consumer.getNextOffset();
     CompletableFuture<Long> checkpoint = CompletableFuture.completedFuture(writtenOffset);
     while (remainingCount > 0 && !consumer.isAtEnd()) {
       long remainingBefore = remainingCount;
-      writeBatch(consumer.poll(POLL_TIMEOUT), printer);
+      printBatch(consumer.poll(POLL_TIMEOUT), printer);
+      if (remainingCount < remainingBefore) {
+        delivery.deliverOutput();
+      }
       writtenOffset += remainingBefore - remainingCount;
       // A checkpoint that failed during an outage is repeated, even if no more records arrive.
       if (remainingCount < remainingBefore || checkpoint.isCompletedExceptionally()) {
@@ -99,11 +105,10 @@ public final class ReadCommand extends LogCommand {
     }
   }
 
-  /** Returns once the operating system has accepted the records, up to {@code --limit}. */
-  private void writeBatch(RecordBatch batch, RecordPrinter printer) {
+  /** Prints the records up to {@code --limit}, without a flush. */
+  private void printBatch(RecordBatch batch, RecordPrinter printer) {
     for (Iterator<LogRecord> records = batch.iterator(); remainingCount > 0 && records.hasNext(); remainingCount--) {
       printer.printRecord(records.next());
     }
-    getOutput().flush();
   }
 }

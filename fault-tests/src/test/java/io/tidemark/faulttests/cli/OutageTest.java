@@ -2,11 +2,17 @@ package io.tidemark.faulttests.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.bench.cluster.LocalNode;
 import io.tidemark.client.TidemarkAdmin;
+import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.ReplicaStatus;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -31,6 +37,24 @@ class OutageTest {
   @AfterEach
   void startAllNodes() throws IOException {
     cluster.getLocalCluster().start(TestCluster.TIMEOUT);
+  }
+
+  @Test
+  void killedNodeResetsTheConnectionOfAnHttp10Stream() throws IOException {
+    cluster.createLog("streamed", 1);
+    LocalNode node = cluster.getLocalCluster().getNode(2);
+    Address address = node.loadConfig().httpListenAddress().orElseThrow();
+    try (var socket = new Socket(address.host(), address.port())) {
+      socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+      socket.getOutputStream()
+          .write("GET /api/v1/logs/streamed/records?follow HTTP/1.0\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
+      var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      assertThat(reader.lines().anyMatch(line -> line.contains("record-0"))).isTrue();
+
+      node.kill();
+
+      assertThatThrownBy(reader::readLine).isInstanceOf(SocketException.class);
+    }
   }
 
   @Test

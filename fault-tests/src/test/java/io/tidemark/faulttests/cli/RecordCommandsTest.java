@@ -98,6 +98,21 @@ class RecordCommandsTest {
   }
 
   @Test
+  void checkpointDoesNotPassRecordsThatThePipesReaderDiscarded() throws IOException {
+    cluster.createLog("piped", 10);
+    cluster.runCommand("consumer register piped audit --from 0").expectSuccess();
+    String command = "read piped --consumer audit --commit --values-only";
+
+    assertThat(cluster.runPipeline(command, "head", "-n", "9")).hasLineCount(9);
+    assertThat(cluster.runCommand("consumer list piped --json").expectObject().get("checkpoint_offset").asLong())
+        .isLessThanOrEqualTo(9);
+
+    assertThat(cluster.runPipeline(command, "sh", "-c", "sleep 2; cat")).endsWith("record-9\n");
+    assertThat(cluster.runCommand("consumer list piped --json").expectObject().get("checkpoint_offset").asLong())
+        .isEqualTo(10);
+  }
+
+  @Test
   void unknownLogIsNamedInTheError() throws IOException {
     assertThat(cluster.runCommand("append missing --json").expectError("UNKNOWN_LOG").get("message").asString())
         .contains("missing");

@@ -1,5 +1,7 @@
 package io.tidemark.faulttests.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.bench.cluster.LocalCluster;
 import io.tidemark.client.AppendSession;
 import io.tidemark.client.TidemarkClient;
@@ -105,6 +107,14 @@ final class TestCluster implements AutoCloseable {
     Process process = buildProcess(words).start();
     CompletableFuture.delayedExecutor(TIMEOUT.toSeconds(), TimeUnit.SECONDS).execute(process::destroyForcibly);
     return process;
+  }
+
+  /** Pipes a command that must succeed into {@code readerCommand}, and returns the short output of the latter. */
+  String runPipeline(String words, String... readerCommand) throws IOException {
+    List<Process> processes =
+        ProcessBuilder.startPipeline(List.of(buildProcess(words), new ProcessBuilder(readerCommand)));
+    assertThat(awaitExit(processes.getFirst())).isZero();
+    return new String(processes.getLast().getInputStream().readAllBytes(), StandardCharsets.UTF_8);
   }
 
   static int awaitExit(Process process) {
