@@ -2,13 +2,14 @@
 
 readonly MINIMUM_JAVA_VERSION=25
 
-# Sets java_home to the directory $1 if its release file declares at least MINIMUM_JAVA_VERSION; fails otherwise.
+# Sets java_home to the directory $1, and java_version, if its release file declares at least MINIMUM_JAVA_VERSION.
 select_jdk() {
   [[ -n $1 && -x $1/bin/java && -r $1/release ]] || return 1
-  local line pattern='^JAVA_VERSION="([0-9]+)'
+  local line pattern='^JAVA_VERSION="(([0-9]+)[0-9.]*)'
   while IFS= read -r line || [[ -n $line ]]; do
-    if [[ $line =~ $pattern ]] && ((BASH_REMATCH[1] >= MINIMUM_JAVA_VERSION)); then
+    if [[ $line =~ $pattern ]] && ((BASH_REMATCH[2] >= MINIMUM_JAVA_VERSION)); then
       java_home=$1
+      java_version=${BASH_REMATCH[1]}
       return 0
     fi
   done <"$1/release"

@@ -77,14 +77,8 @@
           <forceCreation>true</forceCreation>
           <archive>
             <manifest>
-              <mainClass>io.tidemark.cli.Main</mainClass>
-              <addClasspath>true</addClasspath>
-              <classpathPrefix>lib/</classpathPrefix>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
             </manifest>
-            <manifestEntries>
-              <Enable-Native-Access>ALL-UNNAMED</Enable-Native-Access>
-            </manifestEntries>
           </archive>
         </configuration>
       </plugin>
@@ -100,6 +94,19 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+          <!-- bin/tidemark reads this list, because lib/ keeps the jars of earlier builds. -->
+          <execution>
+            <id>list-runtime-dependencies</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <prefix>lib</prefix>
+              <outputFile>${project.build.directory}/class-path</outputFile>
             </configuration>
           </execution>
         </executions>
