@@ -32,3 +32,5 @@ the target of 0.5 s is missed.
 
 The AOT cache was the expected winner and gained nothing, and writing it took 7 s. The class loading log put 0.3 s into
 picocli, which built every subcommand of a group, and 0.35 s into setting up TLS.
+
+[80](80-tls-start-time.md) and [82](82-class-archive-and-caveats.md) continue this. The cache gained nothing partly because it cannot hold picocli.

@@ -49,3 +49,5 @@ With TLS the target was met in two rounds of four. CPU time changed by less than
   and 0.96 s. They take 5 and 8 s to write, which a user's first command would pay.
 - **Letting the main thread use Netty during the preloading.** Class initializers that depend on each other can deadlock across
   threads, so it waits first. 240 commands, half of them with TLS, all completed.
+
+[82](82-class-archive-and-caveats.md) adopts the static archive after all: written in the background, it costs the first command nothing.

@@ -35,6 +35,6 @@ may lack numbers that another node has stored, so an apparent gap reopens it, as
 
 - A Kafka client cannot tell a log from a deleted one of the same name. That needs topic ids, which the served versions of Metadata
   and Fetch lack.
-- A Kafka reader that uses `assign` commits without an epoch, so it can undo a rewind.
-- `read --commit | head` checkpoints what the pipe accepted, which is more than `head` printed. A writer cannot see that.
+- A Kafka reader that uses `assign` commits without an epoch, so it can undo a rewind. Narrowed in [82](82-class-archive-and-caveats.md).
+- `read --commit | head` checkpoints what the pipe accepted, which is more than `head` printed. Fixed in [82](82-class-archive-and-caveats.md).
 - `log delete` removes the log's decision records, that of the deletion included.

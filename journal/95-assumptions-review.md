@@ -40,7 +40,7 @@ Netty's writability is not used. The transport counts queued bytes itself, and e
 
 - A 512-byte sector is taken to be written atomically, and a rename between two directories to be durable once the target's
   is flushed (`PacedDeleter`). The man pages promise neither.
-- `snapshot fetch` flushes its file but not the directory. A power loss may bring back the previous file, whole.
+- `snapshot fetch` flushes its file but not the directory. A power loss may bring back the previous file, whole. Fixed in [82](82-class-archive-and-caveats.md).
 - Over HTTP/1.0 the end of the connection ends a stream of records. A failure is reported in a last line, but a killed node's
-  response looks complete. HTTP/1.1 has no such gap.
+  response looks complete. HTTP/1.1 has no such gap. Fixed in [82](82-class-archive-and-caveats.md).
 - Snapshots and checkpoints are read through the page cache, so the scrub may verify a cached copy and not the disk.
