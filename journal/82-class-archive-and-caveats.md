@@ -37,8 +37,8 @@ and stack samples.
 | Netty's logging fallback, second allocator and JFR events; the JDK's TLS provider loading after BoringSSL | Properties, and more preloading threads | 0.58 to 0.51, in different rounds |
 | The first failed class lookup indexes every jar under a lock, the signed Bouncy Castle jars included | Client commands omit those. The jar's manifest lost its class path | 0.03 in the trace |
 | Parsing a local cluster's configuration, and picocli's annotation proxies | Preloaded | About 0.04 and 0.02 in the trace |
-| Reflection generates method handles | `jdk.reflect.useNativeAccessorOnly` | 0.62 to 0.58 |
-| The JVM relocates the archive, for address randomization | `ArchiveRelocationMode=0`, for commands but not for nodes | 0.53 to 0.50; no gain in another round |
+| Reflection generates method handles | `jdk.reflect.useNativeAccessorOnly` | 0.62 to 0.58; 0.53 to 0.50 in the final build |
+| The JVM relocates the archive, for address randomization | `ArchiveRelocationMode=0`, for commands but not for nodes | 0.017 in the JVM's log. Whole runs showed a gain in one round of three |
 | Start-up filled the young generation of 32 MiB | 64 MiB | One pause of 0.023 |
 
 ### Rejected
@@ -49,7 +49,11 @@ and stack samples.
   training run against a cluster on the user's machine, because a cache fits only one JDK build.
 - **`AOTClassLinking` for the static archive**: 0.504 against 0.510 s, and its list has constant pool indexes that each build changes.
 - **An archive per command**, not built: each first use would take seconds, and a first run that fails leaves an incomplete one.
-- **Transparent huge pages and higher compile thresholds** gained nothing.
+- **Only the first compiler for `append` and `read`**: 0.46 against 0.52 s, but 2.4 million lines take 3.6 s to append instead of 2.0,
+  and `read --json` is 2.7 times slower.
+- **Less profiling** (`Tier3DelayOn=0`, `CompileThresholdScaling=3`): 0.47 against 0.52 s in 15 alternating runs, but 0.47 to 0.51 s
+  when the table above was repeated, and the long append took 10% longer.
+- **Transparent huge pages** gained nothing.
 
 The price of the static archive is a generated file in the repository, `conf/cli.classlist`. An outdated list costs only time.
 
