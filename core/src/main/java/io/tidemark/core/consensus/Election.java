@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * <p>
  * A disk can forget a vote, so three rules keep one term from getting two leaders: a vote is never repeated; a request
  * is sent once, to a nonce that was known when the campaign began; and a vote names the candidate's nonce.
+ *
+ * <p>
+ * A timeout ends no campaign, because its votes may only be late. It starts a pre-vote, which a voter grants only after
+ * it has sent its vote. So a slow campaign is won, and only one that lacks votes is replaced. See journal/88.
  */
 final class Election {
   private static final int MAX_BACKOFF_SHIFT = 3;
@@ -37,7 +41,9 @@ final class Election {
   private final VoteHistory history;
 
   private Phase phase = Phase.IDLE;
-  private Ballot ballot;
+  private Ballot preVoteBallot;
+  /** The votes for this replica in the current term, until the term has a leader. */
+  private @Nullable Ballot campaign;
   private long round;
   private boolean transferring;
   private long deadlineNanos;
@@ -52,8 +58,8 @@ final class Election {
     config = context.config();
     log = context.log();
     history = new VoteHistory(log, config.nonce());
-    ballot = new Ballot(log.getMembership());
-    List<Integer> voters = ballot.getVoters();
+    preVoteBallot = new Ballot(log.getMembership());
+    List<Integer> voters = preVoteBallot.getVoters();
     scheduleAfterRank(voters.get((int) (config.logId() % voters.size())) - 1);
   }
 
@@ -70,12 +76,12 @@ final class Election {
 
   /** Returns the ballot if this replica has won the current term. */
   Optional<Ballot> findWonBallot() {
-    boolean won = phase == Phase.VOTE && ballot.hasGrant(config.nodeId()) && ballot.isWon();
-    return won ? Optional.of(ballot) : Optional.empty();
+    return Optional.ofNullable(campaign).filter(ballot -> ballot.hasGrant(config.nodeId()) && ballot.isWon());
   }
 
   /** Ends any campaign, because the term has a leader, and restarts the election timeout. */
   void onLeaderKnown() {
+    campaign = null;
     phase = Phase.IDLE;
     failedCampaignCount = 0;
     preVoteCount = 0;
@@ -90,6 +96,7 @@ final class Election {
   }
 
   void onTermAdvanced() {
+    campaign = null;
     phase = Phase.IDLE;
     heldVote = null;
   }
@@ -109,7 +116,8 @@ final class Election {
     long intervalNanos = config.heartbeatNanos() << Math.clamp(preVoteCount + 1 - FAST_PRE_VOTE_COUNT, 0,
         MAX_BACKOFF_SHIFT);
     deadlineNanos = context.getNanoTime() + intervalNanos + context.host().nextRandom(intervalNanos);
-    if (log.getFlushAgeNanos() > config.electionTimeoutNanos() || log.getReadAgeNanos() > config.leaderStallNanos()) {
+    if (heldVote != null || log.getFlushAgeNanos() > config.electionTimeoutNanos()
+        || log.getReadAgeNanos() > config.leaderStallNanos()) {
       // A replica that cannot record its own vote, or read what its followers lack, would only disturb the others.
       return;
     }
@@ -120,8 +128,8 @@ final class Election {
     }
     phase = Phase.PRE_VOTE;
     transferring = transfer;
-    ballot = new Ballot(log.getMembership());
-    addOwnGrant();
+    preVoteBallot = new Ballot(log.getMembership());
+    addOwnGrant(preVoteBallot);
     round++;
     preVoteCount++;
     listPeers().forEach(this::sendPreVoteRequest);
@@ -130,7 +138,7 @@ final class Election {
 
   void onPreVoteRequest(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.PreVoteRequest request,
       boolean hasLiveLeader) {
-    boolean granted = (!hasLiveLeader || request.transfer()) && envelope.term() >= log.getTerm()
+    boolean granted = (!hasLiveLeader || request.transfer()) && envelope.term() >= log.getTerm() && heldVote == null
         && isAtLeastAsCurrent(request.lastIndex(), request.lastTerm());
     if (granted && phase != Phase.VOTE && deadlineNanos - context.getNanoTime() < config.heartbeatNanos()) {
       deadlineNanos = context.getNanoTime() + config.heartbeatNanos()
@@ -142,7 +150,7 @@ final class Election {
     }
     context.outbox().send(senderId, new ConsensusMessage.PreVoteReply(envelope.senderNonce(), request.round(), granted,
         log.getHardState().lost(), history.getToken()));
-    if (phase == Phase.PRE_VOTE && !ballot.hasGrant(senderId) && ballot.getVoters().contains(senderId)
+    if (phase == Phase.PRE_VOTE && !preVoteBallot.hasGrant(senderId) && preVoteBallot.getVoters().contains(senderId)
         && !isAtLeastAsCurrent(request.lastIndex(), request.lastTerm())) {
       // The sender is reachable, has no leader and cannot get this vote, so it need not wait for the next round.
       sendPreVoteRequest(senderId);
@@ -154,7 +162,7 @@ final class Election {
     voteTokensByVoter.put(senderId, reply.voteToken());
     if (phase == Phase.PRE_VOTE && reply.candidateNonce() == config.nonce() && reply.round() == round
         && reply.granted()) {
-      ballot.addGrant(senderId, envelope.senderNonce(), envelope.senderActive(), reply.lost());
+      preVoteBallot.addGrant(senderId, envelope.senderNonce(), envelope.senderActive(), reply.lost());
       startCampaignIfViable();
     }
   }
@@ -171,8 +179,8 @@ final class Election {
 
   /** Handles a vote of the current term. */
   void onVote(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.Vote vote) {
-    if (phase == Phase.VOTE && vote.candidateNonce() == config.nonce()) {
-      ballot.addGrant(senderId, envelope.senderNonce(), envelope.senderActive(), vote.lost());
+    if (campaign != null && vote.candidateNonce() == config.nonce()) {
+      campaign.addGrant(senderId, envelope.senderNonce(), envelope.senderActive(), vote.lost());
     }
   }
 
@@ -186,8 +194,8 @@ final class Election {
     if (vote.candidateId() != config.nodeId()) {
       context.outbox().send(vote.candidateId(),
           new ConsensusMessage.Vote(vote.candidateNonce(), log.getHardState().lost()));
-    } else if (phase == Phase.VOTE) {
-      addOwnGrant();
+    } else if (campaign != null) {
+      addOwnGrant(campaign);
     }
   }
 
@@ -195,13 +203,14 @@ final class Election {
   private boolean hasPrecedence(int senderId, ConsensusMessage.PreVoteRequest request) {
     LogPosition last = log.getTail().position();
     boolean isAhead = request.lastTerm() != last.term() || request.lastIndex() != last.index();
-    return !transferring && ballot.getVoters().contains(senderId)
+    return !transferring && preVoteBallot.getVoters().contains(senderId)
         && (request.transfer() || isAhead || computeRank(senderId) < computeRank(config.nodeId()));
   }
 
   /** Rotates with the log's id, so that no node wins every tie. */
   private int computeRank(int nodeId) {
-    return Math.floorMod(ballot.getVoters().indexOf(nodeId) - config.logId(), ballot.getVoters().size());
+    List<Integer> voters = preVoteBallot.getVoters();
+    return Math.floorMod(voters.indexOf(nodeId) - config.logId(), voters.size());
   }
 
   private void sendPreVoteRequest(int peer) {
@@ -210,11 +219,12 @@ final class Election {
   }
 
   private void startCampaignIfViable() {
-    if (!ballot.isWon()) {
+    if (!preVoteBallot.isWon() || findWonBallot().isPresent()) {
       return;
     }
     phase = Phase.VOTE;
-    ballot = new Ballot(log.getMembership());
+    Ballot ballot = new Ballot(log.getMembership());
+    campaign = ballot;
     castVote(log.getTerm() + 1, new HeldVote(config.nodeId(), config.nonce()), ballot.getVoters());
     context.host().reportEvent(ReplicaEvent.CAMPAIGN_STARTED, "term " + log.getTerm());
     LogPosition last = log.getTail().position();
@@ -241,7 +251,7 @@ final class Election {
     deadlineNanos = context.getNanoTime() + timeoutNanos + context.host().nextRandom(timeoutNanos / 2);
   }
 
-  private void addOwnGrant() {
+  private void addOwnGrant(Ballot ballot) {
     ballot.addGrant(config.nodeId(), config.nonce(), context.guard().isActive(), log.getHardState().lost());
   }
 

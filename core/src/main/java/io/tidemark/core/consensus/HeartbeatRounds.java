@@ -40,8 +40,14 @@ final class HeartbeatRounds {
     return confirmedRound == round && readRequests.isEmpty();
   }
 
-  boolean isRecentlyConfirmed() {
-    return context.getNanoTime() - lastConfirmationNanos < 2 * context.getElectionTimeoutNanos();
+  /** Returns when a majority last answered a new round, or when the leadership began. */
+  long getLastConfirmationNanos() {
+    return lastConfirmationNanos;
+  }
+
+  /** Returns the time that the unconfirmed rounds would have taken if each had started when it was due. */
+  long getUnconfirmedRoundsNanos() {
+    return (round - confirmedRound) * context.getHeartbeatIntervalNanos();
   }
 
   /** Makes the next round due now. */

@@ -18,6 +18,10 @@ import java.util.TreeMap;
 
 /** The leader of one term: appends entries, moves the commit point and confirms that it still leads. */
 public final class Leader {
+  /** The election timeouts without a majority after which a leader steps down; see {@link #hasQuorum}. */
+  private static final int QUORUM_TIMEOUT_FACTOR = 2;
+  private static final int OVERLOAD_QUORUM_TIMEOUT_FACTOR = 8;
+
   private final ConsensusContext context;
   private final ConsensusConfig config;
   private final ReplicaLog log;
@@ -142,9 +146,22 @@ public final class Leader {
     rounds.requestRound();
   }
 
-  /** Returns whether an active majority has answered recently. */
+  /**
+   * Returns whether an active majority has answered recently. Stepping down lets the other voters elect a successor,
+   * but under overload it only adds an election. So the timeout is longer if this leader has sent its heartbeats late,
+   * or if too few followers to elect a successor were responsive when a majority last answered. No safety rule depends
+   * on it.
+   */
   boolean hasQuorum() {
-    return rounds.isRecentlyConfirmed();
+    long confirmationNanos = rounds.getLastConfirmationNanos();
+    long silenceNanos = context.getNanoTime() - confirmationNanos;
+    long timeoutNanos = context.getElectionTimeoutNanos();
+    if (silenceNanos < QUORUM_TIMEOUT_FACTOR * timeoutNanos) {
+      return true;
+    }
+    boolean hasSentLate = rounds.getUnconfirmedRoundsNanos() < QUORUM_TIMEOUT_FACTOR * timeoutNanos * 3 / 4;
+    return silenceNanos < OVERLOAD_QUORUM_TIMEOUT_FACTOR * timeoutNanos
+        && (hasSentLate || !hadResponsiveQuorumOfFollowers(confirmationNanos));
   }
 
   /** Returns whether a hung disk keeps this leader from committing or from deleting segments. */
@@ -246,6 +263,12 @@ public final class Leader {
 
   void close() {
     replicators.values().forEach(Replicator::close);
+  }
+
+  private boolean hadResponsiveQuorumOfFollowers(long nanoTime) {
+    return log.getMembership().isQuorum(
+        voter -> voter != config.nodeId()
+            && Objects.requireNonNull(replicators.get(voter)).wasResponsiveSince(nanoTime));
   }
 
   private boolean isVoter(int nodeId) {

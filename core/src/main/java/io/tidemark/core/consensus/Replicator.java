@@ -57,8 +57,12 @@ final class Replicator {
   }
 
   FollowerStatus getStatus() {
-    boolean responsive = nonce != 0 && context.getNanoTime() - lastReplyNanos < context.config().electionTimeoutNanos();
-    return new FollowerStatus(nodeId, nonce, active, responsive, durable);
+    return new FollowerStatus(nodeId, nonce, active, wasResponsiveSince(context.getNanoTime()), durable);
+  }
+
+  /** Returns whether the last reply came later than an election timeout before {@code nanoTime}. */
+  boolean wasResponsiveSince(long nanoTime) {
+    return nonce != 0 && nanoTime - lastReplyNanos < context.config().electionTimeoutNanos();
   }
 
   long getNonce() {
@@ -95,7 +99,9 @@ final class Replicator {
   }
 
   void markUnresponsive() {
-    lastReplyNanos = context.getNanoTime() - context.config().electionTimeoutNanos();
+    if (wasResponsiveSince(context.getNanoTime())) {
+      lastReplyNanos = context.getNanoTime() - context.config().electionTimeoutNanos();
+    }
   }
 
   void onReply(PeerMessage.Consensus envelope) {

@@ -238,6 +238,12 @@ public final class SimulatedNode implements NodeDisk {
     }
   }
 
+  /** Models a process that gets little CPU time; see {@link SimulatedEventLoop#setIterationTime}. */
+  public void slowDownEventLoops(Duration iterationTime) {
+    traceAction("has event loop iterations of " + iterationTime);
+    eventLoops.forEach(loop -> loop.setIterationTime(iterationTime));
+  }
+
   /** Blocks all disk work except reads. */
   public void stallDisk() {
     traceAction("has a stalled disk");

@@ -1,6 +1,7 @@
 package io.tidemark.simulation.runtime;
 
 import io.tidemark.transport.EventLoop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,8 @@ public final class SimulatedEventLoop implements EventLoop {
   private final long maxTaskDelayNanos;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private boolean scheduled;
+  private long iterationNanos;
+  private int remainingIterationTaskCount;
 
   /** Creates a loop that waits up to {@code maxTaskDelayNanos} before each task. */
   public SimulatedEventLoop(SimulatedProcess process, long maxTaskDelayNanos) {
@@ -71,6 +74,11 @@ public final class SimulatedEventLoop implements EventLoop {
     return process.getClock().getTimeMillis();
   }
 
+  /** Makes each iteration wait for {@code iterationTime}, and then run only the tasks that are queued by then. */
+  public void setIterationTime(Duration iterationTime) {
+    iterationNanos = iterationTime.toNanos();
+  }
+
   public boolean isIdle() {
     return tasks.isEmpty();
   }
@@ -83,11 +91,13 @@ public final class SimulatedEventLoop implements EventLoop {
   private void scheduleNextTask() {
     if (!scheduled && !tasks.isEmpty()) {
       scheduled = true;
-      process.schedule(1 + scheduler.getRandom().nextLong(maxTaskDelayNanos), this::runNextTask);
+      long delayNanos = remainingIterationTaskCount == 0 ? iterationNanos : 0;
+      process.schedule(delayNanos + 1 + scheduler.getRandom().nextLong(maxTaskDelayNanos), this::runNextTask);
     }
   }
 
   private void runNextTask() {
+    remainingIterationTaskCount = (remainingIterationTaskCount == 0 ? tasks.size() : remainingIterationTaskCount) - 1;
     process.runAsThread(this, null, tasks.remove());
     scheduled = false;
     scheduleNextTask();
