@@ -4,6 +4,7 @@ import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.log.WitnessStore;
 import io.tidemark.storage.StorageContext;
 import io.tidemark.transport.Network;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
@@ -14,13 +15,18 @@ import java.util.random.RandomGenerator;
  * @param witnessStores opens the witness of a log, by log id
  * @param random used only during {@link Node#start}, to seed other generators
  * @param onFatalError stops the process; called after a failed flush or a violated invariant
+ * @param computeExecutor runs rare, long computations, which must wait neither for an event loop nor for a disk
  */
 public record NodeEnvironment(Network network, StorageContext storage, LongFunction<WitnessStore> witnessStores,
     RandomGenerator random, Consumer<Throwable> onFatalError, Consumer<ReplicaEvent> onReplicaEvent,
-    WarmUpControl warmUp) {
+    WarmUpControl warmUp, Executor computeExecutor) {
+  /** Starts a thread for each task, so that a node keeps none for this purpose. */
+  public static final Executor THREAD_PER_TASK =
+      task -> Thread.ofPlatform().name("tidemark-compute").daemon().start(task);
+
   /** Creates an environment in which replica events are only logged, without a warm-up. */
   public NodeEnvironment(Network network, StorageContext storage, LongFunction<WitnessStore> witnessStores,
       RandomGenerator random, Consumer<Throwable> onFatalError) {
-    this(network, storage, witnessStores, random, onFatalError, _ -> {}, WarmUpControl.NONE);
+    this(network, storage, witnessStores, random, onFatalError, _ -> {}, WarmUpControl.NONE, THREAD_PER_TASK);
   }
 }

@@ -11,6 +11,7 @@ import io.tidemark.server.metadata.MetadataLocator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +19,6 @@ import org.slf4j.LoggerFactory;
 /** One run of the controller: passes requests, changes of the catalog and time to its parts. */
 final class Controller {
   private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
-  private static final int LOGS_PER_TASK = 100;
 
   private final ControllerContext context;
   private final long epoch;
@@ -63,21 +63,19 @@ final class Controller {
   }
 
   /**
-   * Loads the catalog, which must include this controller's first record, whose offset plus 1 is {@code epoch}. One
-   * task for all logs would delay the metadata log's heartbeats until this node had lost its leadership.
+   * Loads the catalog, which must include this controller's first record, whose offset plus 1 is {@code epoch}. The
+   * logs are loaded on {@code computeExecutor}, and nothing else uses the context's layout until then. On the event
+   * loop, one task would delay the metadata log's heartbeats, and many would each wait behind the requests of all
+   * nodes.
    */
-  static CompletableFuture<Controller> startController(ControllerContext context, long epoch) {
+  static CompletableFuture<Controller> startController(ControllerContext context, long epoch,
+      Executor computeExecutor) {
     NodeRegistry nodes = new NodeRegistry(context);
     TrackedLogs logs = new TrackedLogs(context);
     List<LogEntry> entries = List.copyOf(context.catalog.getLogs());
-    CompletableFuture<Void> loaded = CompletableFuture.completedFuture(null);
-    for (int index = 0; index < entries.size(); index += LOGS_PER_TASK) {
-      List<LogEntry> slice = entries.subList(index, Math.min(index + LOGS_PER_TASK, entries.size()));
-      loaded = loaded.thenRunAsync(() -> {
-        requireCurrent(context, epoch);
-        slice.forEach(logs::putLog);
-      }, context.eventLoop);
-    }
+    // Unlike thenApplyAsync, whenCompleteAsync also passes a failure on through the event loop.
+    CompletableFuture<Void> loaded = CompletableFuture.runAsync(() -> entries.forEach(logs::putLog), computeExecutor)
+        .whenCompleteAsync((_, _) -> {}, context.eventLoop);
     return loaded.thenApply(_ -> {
       requireCurrent(context, epoch);
       // A deletion is the only change of a log that is recorded without the controller.
@@ -99,7 +97,8 @@ final class Controller {
     }
     return switch (request) {
       case ControllerRequest.RegisterNode register -> nodes.registerNode(register.node()).thenApply(_ -> Response.DONE);
-      case ControllerRequest.ReportSilentNode report -> nodes.probeNode(report.nodeId()).thenApply(_ -> Response.DONE);
+      case ControllerRequest.ReportSilentNode report ->
+          nodes.probeSilentNode(report.nodeId()).thenApply(_ -> Response.DONE);
       case ControllerRequest.ReportLogs report -> context.metadataLog
           .awaitOffset(report.catalogOffset(), ControllerContext.CALL_TIMEOUT).thenApply(_ -> recordReports(report));
       case NodeRequest.CreateLog create -> creator.createLog(create).thenApply(this::locateLog);
@@ -132,6 +131,7 @@ final class Controller {
 
   void close() {
     budgets.close();
+    nodes.close();
   }
 
   /** The list takes a pass over all replicas, so the requests that arrive together share one. */

@@ -14,6 +14,7 @@ import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,14 @@ public final class ControllerHost {
 
   private final ReplicaManager replicas;
   private final MetadataLog metadataLog;
+  private final Executor computeExecutor;
   private @Nullable Run run;
   private boolean closed;
 
-  public ControllerHost(ReplicaManager replicas, MetadataLog metadataLog) {
+  public ControllerHost(ReplicaManager replicas, MetadataLog metadataLog, Executor computeExecutor) {
     this.replicas = replicas;
     this.metadataLog = metadataLog;
+    this.computeExecutor = computeExecutor;
   }
 
   /** Call it a few times a second. */
@@ -72,15 +75,17 @@ public final class ControllerHost {
     }
     if (run == null && term > 0) {
       ControllerContext context = new ControllerContext(replicas, metadataLog);
-      run =
-          new Run(term, context, context.openSession().thenCompose(epoch -> Controller.startController(context, epoch))
-              .exceptionally(error -> {
-                if (Failures.unwrapFailure(error).code() == ErrorCode.INTERNAL_ERROR) {
-                  LOGGER.error("the controller failed and starts over", error);
-                }
-                context.close();
-                throw ControllerContext.createClosedException();
-              }));
+      run = new Run(term, context, context.openSession()
+          .thenCompose(epoch -> Controller.startController(context, epoch, computeExecutor))
+          .exceptionally(error -> {
+            if (Failures.unwrapFailure(error).code() == ErrorCode.INTERNAL_ERROR) {
+              LOGGER.error("the controller failed and starts over", error);
+            } else if (!context.isClosed()) {
+              LOGGER.warn("the controller cannot start, retrying: {}", error.toString());
+            }
+            context.close();
+            throw ControllerContext.createClosedException();
+          }));
     }
   }
 

@@ -14,12 +14,14 @@ final class LeaderBalancer {
 
   private final ControllerContext context;
   private final TrackedLogs logs;
+  private final CallPacer pacer;
   private long lastRoundNanos;
   private boolean outdated;
 
   LeaderBalancer(ControllerContext context, TrackedLogs logs) {
     this.context = context;
     this.logs = logs;
+    pacer = new CallPacer(context);
     lastRoundNanos = context.eventLoop.getNanoTime();
   }
 
@@ -29,7 +31,7 @@ final class LeaderBalancer {
 
   void onTick() {
     long now = context.eventLoop.getNanoTime();
-    if (!outdated || context.config.controller().leaderBalanceInterval()
+    if (!outdated || !pacer.isEmpty() || context.config.controller().leaderBalanceInterval()
         .filter(interval -> now - lastRoundNanos >= interval.toNanos()).isEmpty()) {
       return;
     }
@@ -41,9 +43,12 @@ final class LeaderBalancer {
     if (outdated) {
       LOGGER.info("moving the leaders of {} logs to nodes with less traffic", transfers.size());
     }
-    // A transfer that fails is planned again, because the new leader's report is what changes the input.
-    transfers.forEach(transfer -> context.client.callLeader(
-        logs.locateLog(logs.findLog(transfer.logId()).orElseThrow().getEntry()),
+    transfers.forEach(transfer -> pacer.submitCall(() -> requestTransfer(transfer)));
+  }
+
+  /** A transfer that fails is planned again, because the new leader's report is what changes the input. */
+  private void requestTransfer(LeaderPlanner.Transfer transfer) {
+    logs.findLog(transfer.logId()).ifPresent(log -> context.client.callLeader(logs.locateLog(log.getEntry()),
         new LogRequest.TransferLeadership(transfer.logId(), transfer.nodeId()), ControllerContext.CALL_TIMEOUT));
   }
 

@@ -35,9 +35,11 @@ final class MoveScheduler implements MoveDriver.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(MoveScheduler.class);
 
   /** These two bound the time for which one pass holds the event loop. */
-  private static final int MAX_REPAIR_PLANS_PER_PASS = 128;
+  private static final int MAX_REPAIR_PLANS_PER_PASS = 8;
   private static final int MAX_REBALANCE_PLANS_PER_PASS = 4;
   private static final long PASS_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+  /** The interval while repairs are queued. It only has to let the event loop serve its sockets. */
+  private static final long REPAIR_PASS_INTERVAL_NANOS = Duration.ofMillis(3).toNanos();
 
   /** After a cancellation, and for logs that no node had room for, planning is repeated this much later. */
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
@@ -171,7 +173,7 @@ final class MoveScheduler implements MoveDriver.Listener {
   private void schedulePass() {
     if (!passScheduled) {
       passScheduled = true;
-      context.scheduleTask(PASS_INTERVAL_NANOS, () -> {
+      context.scheduleTask(repairQueue.isEmpty() ? PASS_INTERVAL_NANOS : REPAIR_PASS_INTERVAL_NANOS, () -> {
         passScheduled = false;
         planRepairs();
         if (!repairQueue.isEmpty()) {

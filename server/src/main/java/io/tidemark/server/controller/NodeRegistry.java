@@ -45,6 +45,9 @@ final class NodeRegistry {
   private final FailurePolicy failurePolicy;
   private final Map<Integer, NodeEntry> entries = new TreeMap<>();
   private final Map<Integer, Probe> probes = new HashMap<>();
+  /** The nodes that were reported as silent and wait for their probe. */
+  private final Map<Integer, CompletableFuture<Void>> queuedProbes = new TreeMap<>();
+  private final CallPacer probePacer;
   /** The nodes that are down or leaving, which are the only ones that a tick looks at. */
   private final Set<Integer> irregularNodeIds = new TreeSet<>();
   /** Never later than this node's clock, so that a controller whose clock was ahead does not postpone a repair. */
@@ -55,6 +58,7 @@ final class NodeRegistry {
 
   NodeRegistry(ControllerContext context) {
     this.context = context;
+    probePacer = new CallPacer(context);
     ControllerConfig config = context.config.controller();
     failurePolicy = new FailurePolicy(config.repairDelay(), config.rackRepairDelay());
     context.catalog.getNodes().forEach(this::putEntry);
@@ -102,6 +106,21 @@ final class NodeRegistry {
       }
       return description;
     }).thenCompose(this::recordAnswer);
+  }
+
+  /** Like {@link #probeNode}, but paced, because all nodes of a rack are reported at once. */
+  CompletableFuture<?> probeSilentNode(int nodeId) {
+    CompletableFuture<Void> turn = queuedProbes.get(nodeId);
+    if (turn == null) {
+      turn = new CompletableFuture<>();
+      queuedProbes.put(nodeId, turn);
+      probePacer.submitCall(() -> Objects.requireNonNull(queuedProbes.remove(nodeId)).complete(null));
+    }
+    return turn.thenCompose(_ -> probeNode(nodeId));
+  }
+
+  void close() {
+    queuedProbes.values().forEach(turn -> turn.completeExceptionally(ControllerContext.createClosedException()));
   }
 
   /** Asks a member for its description and records whether it answers. Concurrent calls share one probe. */

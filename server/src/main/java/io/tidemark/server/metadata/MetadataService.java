@@ -89,7 +89,7 @@ public final class MetadataService {
     administration = new LogAdministration(nodeDirectory, shard.client(), metadataLog);
     nodeReporter = new NodeReporter(replicas, metadataLog, capacityBytes, environment.onFatalError());
     logReporter = new LogReporter(replicas, metadataLog);
-    controllerHost = new ControllerHost(replicas, metadataLog);
+    controllerHost = new ControllerHost(replicas, metadataLog, environment.computeExecutor());
     metadataPort = new SecurityPort(this, metadataLog, replicas);
   }
 

@@ -66,7 +66,7 @@ public final class NodeProcess implements AutoCloseable {
       var environment = new NodeEnvironment(network,
           pools.createContext(config, network.getAllocator(), createRandom()),
           logId -> MappedWitnessStore.open(getWitnessDirectory(config), config.clusterId(), config.nodeId(), logId),
-          createRandom(), onFatalError, _ -> {}, warmUp);
+          createRandom(), onFatalError, _ -> {}, warmUp, NodeEnvironment.THREAD_PER_TASK);
       var process = new NodeProcess(config.nodeId(), Node.start(config, environment), network, pools);
       pools.startPacedDeletion();
       Runtime.getRuntime().addShutdownHook(process.shutdownHook);

@@ -187,7 +187,7 @@ public final class SimulatedNode implements NodeDisk {
     NodeEnvironment environment = new NodeEnvironment(sockets, createStorage(started),
         logId -> witnessStores.computeIfAbsent(logId, _ -> new MemoryWitnessStore()), random.createChild(),
         error -> fatalError = Objects.requireNonNullElse(fatalError, error), world.coverage()::recordEvent,
-        WarmUpControl.NONE);
+        WarmUpControl.NONE, new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos));
     runTask(() -> {
       try {
         node = Node.start(config, environment);
