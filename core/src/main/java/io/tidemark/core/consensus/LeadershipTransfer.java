@@ -28,6 +28,9 @@ public final class LeadershipTransfer {
   private boolean campaignRequested;
   /** The timeout of the current transfer. Without one, the earliest time at which a stall may start the next. */
   private long deadlineNanos;
+  /** Whether the others have committed entries that this disk lacks, and since when without interruption. */
+  private boolean behindCommit;
+  private long behindSinceNanos;
 
   LeadershipTransfer(ConsensusContext context, Leader leader) {
     this.context = context;
@@ -104,6 +107,7 @@ public final class LeadershipTransfer {
 
   /** Starts a transfer if the disk has stalled, or ends one that has timed out, or tells its target to campaign. */
   void continueTransfer() {
+    updateDiskLag();
     boolean pastDeadline = context.getNanoTime() - deadlineNanos >= 0;
     if (targetId == 0) {
       if (pastDeadline && isDiskStalled()) {
@@ -122,10 +126,19 @@ public final class LeadershipTransfer {
     }
   }
 
-  /** A handover helps only if the others are flushing, which they show by committing without this disk. */
+  private void updateDiskLag() {
+    if (!behindCommit) {
+      behindSinceNanos = context.getNanoTime();
+    }
+    behindCommit = log.getWatermarks().getCommit().getIndex() > log.getWatermarks().getDurable().getIndex();
+  }
+
+  /**
+   * A handover helps only if the other disks are faster by the whole limit. Where all are slow, it would stop appends
+   * and add an election to the load; see journal/61.
+   */
   private boolean isDiskStalled() {
     long limitNanos = leader.canAppend() ? config.leaderStallNanos() : 2 * config.electionTimeoutNanos();
-    return log.getFlushAgeNanos() > limitNanos
-        && log.getWatermarks().getCommit().getIndex() > log.getWatermarks().getDurable().getIndex();
+    return behindCommit && Math.min(log.getFlushAgeNanos(), context.getNanoTime() - behindSinceNanos) > limitNanos;
   }
 }

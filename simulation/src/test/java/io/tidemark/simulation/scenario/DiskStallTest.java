@@ -58,6 +58,20 @@ class DiskStallTest extends Scenario {
   }
 
   @Test
+  void keepsLeaderWhoseDiskIsOnlySlightlySlowerThanTheOthers() {
+    long term = getStatus(nodeA).term();
+    cluster.getNodes().forEach(SimulatedNode::stallDisk);
+    producer.appendFor(ofMillis(2500));
+
+    List.of(nodeB, nodeC, nodeD, nodeE).forEach(SimulatedNode::resumeDisk);
+    producer.appendFor(ofMillis(500));
+    nodeA.resumeDisk();
+    producer.awaitAcknowledgements();
+
+    assertThat(cluster.getNodes()).allSatisfy(node -> assertThat(getStatus(node).term()).isEqualTo(term));
+  }
+
+  @Test
   void acknowledgesAtNormalLatencyWhileDeletionAndCheckpointsAreBlocked() {
     producer.appendSegments(30);
     publishSnapshot();
