@@ -37,12 +37,12 @@ final class ProgressWatchdog {
     long newProgress = visibleIndex;
     // A follower that keeps restarting reports the same entries again, which is no progress.
     for (Map.Entry<Integer, Replicator> follower : replicators.entrySet()) {
-      if (log.getMembership().getRole(follower.getKey()) == Membership.Role.VOTER) {
+      if (isVoter(follower.getKey())) {
         newProgress += highestDurableIndexes.merge(follower.getKey(), follower.getValue().getDurable().getIndex(),
             Math::max);
       }
     }
-    if (newProgress != progress || visibleIndex == log.getTail().getIndex()) {
+    if (newProgress != progress || visibleIndex == log.getTail().getIndex() || isWaitingOnlyForFlushes(replicators)) {
       progress = newProgress;
       lastProgressNanos = context.getNanoTime();
     }
@@ -57,6 +57,18 @@ final class ProgressWatchdog {
       deletionWaitNanos = context.getNanoTime();
     }
     deletionHung = isLongAgo(deletionWaitNanos);
+  }
+
+  /** Returns whether every voter is flushing the next entry to commit. Any other leader would wait for those disks. */
+  private boolean isWaitingOnlyForFlushes(Map<Integer, Replicator> replicators) {
+    long commitIndex = log.getWatermarks().getCommit().getIndex();
+    return log.getWatermarks().getVisible().getIndex() == commitIndex && replicators.entrySet().stream()
+        .filter(follower -> isVoter(follower.getKey())).map(Map.Entry::getValue)
+        .allMatch(voter -> voter.isActive() && voter.getStatus().responsive() && voter.hasReceived(commitIndex + 1));
+  }
+
+  private boolean isVoter(int nodeId) {
+    return log.getMembership().getRole(nodeId) == Membership.Role.VOTER;
   }
 
   private boolean isLongAgo(long nanoTime) {

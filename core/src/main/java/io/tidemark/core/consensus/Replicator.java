@@ -77,6 +77,10 @@ final class Replicator {
     return durable;
   }
 
+  boolean hasReceived(long index) {
+    return receivedIndex >= index;
+  }
+
   long getReadRound() {
     return readRound;
   }

@@ -72,6 +72,19 @@ class DiskStallTest extends Scenario {
   }
 
   @Test
+  void keepsLeaderThatReachesEveryVoterWhileAllDisksStall() {
+    long term = getStatus(nodeA).term();
+    cluster.getNodes().forEach(SimulatedNode::stallDisk);
+    producer.startAppend();
+    cluster.runFor(ofSeconds(10));
+
+    cluster.getNodes().forEach(SimulatedNode::resumeDisk);
+    producer.awaitAcknowledgements();
+
+    assertThat(cluster.getNodes()).allSatisfy(node -> assertThat(getStatus(node).term()).isEqualTo(term));
+  }
+
+  @Test
   void acknowledgesAtNormalLatencyWhileDeletionAndCheckpointsAreBlocked() {
     producer.appendSegments(30);
     publishSnapshot();
