@@ -63,7 +63,7 @@ run, in seconds. The first three rows had `-XX:+UseTransparentHugePages -XX:+Use
   were idle in those runs, and tmpfs more than halved the p99. Only a format that writes each byte once removes this.
 - **Overload is not graceful yet.** The run with defaults held the rate for 14 s, with a p99 per second of 69 to 168 ms, and then
   collapsed with 179 leader transfers and 492 new terms. Its cause was not isolated. A guess is a slow phase of the disk, in which
-  `leader-stall-timeout` hands over logs although every node is equally slow.
+  `leader-stall-timeout` hands over logs although every node is equally slow; [61](61-many-logs-under-overload.md) follows it up.
 - **CPU and collections.** Even on tmpfs the p99 is twice the goal. Pauses of the nodes take 9 to 25 ms there, and those of the
   benchmark, which delay every record, 13 to 17 ms.
 

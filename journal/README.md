@@ -49,10 +49,12 @@ the first commit.
 | [52 Copysets and moves](52-copysets-and-moves.md) | Placement with tens of peers; the rules of repair and rebalancing |
 | [53 Probes and idle cost](53-probes-and-idle-cost.md) | Infrequent heartbeats with probes, and what an idle node and a quiet log cost |
 | [54 Rack loss timeline](54-rack-loss-timeline.md) | Detection, split votes, and saturation that remains |
+| [55 Waking a sleeping leader](55-waking-a-sleeping-leader.md) | A restarted replica asks the node that announced the sleep |
 | [57 Idle logs](57-idle-logs.md) | Stopping a replica's clock, and heartbeats per pair of nodes |
 | [58 Shared flush](58-shared-flush.md) | A write-ahead log for quiet logs against a flush per log |
 | [59 Small footprint](59-small-footprint.md) | Hundreds of nodes on one machine, and the scale benchmark |
 | [60 Many logs](60-many-logs-profile.md) | The profile of 500 busy logs, coalescing, and the limit that remains |
+| [61 Many logs under overload](61-many-logs-under-overload.md) | A write-ahead log that fell behind, leaders that left equally slow disks, and huge pages |
 | [63 Kafka listener](63-kafka-listener.md) | Translating to native messages; producer sessions, groups, and what the real clients did |
 | [64 Speed with Kafka clients](64-kafka-client-speed.md) | Longer runs against Kafka, and a profile that found no bottleneck in the listener |
 | [68 Identities and rights](68-identities-and-rights.md) | One rights check for three listeners, stale copies and quick refusals |
@@ -64,11 +66,13 @@ the first commit.
 | [79 Install and start time](79-install-and-start-time.md) | What following the manual found; where a command's first second goes |
 | [80 Start time with TLS](80-tls-start-time.md) | A signed jar, a key store in memory, and initialization on several threads |
 | [81 Running the manual](81-running-the-manual.md) | Overtaken HTTP requests of a session, and the caveats that remain |
+| [82 Class archive and caveats](82-class-archive-and-caveats.md) | The start time of every command; checkpoints behind a pipe, HTTP/1.0 streams and Kafka rewinds |
 | [83 1,000 nodes](83-thousand-nodes.md) | A fair baseline, and the rates that small machines allow |
 | [84 Aligned timers](84-aligned-timers.md) | Heartbeats and ticks that share wakeups |
 | [85 Controller admission](85-controller-admission.md) | Three bursts that deposed the controller |
 | [86 Overload after a rack's loss](86-overload-after-rack-loss.md) | The accept backlog, and polling for a leader |
 | [87 Campaigns after membership changes](87-campaign-after-membership.md) | Seven causes of failing seeds, and backoff for pre-votes |
+| [88 Election storm](88-election-storm.md) | Late votes, leaders that stepped down under overload, and a starved controller |
 | [90 Second check](90-second-check.md) | Two losses in the write-ahead log's replay; fault runs with sleeping logs, moves and separate machines |
 | [91 Strictness review](91-strictness-review.md) | Which changes to tests and invariants made them weaker, and what was tightened |
 | [92 Second speed pass](92-second-speed-pass.md) | New workloads, segment starts in the slowest 2%, and smaller batches |
