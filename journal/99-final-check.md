@@ -30,6 +30,38 @@ The benchmark verified its 2,902,036 records each time. A quiet producer now app
 newest `ledger` snapshot held the floor. The recorded operator publishes only at an offset above its last one, of either kind, and had published a `search`
 snapshot at the end of the full log. The correction keeps one offset per kind; no verdict changed.
 
+## The last commit
+
+A model that wrote none of the product repeated the check at `ed37edb`, once, with seed 4. Five 3-core machines ran the same two clusters. A 4-core machine, whose
+CPU was 60 to 100% busy, ran the clients for 345 s:
+
+| Client | Clusters | Acknowledged | Result |
+| --- | --- | --- | --- |
+| `record --logs 4` | Both | 1,533,160 | 8 of 8 histories passed all 17 verdicts, with 919 cuts, 73 evictions and 25,845 appends submitted without a majority |
+| `tidemark bench`, 32 logs, 4,000 appends/s, 330 s | The defaults, where it kept the write-ahead log in use | 1,318,872 | `verified` |
+| Two idempotent producers and a group member of kafka-clients 4.4.0 | Both | 198,665 | No wrong answer; one member stalled (below) |
+| Two HTTP sessions, a producer without one, and two readers | Both | 44,237 | No wrong answer; 117 retried records were answered as duplicates |
+
+The faults were three power losses of all nodes, four of one, four partitions, a pause of all, two emptied and two old disks. One power loss of all nodes came during a
+partition, and was followed by an emptied and an old disk together. The witnesses were kept after the first power loss of all nodes, and every replica then matched its witness.
+
+The recorder has no HTTP client, and its Kafka clients run only on a local cluster. So a script, which is not in the repository, compared the Kafka and HTTP answers with a native read from
+each node: offsets, bytes, duplicates, each session's order, what the readers saw, the group's commits, a read of the last acknowledged offset, and no acknowledgement without a majority.
+It detected a record that we removed, duplicated, altered or reordered in a trial history. That log was never cut, so the two listeners' errors below the floor were not checked. Nor was a volatile device cache.
+
+The run showed two delays. Neither is fixed.
+
+**A leader steps down while its followers catch up.** After the combined fault, one node had the newest entries and four had to copy them. Only active replicas count toward the leader's quorum
+check, so it stepped down after about 2.5 s, and the log needed another election by all five nodes. The 38 logs of the first cluster had 71 such step-downs. The Kafka and HTTP clients' log was elected
+three times, and acknowledged an append 31 s after the restart. After the other two power losses of all nodes it took 12 and 14 s, and in the cluster of six logs 9 to 13 s. Counting a recovering follower that answers should avoid
+the repeated elections; that was not tried.
+
+**A Kafka group member read nothing for the last 107 s.** Its coordinator lost power 3 s after the log had become available again, and the member had one request pending when it closed. The coordinator holds a JoinGroup request
+for up to 3 s while the log has no leader, and the client's timeout for that request is `max.poll.interval.ms` plus 5 s. We cut the coordinator's power during a join: the member joined again 305 s after its
+request, and 35 s after it with `max.poll.interval.ms=30000`. That this caused the stall in the check is an inference, because that client logged only warnings.
+
+One HTTP reader also received nothing in the 7 s between the last recovery and the end of the load. The script did not record its connection errors, so we do not know why.
+
 ## The two allowances of the second check
 
 | Allowance | Finding |
