@@ -36,6 +36,23 @@ budget and refused some appends, so it shows shares and no rate.
 A 12 MB batch takes about 90 ms there, because each stage receives all of it before the next begins. One producer with
 one request in flight is therefore limited to about 130 MB/s.
 
+## The highest rate
+
+† marks a `batch.size` of 16 MiB and ‡ one of 3 MiB, instead of 1 MiB.
+
+| Server | Records/s | Run | Seconds | Append p50 | p99 | p99.9 | Append to read p99 | CPU | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Tidemark | 300,000 | K3 | 30 | 6.2 | 13.7 | 20.3 | 15.9 | 17 | 6 |
+| | 300,000 † | K4 | 20 | 6.2 | 13.1 | 21.3 | 15.0 | 16 | 3 |
+| | 306,000 † | L1 | 25 | 7.7 | 22.8 | 33.8 | 25.2 | 17 | 57 |
+| | 398,000 of 418,000 offered ‡ | K5 | 20 | 75 | 5,485 | 5,575 | 5,485 | 12 | 33 |
+
+With 1 MiB writes, `fio` gave 2,092 and 2,191 MB/s on K and 1,801 on L; with 256 KiB, 1,727 to 1,970 and 1,687. L1 wrote 1,566 MB/s, 87% of
+the limit, and K5 acknowledged 95% of the records that the limit allows. That left open whether a sustained rate reaches the limit.
+
+On guest E we therefore chose the rate from `fio`, which gave 1,599 MB/s with 256 KiB and 1,550 with 1 MiB ten minutes before the run. At 290,000/s, or
+1,479 MB/s, the p99 was 11.8 ms for 20 s and the readers kept up. That is 92 to 95% of the limit, and more than `fio` reached in three of its four later results.
+
 ## Overload
 
 At 418,400/s, where the records alone need all that `fio` measured, the disk read 473 MB/s beside its writes. A replica or
