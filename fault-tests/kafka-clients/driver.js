@@ -43,10 +43,18 @@ async function produceRecords(kafka, settings, topic) {
 async function consumeRecords(kafka, settings, topic, groupId) {
   const consumer = kafka.consumer({ ...settings, groupId });
   let nextOffset = -1;
+  let isCommitPending = false;
+  let isPaused = false;
   consumer.on(consumer.events.GROUP_JOIN, () => {
     nextOffset = -1;
+    // kafkajs retries a pending commit in the new generation, which can move the floor past the position it fetches now.
+    isPaused = isCommitPending;
+    if (isPaused) {
+      consumer.pause([{ topic }]);
+    }
     console.log('assigned');
   });
+  consumer.on(consumer.events.STOP, () => { isPaused = false; });
   consumer.on(consumer.events.CRASH, ({ payload }) => payload.restart || exitWithError(payload.error));
   await consumer.connect();
   await consumer.subscribe({ topics: [topic] });
@@ -64,7 +72,16 @@ async function consumeRecords(kafka, settings, topic, groupId) {
     let isCommitted = false;
     const removeListener = consumer.on(consumer.events.COMMIT_OFFSETS, () => { isCommitted = true; });
     if (Number(offset) <= nextOffset) {
+      isCommitPending = true;
       await consumer.commitOffsets([{ topic, partition: 0, offset }]).catch(() => {});
+      isCommitPending = false;
+    }
+    if (isPaused) {
+      if (isCommitted) {
+        consumer.seek({ topic, partition: 0, offset });
+      }
+      consumer.resume([{ topic }]);
+      isPaused = false;
     }
     removeListener();
     console.log(isCommitted ? 'committed' : 'uncommitted');
