@@ -85,3 +85,11 @@ One of 549,000 seeds failed. In seed 24001254, node 6 finds a segment missing an
 node 2, goes to sleep, since node 6 had reported every entry. A restarted replica wakes its leader with a pre-vote, but node 6 knows only the voters from when it was
 created, and node 2 joined later. The node's process did not restart, so nothing else wakes the leader. No answer is wrong. The first ideas were to
 ask the voters that the catalog names, or to let a follower forward the pre-vote. [Entry 55](55-waking-a-sleeping-leader.md) says why neither is enough, and has the fix.
+
+## A kafkajs reader below the floor
+
+`KafkaFaultsSuite` failed `RECOVERY` once at `ed37edb`, because the kafkajs consumer exited with error 44. Its commit of offset 32,549 was
+retried for 5.5 s through a leader's death. Meanwhile the consumer joined again and took the committed offset, 32,381, as its position. The
+commit then succeeded in the new generation, the floor moved to 32,444, and the fetch was refused. The server was right at each step, and it
+cannot connect the two requests, since a fetch names no group. The driver commits outside `eachMessage`; it now pauses if it joins during a
+commit, and then seeks to the committed offset. The checker is unchanged, and any exit of a client is still a violation.

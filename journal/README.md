@@ -67,7 +67,7 @@ the first commit.
 | [80 Start time with TLS](80-tls-start-time.md) | A signed jar, a key store in memory, and initialization on several threads |
 | [81 Running the manual](81-running-the-manual.md) | Overtaken HTTP requests of a session, and the caveats that remain |
 | [82 Class archive and caveats](82-class-archive-and-caveats.md) | The start time of every command; checkpoints behind a pipe, HTTP/1.0 streams and Kafka rewinds |
-| [83 1,000 nodes](83-thousand-nodes.md) | A fair baseline, and the rates that small machines allow |
+| [83 1,000 nodes](83-thousand-nodes.md) | A fair baseline, the rates that small machines allow, and two series of runs |
 | [84 Aligned timers](84-aligned-timers.md) | Heartbeats and ticks that share wakeups |
 | [85 Controller admission](85-controller-admission.md) | Three bursts that deposed the controller |
 | [86 Overload after a rack's loss](86-overload-after-rack-loss.md) | The accept backlog, and polling for a leader |
@@ -78,6 +78,6 @@ the first commit.
 | [92 Second speed pass](92-second-speed-pass.md) | New workloads, segment starts in the slowest 2%, and smaller batches |
 | [95 Assumptions review](95-assumptions-review.md) | Netty, the JDK, Linux and Kafka against their sources; five mismatches |
 | [96 Design review](96-design-review.md) | Classes that were split, code that was removed, and what was left |
-| [97 Soak](97-soak.md) | A reader that stopped forever, ports in the ephemeral range, and a resident size that rises |
+| [97 Soak](97-soak.md) | A reader that stopped forever, ports in the ephemeral range, and freed memory in glibc's arenas |
 | [98 Separate machines again](98-separate-machines-again.md) | The relay switched too early, but the limit is the leader's machine and one stream |
-| [99 Final check](99-final-check.md) | Fault runs of the last commit, a defect of the recorder, and one failing seed |
+| [99 Final check](99-final-check.md) | Fault runs with native, Kafka and HTTP clients, two delays in recovery, and one failing seed |
