@@ -92,4 +92,5 @@ ask the voters that the catalog names, or to let a follower forward the pre-vote
 retried for 5.5 s through a leader's death. Meanwhile the consumer joined again and took the committed offset, 32,381, as its position. The
 commit then succeeded in the new generation, the floor moved to 32,444, and the fetch was refused. The server was right at each step, and it
 cannot connect the two requests, since a fetch names no group. The driver commits outside `eachMessage`; it now pauses if it joins during a
-commit, and then seeks to the committed offset. The checker is unchanged, and any exit of a client is still a violation.
+commit, and restarts once the commit has ended. Any exit of a client is still a violation. The first correction used a seek instead; an
+independent review found that this would have hidden a wrong committed offset after a failover, and proposed the restart.

@@ -58,7 +58,7 @@ async function consumeRecords(kafka, settings, topic, groupId) {
   consumer.on(consumer.events.CRASH, ({ payload }) => payload.restart || exitWithError(payload.error));
   await consumer.connect();
   await consumer.subscribe({ topics: [topic] });
-  await consumer.run({
+  const runOptions = {
     autoCommit: false,
     eachMessage: async ({ message }) => {
       const headers = Object.entries(message.headers).flatMap(([name, value]) => [name, encodeBytes(value)]);
@@ -66,7 +66,8 @@ async function consumeRecords(kafka, settings, topic, groupId) {
         ...headers].join(' '));
       nextOffset = Number(message.offset) + 1;
     },
-  });
+  };
+  await consumer.run(runOptions);
   for await (const offset of readline.createInterface({ input: process.stdin })) {
     // commitOffsets() also resolves, without a request, while the consumer is restarting.
     let isCommitted = false;
@@ -76,15 +77,13 @@ async function consumeRecords(kafka, settings, topic, groupId) {
       await consumer.commitOffsets([{ topic, partition: 0, offset }]).catch(() => {});
       isCommitPending = false;
     }
-    if (isPaused) {
-      if (isCommitted) {
-        consumer.seek({ topic, partition: 0, offset });
-      }
-      consumer.resume([{ topic }]);
-      isPaused = false;
-    }
     removeListener();
     console.log(isCommitted ? 'committed' : 'uncommitted');
+    if (isPaused) {
+      // A restart takes its position from the server, so the history still checks that answer.
+      await consumer.stop();
+      await consumer.run(runOptions);
+    }
   }
   await consumer.disconnect();
 }
