@@ -76,6 +76,7 @@ the first commit.
 | [90 Second check](90-second-check.md) | Two losses in the write-ahead log's replay; fault runs with sleeping logs, moves and separate machines |
 | [91 Strictness review](91-strictness-review.md) | Which changes to tests and invariants made them weaker, and what was tightened |
 | [92 Second speed pass](92-second-speed-pass.md) | New workloads, segment starts in the slowest 2%, and smaller batches |
+| [93 Comparison runs](93-comparison-runs.md) | Kafka beside light, fan-out, failover and catch-up; two failover goals missed on another guest |
 | [95 Assumptions review](95-assumptions-review.md) | Netty, the JDK, Linux and Kafka against their sources; five mismatches |
 | [96 Design review](96-design-review.md) | Classes that were split, code that was removed, and what was left |
 | [97 Soak](97-soak.md) | A reader that stopped forever, ports in the ephemeral range, and freed memory in glibc's arenas |
