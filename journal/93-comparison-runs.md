@@ -62,3 +62,9 @@ and so predate the [warm-up](../docs/operations.md#warm-up).
 | p99 of each second at 300,000/s | 9.3 to 14.8 | 10.1 to 11.4 | |
 | Records/s of a replica that catches up: alone; two at once | 479,000; 266,000 | 480,000; 262,000 | |
 | Steal | 1 | 3 | 2 |
+
+## Later runs
+
+Runs E20 to E28 followed on the same guest: the second pair with stalls, `catch-up` for all three servers, and the baseline's `light`,
+`fan-out`, `failover` and `cost`. Four short failover runs, alternating `8431203` and `ed37edb`, showed that the changes to elections did not
+slow the recovery from a kill: 334 and 301 ms before, 322 and 311 after. Why this guest needs 130 ms more than an earlier one is unknown.
