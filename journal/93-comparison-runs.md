@@ -7,7 +7,7 @@ three commits on three guests. We planned 33 runs in turn on one guest, E, and c
 [performance.md](../docs/performance.md) lists all of them. Builds and tests used the guest between the runs. One package
 installation overlapped the start and warm-up of E10.
 
-Not run: Kafka in `catch-up` and `stall-two`, the baseline in `light`, `fan-out` and `failover`, Kafka with fsync at half of Tidemark's highest rate,
+Not among the first 19 runs ([some followed](#later-runs)): Kafka in `catch-up` and `stall-two`, the baseline in `light`, `fan-out` and `failover`, Kafka with fsync at half of Tidemark's highest rate,
 a third pair of Kafka-client runs with stalls, a third `stall`, and a second and third `peak`.
 
 ## Method
@@ -31,7 +31,7 @@ The p50 of `light` is 2.4 ms on E. A small flush takes 0.59 ms there, against 0.
 ## Failover
 
 Both runs on E missed the goals for a kill (281 and 317 ms against 250) and for a transfer (61 against 50), which the runs below met. Commit and
-guest both differ, and we did not run the old commit on E, so a regression is not excluded.
+guest both differ, so a regression was not excluded; see [the later runs](#later-runs).
 
 The burst reached 2.5 s on E, against a p99 of at most 15 ms below. The rack's two replicas were still catching up when it began, at 216,000 to 231,000
 records/s each against 262,000 to 266,000 below, and the burst alone needs about all of this disk's bandwidth.
