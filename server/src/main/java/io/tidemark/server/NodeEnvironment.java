@@ -2,6 +2,7 @@ package io.tidemark.server;
 
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.log.WitnessStore;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.storage.StorageContext;
 import io.tidemark.transport.Network;
 import java.util.concurrent.Executor;
@@ -16,10 +17,11 @@ import java.util.random.RandomGenerator;
  * @param random used only during {@link Node#start}, to seed other generators
  * @param onFatalError stops the process; called after a failed flush or a violated invariant
  * @param computeExecutor runs rare, long computations, which must wait neither for an event loop nor for a disk
+ * @param formatVersion the newest format that the node announces; the simulator lowers it to imitate an older release
  */
 public record NodeEnvironment(Network network, StorageContext storage, LongFunction<WitnessStore> witnessStores,
     RandomGenerator random, Consumer<Throwable> onFatalError, Consumer<ReplicaEvent> onReplicaEvent,
-    WarmUpControl warmUp, Executor computeExecutor) {
+    WarmUpControl warmUp, Executor computeExecutor, int formatVersion) {
   /** Starts a thread for each task, so that a node keeps none for this purpose. */
   public static final Executor THREAD_PER_TASK =
       task -> Thread.ofPlatform().name("tidemark-compute").daemon().start(task);
@@ -27,6 +29,7 @@ public record NodeEnvironment(Network network, StorageContext storage, LongFunct
   /** Creates an environment in which replica events are only logged, without a warm-up. */
   public NodeEnvironment(Network network, StorageContext storage, LongFunction<WitnessStore> witnessStores,
       RandomGenerator random, Consumer<Throwable> onFatalError) {
-    this(network, storage, witnessStores, random, onFatalError, _ -> {}, WarmUpControl.NONE, THREAD_PER_TASK);
+    this(network, storage, witnessStores, random, onFatalError, _ -> {}, WarmUpControl.NONE, THREAD_PER_TASK,
+        FormatVersion.CURRENT);
   }
 }

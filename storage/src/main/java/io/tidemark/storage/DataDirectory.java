@@ -2,6 +2,7 @@ package io.tidemark.storage;
 
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.storage.fs.FileSystem;
@@ -24,15 +25,16 @@ import org.slf4j.LoggerFactory;
  */
 public final class DataDirectory implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
-  private static final FileFormat<Identity> IDENTITY_FORMAT = new FileFormat<>("TMID", Identity.class);
+  private static final FileFormat<Identity> IDENTITY_FORMAT =
+      new FileFormat<>("TMID", Identity.class, FormatVersion.CURRENT);
   private static final String IDENTITY_NAME = "identity";
   private static final String LOCK_NAME = "lock";
   /** What a new volume, or a crash while the identity is created, leaves in a directory that counts as empty. */
   private static final Set<String> IGNORED_NAMES = Set.of("lost+found", LOCK_NAME,
       IDENTITY_NAME + FileOperations.TEMPORARY_SUFFIX);
 
-  /** The node that a directory belongs to. */
-  record Identity(String clusterId, int nodeId) {}
+  /** The node that a directory belongs to, and the newest format of the releases that have opened it. */
+  record Identity(String clusterId, int nodeId, int formatVersion) {}
 
   private final StorageContext context;
   private final int nodeId;
@@ -97,7 +99,8 @@ public final class DataDirectory implements Closeable {
     Closeable lock = fileSystem.tryLock(absoluteRoot.resolve(LOCK_NAME)).orElseThrow(() -> new IOException(
         "data directory " + absoluteRoot + " is in use by another process; stop it or use another directory"));
     try {
-      return new DataDirectory(context, absoluteRoot, new Identity(clusterId, nodeId), lock, reuseSegments, walOptions);
+      return new DataDirectory(context, absoluteRoot, new Identity(clusterId, nodeId, FormatVersion.CURRENT), lock,
+          reuseSegments, walOptions);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -215,13 +218,18 @@ public final class DataDirectory implements Closeable {
 
   private static void checkIdentity(FileSystem fileSystem, Path root, Identity expected) throws IOException {
     Path file = root.resolve(IDENTITY_NAME);
-    Identity actual = new MirroredFile<>(fileSystem, file, IDENTITY_FORMAT).recoverValue()
+    MirroredFile<Identity> identityFile = new MirroredFile<>(fileSystem, file, IDENTITY_FORMAT);
+    Identity actual = identityFile.recoverValue()
         .orElseThrow(() -> new IOException(file + " is damaged or belongs to another program; "
             + "start the node with an empty data directory, which it fills from its peers"));
-    if (!actual.equals(expected)) {
+    if (!actual.clusterId().equals(expected.clusterId()) || actual.nodeId() != expected.nodeId()) {
       throw new IOException("data directory " + root + " belongs to node " + actual.nodeId() + " of cluster "
           + Names.quote(actual.clusterId()) + ", not to node " + expected.nodeId() + " of cluster "
           + Names.quote(expected.clusterId()) + "; correct the configuration or use another directory");
+    }
+    if (actual.formatVersion() < expected.formatVersion()) {
+      // From here on older releases refuse the directory, so they never misread what this one stores.
+      identityFile.writeValue(expected);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.storage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.Checksums;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.storage.fs.FileHandle;
@@ -23,14 +24,20 @@ import java.util.Optional;
  * </pre>
  */
 final class FileFormat<T> {
-  static final int VERSION = 1;
 
   private static final int ENVELOPE_BYTES = 16;
 
   private final int magic;
+  private final int version;
   private final Codec<T> codec;
 
   FileFormat(String magic, Class<T> type) {
+    this(magic, type, FormatVersion.V1);
+  }
+
+  /** {@code version} is the one that is written. Every version up to the current one is read. */
+  FileFormat(String magic, Class<T> type, int version) {
+    this.version = version;
     this.magic = ByteBuffer.wrap(magic.getBytes(StandardCharsets.US_ASCII)).getInt();
     this.codec = Codec.of(type);
   }
@@ -57,9 +64,9 @@ final class FileFormat<T> {
         || buffer.getInt(0) != computeCrc(buffer, length)) {
       return Optional.empty();
     }
-    if (buffer.getInt(8) != VERSION) {
-      throw new IOException(file + " has format version " + buffer.getInt(8) + ", but this release reads only version "
-          + VERSION + "; run the release that wrote it");
+    if (buffer.getInt(8) > FormatVersion.CURRENT) {
+      throw new IOException(file + " has format version " + buffer.getInt(8) + ", but this release reads up to version "
+          + FormatVersion.CURRENT + "; run the release that wrote it");
     }
     try {
       return Optional.of(codec.decode(buffer.slice(ENVELOPE_BYTES, length)));
@@ -93,7 +100,7 @@ final class FileFormat<T> {
 
   private byte[] encode(byte[] value, int totalBytes) {
     ByteBuf buffer = Unpooled.wrappedBuffer(new byte[totalBytes]);
-    buffer.setInt(4, magic).setInt(8, VERSION).setInt(12, value.length).setBytes(ENVELOPE_BYTES, value);
+    buffer.setInt(4, magic).setInt(8, version).setInt(12, value.length).setBytes(ENVELOPE_BYTES, value);
     return buffer.setInt(0, computeCrc(buffer, value.length)).array();
   }
 

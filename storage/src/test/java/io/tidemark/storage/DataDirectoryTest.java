@@ -83,10 +83,22 @@ class DataDirectoryTest {
   void refusesNewerFormat() throws IOException {
     DataDirectory.open(context, root, "east", 1).close();
     ByteBuf identity = Unpooled.wrappedBuffer(Files.readAllBytes(root.resolve("identity")));
-    identity.setInt(8, 2).setInt(0, Checksums.computeCrc(identity, 4, 12 + identity.getInt(12)));
+    identity.setInt(8, 3).setInt(0, Checksums.computeCrc(identity, 4, 12 + identity.getInt(12)));
     Files.write(root.resolve("identity"), identity.array());
 
-    assertRefused("east", 1, "format version 2");
+    assertRefused("east", 1, "format version 3");
+  }
+
+  @Test
+  void marksADirectoryOfFormat1SoThatOlderReleasesRefuseIt() throws IOException {
+    Path file = root.resolve("identity");
+    Files.write(file, new FileFormat<>("TMID", DataDirectory.Identity.class)
+        .encodePadded(new DataDirectory.Identity("east", 1, 0), 4096));
+
+    DataDirectory.open(context, root, "east", 1).close();
+
+    ByteBuf identity = Unpooled.wrappedBuffer(Files.readAllBytes(file));
+    assertThat(List.of(identity.getInt(8), identity.getInt(4096 + 8))).containsExactly(2, 2);
   }
 
   private void assertRefused(String clusterId, int nodeId, String reason) {

@@ -3,6 +3,7 @@ package io.tidemark.core.consensus;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.core.log.Entry;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.PeerMessage;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,11 @@ public interface ReplicaHost {
 
   /** Returns whether many logs compete for the host, so that fewer messages are worth more than an earlier one. */
   boolean isCoalescing();
+
+  /** Returns the newest format that every node of the cluster is known to read. It never decreases. */
+  default int getClusterFormat() {
+    return FormatVersion.CURRENT;
+  }
 
   /** Returns whether this replica has subscribers, or had any recently. */
   boolean hasReaders();

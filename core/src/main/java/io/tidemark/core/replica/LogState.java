@@ -7,6 +7,7 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.core.session.SessionTable;
 import io.tidemark.core.watermark.Floor;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.Command;
@@ -21,7 +22,6 @@ import java.util.function.Supplier;
 final class LogState implements StateMachine {
   static final Codec<LogRequest.Control> CONTROL_CODEC = Codec.of(LogRequest.Control.class);
 
-  private static final int FORMAT_VERSION = 1;
   private static final int REMEMBERED_RESPONSE_COUNT = 512;
   private static final Codec<Image> IMAGE_CODEC = Codec.of(Image.class);
 
@@ -83,7 +83,8 @@ final class LogState implements StateMachine {
     Supplier<byte[]> sessionEncoder = sessions.captureState();
     Supplier<byte[]> retentionEncoder = retention.captureState();
     List<Remembered> responses = List.copyOf(responsesByToken.values());
-    return () -> IMAGE_CODEC.encode(new Image(FORMAT_VERSION, sessionEncoder.get(), retentionEncoder.get(), responses));
+    int formatVersion = retention.getFormatVersion();
+    return () -> IMAGE_CODEC.encode(new Image(formatVersion, sessionEncoder.get(), retentionEncoder.get(), responses));
   }
 
   @Override
@@ -92,9 +93,10 @@ final class LogState implements StateMachine {
       return;
     }
     Image image = IMAGE_CODEC.decode(encoded);
-    if (image.formatVersion() != FORMAT_VERSION) {
+    if (image.formatVersion() > FormatVersion.CURRENT) {
       throw new MalformedDataException("a state checkpoint of log " + descriptor.name() + " has format version "
-          + image.formatVersion() + ", expected " + FORMAT_VERSION + "; run the release that wrote it");
+          + image.formatVersion() + ", expected at most " + FormatVersion.CURRENT
+          + "; run the release that wrote it");
     }
     sessions = SessionTable.decode(image.sessions());
     retention = RetentionState.decode(descriptor, image.retention());

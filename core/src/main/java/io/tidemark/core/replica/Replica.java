@@ -86,7 +86,7 @@ public final class Replica {
     raft.drain(() -> {
       Sequencer current = updateSequencer();
       if (current != null) {
-        current.appendQueuedProposals(host.isCoalescing());
+        current.appendQueuedProposals(host.isCoalescing(), host.getClusterFormat());
       }
     });
     if (announcedSegmentBytes != getRetention().getSegmentBytes()) {

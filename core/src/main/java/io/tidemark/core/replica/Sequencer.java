@@ -5,6 +5,7 @@ import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
+import io.tidemark.core.retention.LeaderCommand;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.core.session.ProducerTable;
 import io.tidemark.core.session.SessionTable;
@@ -61,6 +62,7 @@ final class Sequencer {
   private long queuedBytes;
   private int openBatchBytes;
   private int openRecordCount;
+  private int proposedFormatVersion;
 
   Sequencer(Leader leader, RaftReplica raft, LogState state) {
     this.leader = leader;
@@ -85,7 +87,7 @@ final class Sequencer {
   }
 
   /** Appends the queued proposals, if it is time for a round. */
-  void appendQueuedProposals(boolean isCoalescing) {
+  void appendQueuedProposals(boolean isCoalescing, int clusterFormat) {
     int maxRounds = isCoalescing ? MAX_COALESCING_ROUNDS_IN_FLIGHT : MAX_ROUNDS_IN_FLIGHT;
     if (queue.isEmpty() || !leader.isReady()
         || (roundEndIndexes.size() >= maxRounds && queuedBytes < FULL_ROUND_BYTES)) {
@@ -94,6 +96,11 @@ final class Sequencer {
     if (speculativeSessions == null) {
       speculativeSessions = SessionTable.decode(state.getSessions().captureState().get());
       segmentStartPosition = raft.getSegments().getLastStart().bytePosition();
+    }
+    if (state.getRetention().getFormatVersion() < clusterFormat) {
+      // Proposals wait until the format is applied, so that each is admitted and applied by the same rules.
+      proposeFormat(clusterFormat);
+      return;
     }
     long previousIndex = leader.getTail().getIndex();
     long visiblePosition = raft.getWatermarks().getVisible().tail().bytePosition();
@@ -139,6 +146,14 @@ final class Sequencer {
       batch.bytes().release();
     }
     proposal.onResponse().accept(response);
+  }
+
+  private void proposeFormat(int formatVersion) {
+    if (proposedFormatVersion < formatVersion && leader.canAppend()) {
+      proposedFormatVersion = formatVersion;
+      byte[] payload = RetentionState.encodeLeaderCommand(new LeaderCommand.RaiseFormat(formatVersion));
+      appendEntry(EntryType.LEADER_COMMAND, 0, leader.allocateFrame(payload.length).writeBytes(payload));
+    }
   }
 
   private void admitBatch(Proposal.Batch batch, SessionTable sessions) {

@@ -46,4 +46,8 @@ public sealed interface LeaderCommand {
   /** Removes from the state the decisions of an archive that a majority has flushed. */
   @WireTag(7)
   record SealArchive(long archiveIndex) implements LeaderCommand {}
+
+  /** Applies all later entries by the rules of a newer format. An older release stops at this entry. */
+  @WireTag(8)
+  record RaiseFormat(int formatVersion) implements LeaderCommand {}
 }

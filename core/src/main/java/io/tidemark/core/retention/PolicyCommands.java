@@ -5,6 +5,8 @@ import static io.tidemark.core.retention.RefusedException.validateText;
 
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
@@ -102,6 +104,15 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
             + "to " + decisions.getFirstArchiveIndex() * DecisionLog.DECISIONS_PER_ARCHIVE + " are removed");
       }
     }
+    return Response.DONE;
+  }
+
+  Response raiseFormat(LeaderCommand.RaiseFormat command) {
+    if (command.formatVersion() > FormatVersion.CURRENT) {
+      throw new MalformedDataException("log " + data.getLogName() + " has format version " + command.formatVersion()
+          + ", but this release reads up to version " + FormatVersion.CURRENT + "; upgrade this node");
+    }
+    data.formatVersion = Math.max(data.formatVersion, command.formatVersion());
     return Response.DONE;
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.core.retention;
 
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.SegmentTable;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.RetentionExplanation;
@@ -25,12 +26,14 @@ final class RetentionData {
 
   private record Image(long floorOffset, LogSettings settings, long budgetBytes, long fencingToken, boolean canGrow,
       boolean deleted, long originTimeMillis, Optional<Refusal> refusal, List<ConsumerRecord> consumers,
-      SnapshotCatalog.Image snapshots, DecisionLog.Image decisions) {}
+      SnapshotCatalog.Image snapshots, DecisionLog.Image decisions, int formatVersion) {}
 
   final LogDescriptor descriptor;
   final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
   final SnapshotCatalog snapshots;
   final DecisionLog decisions;
+  /** The rules by which entries are applied. A rule that format 1 lacks must not be used before this is raised. */
+  int formatVersion;
   long floorOffset;
   Budget budget;
   long fencingToken;
@@ -49,6 +52,7 @@ final class RetentionData {
     image.consumers().forEach(this::putConsumer);
     snapshots = new SnapshotCatalog(image.snapshots());
     decisions = new DecisionLog(image.decisions());
+    formatVersion = FormatVersion.fromField(image.formatVersion());
     floorOffset = image.floorOffset();
     budget = new Budget(image.budgetBytes(), image.settings());
     fencingToken = image.fencingToken();
@@ -61,7 +65,8 @@ final class RetentionData {
   static RetentionData create(LogDescriptor descriptor) {
     return new RetentionData(descriptor,
         new Image(0, descriptor.initialSettings(), descriptor.initialBudgetBytes(), 0, false, false, 0,
-            Optional.empty(), List.of(), new SnapshotCatalog.Image(List.of(), List.of()), DecisionLog.Image.EMPTY));
+            Optional.empty(), List.of(), new SnapshotCatalog.Image(List.of(), List.of()), DecisionLog.Image.EMPTY,
+            FormatVersion.V1));
   }
 
   static RetentionData decode(LogDescriptor descriptor, byte[] bytes) {
@@ -70,7 +75,8 @@ final class RetentionData {
 
   Supplier<byte[]> captureState() {
     Image image = new Image(floorOffset, budget.settings(), budget.totalBytes(), fencingToken, canGrow, deleted,
-        originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage());
+        originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage(),
+        formatVersion);
     return () -> CODEC.encode(image);
   }
 

@@ -99,7 +99,7 @@ public final class RetentionState {
   /** Applies a committed {@link LeaderCommand}, without moving the indexes of {@code payload}. */
   public Response applyLeaderCommand(EntryHeader entry, ByteBuf payload) {
     LeaderCommand command = LEADER_COMMAND_CODEC.decode(payload.duplicate());
-    if (data.deleted) {
+    if (data.deleted && !(command instanceof LeaderCommand.RaiseFormat)) {
       return createDeletedFailure();
     }
     SnapshotCommands snapshots = new SnapshotCommands(data, entry, DecisionWriter.SYSTEM_ACTOR);
@@ -112,7 +112,13 @@ public final class RetentionState {
       case LeaderCommand.StartRefusal start -> policy.startRefusal(start);
       case LeaderCommand.EndRefusal end -> policy.endRefusal(end);
       case LeaderCommand.SealArchive seal -> policy.sealArchive(seal);
+      case LeaderCommand.RaiseFormat raise -> policy.raiseFormat(raise);
     });
+  }
+
+  /** Returns the format by whose rules the next entry is applied. It is the same on all replicas at one index. */
+  public int getFormatVersion() {
+    return data.formatVersion;
   }
 
   public Floor getFloor() {

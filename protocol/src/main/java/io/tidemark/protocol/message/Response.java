@@ -155,10 +155,13 @@ public sealed interface Response extends Message
    *
    * @param metadataMembership absent, and {@code metadataLog} has no replicas, until a joining node has reached a seed
    * @param warmingUp whether the JVM is compiling the code of a leader, which slows the node
+   * @param formatVersion the newest format that the node reads, or 0 from release 0.1.0
    */
   @WireTag(180)
   record NodeDescription(String clusterId, NodeInfo node, long processNonce, long capacityBytes,
-      LogLocation metadataLog, Optional<Membership> metadataMembership, boolean warmingUp) implements Response {}
+      LogLocation metadataLog, Optional<Membership> metadataMembership, boolean warmingUp, int formatVersion)
+      implements
+        Response {}
 
   /** {@code controllerId} is 0 if no controller answered; the list may then be old, and lacks leaders and sizes. */
   @WireTag(181)

@@ -29,6 +29,7 @@ final class Controller {
   private final MoveScheduler moves;
   private final LeaderBalancer leaders;
   private final CatalogCompactor compactor;
+  private final FormatUpgrade formatUpgrade;
   private final OperatorRequests operatorRequests;
   /** Completes once the catalog lists the founders. */
   private final CompletableFuture<Long> founded;
@@ -44,6 +45,7 @@ final class Controller {
     moves = new MoveScheduler(context, logs);
     leaders = new LeaderBalancer(context, logs);
     compactor = new CatalogCompactor(context);
+    formatUpgrade = new FormatUpgrade(context, nodes);
     operatorRequests = new OperatorRequests(context, nodes, logs, moves);
     nodes.setListener(() -> {
       moves.onNodesChanged();
@@ -53,8 +55,8 @@ final class Controller {
     context.catalog.getLogs().forEach(log -> moves.onLogChanged(log.getLogId(), true));
     if (context.catalog.findById(LogDescriptor.METADATA_LOG_ID).isEmpty()) {
       nodes.addFounders();
-      founded = context.appendRecord(
-          new CatalogRecord.ClusterFounded(MetadataLocator.describeMetadataLog(context.config.nodes()).voters()));
+      founded = context.appendRecord(new CatalogRecord.ClusterFounded(
+          MetadataLocator.describeMetadataLog(context.config.nodes()).voters(), context.ownFormatVersion));
     } else {
       founded = CompletableFuture.completedFuture(epoch);
     }
@@ -127,6 +129,7 @@ final class Controller {
     moves.onTick();
     leaders.onTick();
     compactor.onTick();
+    formatUpgrade.onTick();
   }
 
   void close() {

@@ -46,12 +46,14 @@ final class ControllerContext {
   final EventLoop eventLoop;
   final MetadataLog metadataLog;
   final Catalog catalog;
+  final int ownFormatVersion;
   final ClusterLayout layout = new ClusterLayout();
   final UnrecordedMoves unrecordedMoves = new UnrecordedMoves();
   private @Nullable AsyncSession session;
   private boolean closed;
 
-  ControllerContext(ReplicaManager replicas, MetadataLog metadataLog) {
+  ControllerContext(ReplicaManager replicas, MetadataLog metadataLog, int ownFormatVersion) {
+    this.ownFormatVersion = ownFormatVersion;
     this.metadataLog = metadataLog;
     config = replicas.getConfig();
     nodeDirectory = replicas.getNodeDirectory();

@@ -8,6 +8,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.metadata.Catalog;
 import io.tidemark.server.metadata.MetadataLog;
 import io.tidemark.server.replica.LogReplica;
@@ -30,13 +31,15 @@ public final class ControllerHost {
   private final ReplicaManager replicas;
   private final MetadataLog metadataLog;
   private final Executor computeExecutor;
+  private final int formatVersion;
   private @Nullable Run run;
   private boolean closed;
 
-  public ControllerHost(ReplicaManager replicas, MetadataLog metadataLog, Executor computeExecutor) {
+  public ControllerHost(ReplicaManager replicas, MetadataLog metadataLog, NodeEnvironment environment) {
     this.replicas = replicas;
     this.metadataLog = metadataLog;
-    this.computeExecutor = computeExecutor;
+    computeExecutor = environment.computeExecutor();
+    formatVersion = environment.formatVersion();
   }
 
   /** Call it a few times a second. */
@@ -74,7 +77,7 @@ public final class ControllerHost {
       run = null;
     }
     if (run == null && term > 0) {
-      ControllerContext context = new ControllerContext(replicas, metadataLog);
+      ControllerContext context = new ControllerContext(replicas, metadataLog, formatVersion);
       run = new Run(term, context, context.openSession()
           .thenCompose(epoch -> Controller.startController(context, epoch, computeExecutor))
           .exceptionally(error -> {

@@ -6,6 +6,7 @@ import io.tidemark.core.placement.NodeLoad;
 import io.tidemark.core.placement.PlacedNode;
 import io.tidemark.core.retention.SpaceDivision;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
@@ -54,6 +55,7 @@ final class NodeRegistry {
   private final Map<Integer, Long> downSinceMillisByNodeId = new HashMap<>();
   private final Map<Integer, Long> failureMillisByNodeId = new HashMap<>();
   private long smallestCapacityBytes = Long.MAX_VALUE;
+  private int requiredFormatVersion;
   private Runnable onChanged = () -> {};
 
   NodeRegistry(ControllerContext context) {
@@ -104,8 +106,28 @@ final class NodeRegistry {
         throw new IllegalArgumentException("node " + node.nodeId() + " is running at " + holder.get().node().address()
             + "; give the node at " + node.address() + " an unused node-id");
       }
+      requireClusterFormat(description);
       return description;
     }).thenCompose(this::recordAnswer);
+  }
+
+  /** Returns the members, including those whose record is not committed yet. */
+  List<NodeEntry> listMembers() {
+    return entries.values().stream().filter(entry -> entry.state() != NodeState.REMOVED).toList();
+  }
+
+  /** Refuses nodes with an older format from now on, before the catalog does. */
+  void requireFormat(int formatVersion) {
+    requiredFormatVersion = formatVersion;
+  }
+
+  private void requireClusterFormat(Response.NodeDescription description) {
+    int clusterFormat = Math.max(requiredFormatVersion, context.catalog.getFormatVersion());
+    int nodeFormat = FormatVersion.fromField(description.formatVersion());
+    if (nodeFormat < clusterFormat) {
+      throw new IllegalArgumentException("node " + description.node().nodeId() + " reads format version " + nodeFormat
+          + ", but the cluster uses version " + clusterFormat + "; upgrade the node");
+    }
   }
 
   /** Like {@link #probeNode}, but paced, because all nodes of a rack are reported at once. */

@@ -1,6 +1,7 @@
 package io.tidemark.server.metadata;
 
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeState;
 import java.util.Collection;
@@ -21,7 +22,8 @@ import java.util.stream.Stream;
  */
 public final class Catalog {
   /** A whole catalog, for snapshots. Its encoding is a disk format. */
-  public record Image(long nextOffset, long controllerEpoch, List<NodeEntry> nodes, List<LogEntry> logs) {}
+  public record Image(long nextOffset, long controllerEpoch, List<NodeEntry> nodes, List<LogEntry> logs,
+      int formatVersion) {}
 
   /** The ids of the nodes and logs that were added, changed or removed. */
   public record Changes(Set<Integer> nodeIds, Set<Long> logIds) {
@@ -36,6 +38,7 @@ public final class Catalog {
   private final Map<String, LogEntry> logsByName = new HashMap<>();
   private long nextOffset;
   private long controllerEpoch;
+  private int formatVersion = FormatVersion.V1;
   private Changes changes = new Changes();
 
   public long getNextOffset() {
@@ -45,6 +48,11 @@ public final class Catalog {
   /** Returns a number that grows with every start of a controller. */
   public long getControllerEpoch() {
     return controllerEpoch;
+  }
+
+  /** Returns the cluster's format, by whose rules the next record is applied. */
+  public int getFormatVersion() {
+    return formatVersion;
   }
 
   /** Returns the number of nodes and logs. */
@@ -97,7 +105,8 @@ public final class Catalog {
   }
 
   Image createImage() {
-    return new Image(nextOffset, controllerEpoch, List.copyOf(nodesById.values()), List.copyOf(logsById.values()));
+    return new Image(nextOffset, controllerEpoch, List.copyOf(nodesById.values()), List.copyOf(logsById.values()),
+        formatVersion);
   }
 
   /** Replaces the whole content. */
@@ -109,6 +118,7 @@ public final class Catalog {
     image.logs().forEach(this::putLog);
     nextOffset = image.nextOffset();
     controllerEpoch = image.controllerEpoch();
+    formatVersion = FormatVersion.fromField(image.formatVersion());
   }
 
   void applyRecord(CatalogRecord record) {
@@ -116,9 +126,11 @@ public final class Catalog {
     switch (record) {
       case CatalogRecord.LogCreated creation -> createLog(new LogDescriptor(version, creation.name(),
           creation.voters(), creation.settings(), creation.budgetBytes()), creation.token(), creation.foundingNonces());
-      case CatalogRecord.ClusterFounded founding ->
-          createLog(MetadataLocator.describeMetadataLog(Membership.createInitial(founding.metadataVoters())), 0,
-              List.of());
+      case CatalogRecord.ClusterFounded founding -> {
+        formatVersion = Math.max(formatVersion, founding.formatVersion());
+        createLog(MetadataLocator.describeMetadataLog(Membership.createInitial(founding.metadataVoters())), 0,
+            List.of());
+      }
       case CatalogRecord.LogDeleted deletion -> {
         if (deletion.logId() != LogDescriptor.METADATA_LOG_ID) {
           removeLog(deletion.logId());
@@ -128,6 +140,7 @@ public final class Catalog {
         // The access store applies it.
       }
       case CatalogRecord.ControllerStarted _ -> controllerEpoch = version;
+      case CatalogRecord.FormatRaised raise -> formatVersion = Math.max(formatVersion, raise.formatVersion());
       case CatalogRecord.NodeChanged change -> changeNode(change.entry());
       case CatalogRecord.MoveStarted start -> findById(start.logId())
           .filter(_ -> isValidPlacement(start.voters(), start.readReplicas()))

@@ -29,9 +29,13 @@ public sealed interface CatalogRecord {
   @WireTag(110)
   record AccessChanged(AccessRecord record) implements CatalogRecord {}
 
-  /** Adds the metadata log itself to the catalog. The first controller writes it after the founding nodes. */
+  /**
+   * Adds the metadata log itself to the catalog. The first controller writes it after the founding nodes.
+   *
+   * @param formatVersion the format with which the cluster begins, or 0 from release 0.1.0
+   */
   @WireTag(80)
-  record ClusterFounded(List<Integer> metadataVoters) implements CatalogRecord {}
+  record ClusterFounded(List<Integer> metadataVoters, int formatVersion) implements CatalogRecord {}
 
   /** Makes every leader report its logs to the new controller, whose epoch is the record's offset plus 1. */
   @WireTag(81)
@@ -49,4 +53,8 @@ public sealed interface CatalogRecord {
   /** Ends the move whose epoch is that of {@code membership}, which the log has committed. */
   @WireTag(84)
   record MoveFinished(long logId, Membership membership) implements CatalogRecord {}
+
+  /** Says that every member reads this format, and that no node of an older release may join. */
+  @WireTag(85)
+  record FormatRaised(int formatVersion) implements CatalogRecord {}
 }

@@ -51,6 +51,7 @@ public final class MetadataService {
   private final EventLoop eventLoop;
   private final long processNonce;
   private final long capacityBytes;
+  private final int formatVersion;
   private final WarmUpControl warmUp;
   private final MetadataLocator locator;
   private final MetadataLog metadataLog;
@@ -73,6 +74,7 @@ public final class MetadataService {
     Shard shard = replicas.getShard(LogDescriptor.METADATA_LOG_ID);
     eventLoop = shard.eventLoop();
     warmUp = environment.warmUp();
+    formatVersion = environment.formatVersion();
     processNonce = environment.random().nextLong() | 1;
     capacityBytes = config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes();
     locator = new MetadataLocator(replicas);
@@ -81,6 +83,7 @@ public final class MetadataService {
     Catalog catalog = metadataLog.getCatalog();
     catalogFile = new CatalogFile(environment.storage(), config.dataDirectory(), eventLoop, metadataLog);
     catalogFile.loadCatalog();
+    nodeDirectory.raiseClusterFormat(catalog.getFormatVersion());
     catalog.getNodes().forEach(this::updateDirectory);
     Stream.concat(storedLogs.stream().map(LogEntry::of), catalog.getLogs().stream())
         .filter(log -> log.getLogId() == LogDescriptor.METADATA_LOG_ID).forEach(locator::acceptEntry);
@@ -89,7 +92,7 @@ public final class MetadataService {
     administration = new LogAdministration(nodeDirectory, shard.client(), metadataLog);
     nodeReporter = new NodeReporter(replicas, metadataLog, capacityBytes, environment.onFatalError());
     logReporter = new LogReporter(replicas, metadataLog);
-    controllerHost = new ControllerHost(replicas, metadataLog, environment.computeExecutor());
+    controllerHost = new ControllerHost(replicas, metadataLog, environment);
     metadataPort = new SecurityPort(this, metadataLog, replicas);
   }
 
@@ -170,7 +173,7 @@ public final class MetadataService {
           config.clusterId(), config.nodeId(), nodeDirectory.listNodes(), processNonce, capacityBytes));
       case NodeRequest.DescribeNode _ -> CompletableFuture.completedFuture(new Response.NodeDescription(
           config.clusterId(), config.getOwnNode(), processNonce, capacityBytes, locator.getAdvertisedLocation(),
-          locator.getMembership(), warmUp.isRunning()));
+          locator.getMembership(), warmUp.isRunning(), formatVersion));
       case NodeRequest.ResolveLog resolve -> logLookup.resolveLog(Names.requireValidName("log name", resolve.name()));
       case NodeRequest.ListLogs list -> logLookup.listLogs(list);
       case NodeRequest.CreateLog create -> administration.createLog(create).thenApply(logLookup::locateLog);
@@ -201,6 +204,7 @@ public final class MetadataService {
 
   private void applyChanges(Catalog.Changes changes) {
     Catalog catalog = metadataLog.getCatalog();
+    nodeDirectory.raiseClusterFormat(catalog.getFormatVersion());
     boolean hasNewAddress = false;
     for (int nodeId : changes.nodeIds()) {
       hasNewAddress |= catalog.findNode(nodeId).map(this::updateDirectory).orElse(false);

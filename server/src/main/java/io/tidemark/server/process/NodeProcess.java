@@ -1,6 +1,7 @@
 package io.tidemark.server.process;
 
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.server.Node;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.WarmUpControl;
@@ -66,7 +67,7 @@ public final class NodeProcess implements AutoCloseable {
       var environment = new NodeEnvironment(network,
           pools.createContext(config, network.getAllocator(), createRandom()),
           logId -> MappedWitnessStore.open(getWitnessDirectory(config), config.clusterId(), config.nodeId(), logId),
-          createRandom(), onFatalError, _ -> {}, warmUp, NodeEnvironment.THREAD_PER_TASK);
+          createRandom(), onFatalError, _ -> {}, warmUp, NodeEnvironment.THREAD_PER_TASK, FormatVersion.CURRENT);
       var process = new NodeProcess(config.nodeId(), Node.start(config, environment), network, pools);
       pools.startPacedDeletion();
       Runtime.getRuntime().addShutdownHook(process.shutdownHook);

@@ -212,6 +212,11 @@ final class ReplicaRun implements ReplicaHost {
   }
 
   @Override
+  public int getClusterFormat() {
+    return setup.shard().nodeDirectory().getClusterFormat();
+  }
+
+  @Override
   public boolean hasReaders() {
     return fanOut.hasReaders();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.server.shard;
 
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.config.NodeConfig;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
 /**
@@ -18,12 +20,22 @@ public final class NodeDirectory {
   private final NodeConfig config;
   private final Map<Integer, Address> founderAddresses;
   private final Map<Integer, NodeInfo> nodesById = new ConcurrentSkipListMap<>();
+  private final AtomicInteger clusterFormat = new AtomicInteger(FormatVersion.V1);
 
   public NodeDirectory(NodeConfig config) {
     this.config = config;
     founderAddresses = config.nodes().stream().collect(Collectors.toMap(NodeInfo::nodeId, NodeInfo::address));
     config.nodes().forEach(this::putNode);
     nodesById.put(config.nodeId(), config.getOwnNode());
+  }
+
+  /** Returns the newest format that, by a committed record of the metadata log, every member reads. */
+  public int getClusterFormat() {
+    return clusterFormat.get();
+  }
+
+  public void raiseClusterFormat(int formatVersion) {
+    clusterFormat.accumulateAndGet(formatVersion, Math::max);
   }
 
   /** Returns what the node advertises. */

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.cluster;
 
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.simulation.network.NetworkConditions;
 import java.time.Duration;
 import java.util.Map;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterBuilder {
   final Map<String, String> nodeSettings = new TreeMap<>(Map.of("event-loops", "2", "disk-capacity", "1GiB"));
   long seed;
+  int formatVersion = FormatVersion.CURRENT;
   int nodeCount = 5;
   NetworkConditions networkConditions = NetworkConditions.RELIABLE;
   long maxDiskLatencyNanos = 1_000_000;
@@ -23,6 +25,12 @@ public final class ClusterBuilder {
 
   public ClusterBuilder seed(long value) {
     seed = value;
+    return this;
+  }
+
+  /** Sets the newest format that the nodes announce, until {@link SimulatedNode#setFormatVersion} changes it. */
+  public ClusterBuilder formatVersion(int version) {
+    formatVersion = version;
     return this;
   }
 

@@ -67,6 +67,7 @@ public final class SimulatedNode implements NodeDisk {
   private @Nullable Throwable fatalError;
   private List<SimulatedEventLoop> eventLoops = List.of();
   private boolean stopping;
+  private int formatVersion;
   /** The damaged files that no recovery has read since, each with the process that ran when it was damaged. */
   private final Map<Path, Optional<SimulatedProcess>> unrecoveredFiles = new TreeMap<>();
   private final Map<Long, Long> recoveryNanosByLogId = new TreeMap<>();
@@ -76,6 +77,7 @@ public final class SimulatedNode implements NodeDisk {
   SimulatedNode(World world, NodeConfig config) {
     this.world = world;
     this.config = config;
+    formatVersion = world.parameters().formatVersion;
     hostName = "node " + config.nodeId();
     random = world.scheduler().getRandom().createChild();
     fileSystem = new SimulatedFileSystem(random.nextLong());
@@ -173,6 +175,16 @@ public final class SimulatedNode implements NodeDisk {
         .allMatch(file -> fileSystem.readDurable(getReplicaPath(log.getLogId()).resolve(file)).isPresent());
   }
 
+  /** Sets the newest format that the node announces from its next start, as installing another release does. */
+  public void setFormatVersion(int newFormatVersion) {
+    formatVersion = newFormatVersion;
+  }
+
+  /** Returns the cluster's format as the running node knows it. */
+  public int getClusterFormat() {
+    return Objects.requireNonNull(node).getNodeDirectory().getClusterFormat();
+  }
+
   /** Starts the process unless it is running. An injected disk fault can end it again at once. */
   public void start() {
     if (process != null) {
@@ -187,7 +199,7 @@ public final class SimulatedNode implements NodeDisk {
     NodeEnvironment environment = new NodeEnvironment(sockets, createStorage(started),
         logId -> witnessStores.computeIfAbsent(logId, _ -> new MemoryWitnessStore()), random.createChild(),
         error -> fatalError = Objects.requireNonNullElse(fatalError, error), world.coverage()::recordEvent,
-        WarmUpControl.NONE, new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos));
+        WarmUpControl.NONE, new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos), formatVersion);
     runTask(() -> {
       try {
         node = Node.start(config, environment);

@@ -69,6 +69,10 @@ class ControllerTest {
     assertThat(cluster.getCommittedLogs()).allMatch(log -> log.getMembership().index() == 0);
     logs.forEach(log -> appendBytes(log, 1));
 
+    // The delay of each node runs from its own probe. Until the last has passed, only some repairs are due.
+    waitUntil("every delay has passed", () -> listNodes().nodes().stream()
+        .allMatch(node -> node.repairAtMillis() + 500 < cluster.getClient().getAsyncClient().getEventLoop()
+            .getTimeMillis()));
     // With three racks, each log must keep one voter in the lost rack.
     waitUntil("the rest is blocked", () -> !listMoves().blockedBy().isEmpty());
     assertThat(cluster.getCommittedLogs())
