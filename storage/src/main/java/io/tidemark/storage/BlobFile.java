@@ -35,11 +35,11 @@ final class BlobFile implements Closeable {
   }
 
   /** Returns a new buffer with up to {@code maxBytes} of content; empty if a checksum in that range does not match. */
-  static Optional<ByteBuf> readRange(StorageContext context, Path path, long position, int maxBytes)
-      throws IOException {
-    try (FileHandle file = context.fileSystem().openFile(path)) {
+  static Optional<ByteBuf> readRange(StorageContext context, Path path, long position, int maxBytes,
+      OpenOption... options) throws IOException {
+    try (FileHandle file = context.fileSystem().openFile(path, options)) {
       ByteBuffer headerBytes = ByteBuffer.allocate(HEADER_BYTES);
-      file.read(headerBytes, 0);
+      file.readOrZeroFill(headerBytes, 0);
       Optional<Header> header = HEADER_FORMAT.decode(headerBytes.array(), path);
       if (header.isEmpty()) {
         return Optional.empty();
@@ -98,7 +98,7 @@ final class BlobFile implements Closeable {
     for (long number = position / CONTENT_BYTES_PER_BLOCK; content.maxWritableBytes() > 0; number++) {
       long blockStart = number * CONTENT_BYTES_PER_BLOCK;
       int length = (int) Math.min(CONTENT_BYTES_PER_BLOCK, contentBytes - blockStart);
-      if (file.read(block.clear(), getBlockPosition(number)) < length + Integer.BYTES
+      if (file.readOrZeroFill(block.clear(), getBlockPosition(number)) < length + Integer.BYTES
           || block.getInt(length) != computeChecksum(block.array(), length, number)) {
         return false;
       }

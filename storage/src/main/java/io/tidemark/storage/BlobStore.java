@@ -47,6 +47,9 @@ public interface BlobStore {
    */
   void readBlob(String name, long position, int maxBytes, Consumer<Optional<ByteBuf>> onRead);
 
+  /** Like {@link #readBlob}, but reads the device and not the page cache. */
+  void scrubBlob(String name, long position, int maxBytes, Consumer<Optional<ByteBuf>> onRead);
+
   /** Returns whether the blob is durable, from memory. It may still be damaged. */
   boolean containsBlob(String name);
 

@@ -26,7 +26,7 @@ final class BlockWriter {
     this.allocator = allocator;
     this.position = position;
     if (position % BLOCK_BYTES != 0) {
-      file.read(ByteBuffer.wrap(partialBlock), Blocks.alignDown(position));
+      file.readOrZeroFill(ByteBuffer.wrap(partialBlock), Blocks.alignDown(position));
     }
   }
 
@@ -64,7 +64,7 @@ final class BlockWriter {
       if (partialBytes > 0) {
         Arrays.fill(partialBlock, (byte) 0);
         if (preserveRest) {
-          file.read(ByteBuffer.wrap(partialBlock), Blocks.alignDown(endPosition));
+          file.readOrZeroFill(ByteBuffer.wrap(partialBlock), Blocks.alignDown(endPosition));
         }
         buffer.get(buffer.position() - partialBytes, partialBlock, 0, partialBytes);
         buffer.put(partialBlock, partialBytes, BLOCK_BYTES - partialBytes);

@@ -87,7 +87,9 @@ final class EntryScan {
   private void scanSegment(Segment segment, long endIndex) throws IOException {
     boolean reload = request.verifyMetadata() && request.target().value() == nextIndex;
     Path path = directory.getPath(segment);
-    try (FileHandle file = context.fileSystem().openFile(path, OpenOption.DIRECT)) {
+    try (FileHandle file = request.verifyMetadata()
+        ? context.fileSystem().openFile(path, OpenOption.DIRECT, OpenOption.UNCACHED)
+        : context.fileSystem().openFile(path, OpenOption.DIRECT)) {
       Optional<Integer> knownSalt = segment.getKnownSalt();
       Optional<Integer> salt = reload || knownSalt.isEmpty() ? segment.readSalt(file, path) : knownSalt;
       if (salt.isEmpty()) {

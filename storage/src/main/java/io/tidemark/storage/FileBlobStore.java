@@ -4,6 +4,7 @@ import static io.tidemark.core.Invariants.checkInvariant;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.Names;
+import io.tidemark.storage.fs.FileSystem.OpenOption;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -82,6 +83,16 @@ final class FileBlobStore implements BlobStore, Closeable {
 
   @Override
   public void readBlob(String name, long position, int maxBytes, Consumer<Optional<ByteBuf>> onRead) {
+    startRead(name, position, maxBytes, onRead);
+  }
+
+  @Override
+  public void scrubBlob(String name, long position, int maxBytes, Consumer<Optional<ByteBuf>> onRead) {
+    startRead(name, position, maxBytes, onRead, OpenOption.UNCACHED);
+  }
+
+  private void startRead(String name, long position, int maxBytes, Consumer<Optional<ByteBuf>> onRead,
+      OpenOption... options) {
     if (position < 0 || maxBytes < 0) {
       throw new IllegalArgumentException(
           "position=" + position + " and maxBytes=" + maxBytes + " must not be negative");
@@ -91,7 +102,7 @@ final class FileBlobStore implements BlobStore, Closeable {
       return;
     }
     scope.submitTask(context.readExecutor(), () -> {
-      Optional<ByteBuf> content = readRange(name, position, maxBytes);
+      Optional<ByteBuf> content = readRange(name, position, maxBytes, options);
       scope.postCallback(() -> onRead.accept(content), () -> content.ifPresent(ByteBuf::release));
     });
   }
@@ -141,9 +152,9 @@ final class FileBlobStore implements BlobStore, Closeable {
     });
   }
 
-  private Optional<ByteBuf> readRange(String name, long position, int maxBytes) {
+  private Optional<ByteBuf> readRange(String name, long position, int maxBytes, OpenOption... options) {
     try {
-      return BlobFile.readRange(context, getPath(name), position, maxBytes);
+      return BlobFile.readRange(context, getPath(name), position, maxBytes, options);
     } catch (IOException e) {
       LOGGER.warn("Cannot read {}: {}", getPath(name), e.toString());
       return Optional.empty();

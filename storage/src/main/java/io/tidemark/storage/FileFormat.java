@@ -77,9 +77,9 @@ final class FileFormat<T> {
 
   /** Reads a file that holds one envelope; empty if it is missing or damaged. */
   Optional<T> readFile(FileSystem fileSystem, Path file) throws IOException {
-    try (FileHandle handle = fileSystem.openFile(file)) {
+    try (FileHandle handle = fileSystem.openFile(file, OpenOption.UNCACHED)) {
       ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(handle.getSize()));
-      handle.read(content, 0);
+      handle.readOrZeroFill(content, 0);
       return decode(content.array(), file);
     } catch (NoSuchFileException e) {
       return Optional.empty();
@@ -94,7 +94,7 @@ final class FileFormat<T> {
   /** Decodes the envelope at a block boundary of a file that was opened with {@link OpenOption#DIRECT}. */
   Optional<T> readBlock(FileHandle handle, long position, Path file) throws IOException {
     ByteBuffer block = ByteBuffer.allocate(FileSystem.BLOCK_BYTES);
-    handle.read(block, position);
+    handle.readOrZeroFill(block, position);
     return decode(block.array(), file);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.fs.FileSystem;
 import io.tidemark.storage.fs.FileSystem.OpenOption;
@@ -31,6 +32,26 @@ final class FileOperations {
     try (FileHandle handle = fileSystem.openFile(temporary, OpenOption.CREATE)) {
       handle.write(ByteBuffer.wrap(content), 0);
       handle.flush();
+    }
+    renameDurably(fileSystem, temporary, file);
+  }
+
+  /** Durably replaces a file that has another hard link by a copy, so that later changes leave that link as it is. */
+  static void unshareFile(FileSystem fileSystem, Path file) throws IOException {
+    if (!fileSystem.getStatus(file).isShared()) {
+      return;
+    }
+    Path temporary = getTemporaryPath(file);
+    try (FileHandle source = fileSystem.openFile(file, OpenOption.UNCACHED);
+        FileHandle target = fileSystem.openFile(temporary, OpenOption.CREATE)) {
+      ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(source.getSize(), 1, Blocks.MAX_TRANSFER_BYTES));
+      for (long position = 0; source.readOrZeroFill(buffer.clear(), position) > 0; position += buffer.limit()) {
+        target.write(buffer.flip(), position);
+      }
+      target.flush();
+    } catch (DiskFullException e) {
+      fileSystem.delete(temporary);
+      throw e;
     }
     renameDurably(fileSystem, temporary, file);
   }

@@ -164,7 +164,7 @@ final class LogMaintenance {
   }
 
   private void trimFile(Path path, long usedBytes) throws IOException {
-    if (fileSystem.exists(path)) {
+    if (fileSystem.getStatus(path).linkCount() == 1) {
       try (FileHandle file = fileSystem.openFile(path, OpenOption.WRITE)) {
         if (file.getSize() - usedBytes > usedBytes / MAX_UNUSED_DIVISOR) {
           file.truncate(usedBytes);
@@ -179,6 +179,8 @@ final class LogMaintenance {
       return;
     }
     Path path = directory.getPath(content.start().getIndex(), LogDirectory.INDEX_SUFFIX);
+    // The old file may have another link, or an unreadable block, which fails a write to part of it.
+    fileSystem.delete(path);
     try (FileHandle file = fileSystem.openFile(path, OpenOption.CREATE)) {
       file.write(ByteBuffer.wrap(SparseIndex.FORMAT.encode(content)), 0);
     } catch (DiskFullException e) {

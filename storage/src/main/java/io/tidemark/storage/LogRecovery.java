@@ -153,6 +153,7 @@ final class LogRecovery {
 
   private LogTail verifySegment(Segment segment, LogTail start) throws IOException {
     Path path = directory.getPath(segment);
+    FileOperations.unshareFile(fileSystem, path);
     SparseIndex index = segment.unseal();
     try (FileHandle file = fileSystem.openFile(path, OpenOption.WRITE, OpenOption.DIRECT)) {
       // A killed process may have left writes that are visible but not durable.

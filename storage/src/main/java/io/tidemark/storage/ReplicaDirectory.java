@@ -51,6 +51,7 @@ record ReplicaDirectory(StorageContext context, Path path) {
       DESCRIPTOR_FORMAT.writeFile(fileSystem, getDescriptorPath(), descriptor);
     }
     FileOperations.createDirectories(fileSystem, getBlobPath());
+    FileOperations.unshareFile(fileSystem, getHardStateFile().file());
     Optional<HardState> stored = getHardStateFile().recoverValue();
     HardState hardState = stored.isPresent() ? stored.get() : markLost("its hard state is unreadable");
     long generation = generations.isEmpty() ? 0 : generations.last();

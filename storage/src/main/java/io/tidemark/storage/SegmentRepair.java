@@ -65,7 +65,7 @@ record SegmentRepair(StorageContext context, LogDirectory directory, RandomGener
     }
     ByteBuffer block = ByteBuffer.allocate(FileSystem.BLOCK_BYTES);
     boolean firstFrameStored = entry.getIndex() == segment.getStartIndex() + 1
-        && file.read(block, 0) >= Segment.HEADER_BYTES + Integer.BYTES;
+        && file.readOrZeroFill(block, 0) >= Segment.HEADER_BYTES + Integer.BYTES;
     return firstFrameStored ? block.getInt(Segment.HEADER_BYTES) ^ entry.frame().getInt(0) : saltGenerator.nextInt();
   }
 }

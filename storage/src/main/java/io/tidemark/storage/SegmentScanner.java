@@ -104,7 +104,7 @@ final class SegmentScanner implements AutoCloseable {
       bufferPosition = Blocks.alignDown(position);
       long endPosition = Math.clamp(bufferPosition + readAheadBytes, position + byteCount, fileBytes);
       buffer = Blocks.allocateAligned(allocator, (int) (Blocks.alignUp(endPosition) - bufferPosition));
-      buffer.writerIndex(file.read(buffer.nioBuffer(0, buffer.capacity()), bufferPosition));
+      buffer.writerIndex(file.readOrZeroFill(buffer.nioBuffer(0, buffer.capacity()), bufferPosition));
     }
     return isBuffered(byteCount);
   }

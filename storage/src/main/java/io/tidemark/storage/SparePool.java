@@ -80,7 +80,8 @@ final class SparePool {
     boolean reusing = (takeRolledFlag() || spareLimit > MIN_SPARE_LIMIT) && reuseSegments && segmentBytes > 0;
     List<Path> prepared = new ArrayList<>();
     for (Path file : files) {
-      if (reusing && countSpares(directory) + prepared.size() < spareLimit && fileSystem.exists(file)) {
+      if (reusing && countSpares(directory) + prepared.size() < spareLimit
+          && fileSystem.getStatus(file).linkCount() == 1) {
         prepareSpare(directory, file).ifPresent(prepared::add);
       } else {
         deletedFileCount = Math.min(deletedFileCount + 1, MAX_SPARE_LIMIT);

@@ -58,7 +58,7 @@ final class TaskScope {
         }
       } catch (IOException e) {
         reportFailure(e);
-      } catch (RuntimeException | OutOfMemoryError e) {
+      } catch (RuntimeException | Error e) {
         reportFailure(new IOException("a storage task failed: " + e, e));
       } finally {
         cleanup.run();

@@ -44,6 +44,9 @@ final class WalFile implements Closeable {
   WalFile(StorageContext context, Path path, Header header) throws IOException {
     this.header = header;
     FileSystem fileSystem = context.fileSystem();
+    if (fileSystem.getStatus(path).isShared()) {
+      fileSystem.delete(path);
+    }
     file = fileSystem.openFile(path, OpenOption.CREATE, OpenOption.DIRECT);
     try {
       if (file.getSize() == 0) {
@@ -66,7 +69,8 @@ final class WalFile implements Closeable {
       }
       byte[] bytes = new byte[Math.toIntExact(Blocks.alignUp(file.getSize()))];
       for (int position = 0; position < bytes.length; position += Blocks.MAX_TRANSFER_BYTES) {
-        file.read(ByteBuffer.wrap(bytes, position, Math.min(Blocks.MAX_TRANSFER_BYTES, bytes.length - position)),
+        file.readOrZeroFill(
+            ByteBuffer.wrap(bytes, position, Math.min(Blocks.MAX_TRANSFER_BYTES, bytes.length - position)),
             position);
       }
       ByteBuf buffer = Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(bytes));

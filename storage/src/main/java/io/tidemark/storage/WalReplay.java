@@ -5,6 +5,7 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.LogTail;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Restores the entries that a replica had reported as durable but had not written back to its segment. */
@@ -17,7 +18,7 @@ final class WalReplay {
     RecoveredReplica replica = directory.recoverFiles(descriptor);
     WalEpoch epoch = WalEpoch.readFile(directory);
     LogTail tail = replica.log().tail();
-    List<Entry> later = wal.listEntries(descriptor.logId(), epoch).stream()
+    List<Entry> later = removeReplacedEntries(wal.listEntries(descriptor.logId(), epoch)).stream()
         .filter(entry -> entry.getIndex() > tail.getIndex()).toList();
     Segment last = replica.directory().findSegment(tail.getIndex() + 1);
     int count = 0;
@@ -29,13 +30,26 @@ final class WalReplay {
         replica = directory.recoverFiles(descriptor);
       }
     }
-    // The files may hold entries of an earlier replica of a lost log, or entries after a write that did not finish.
-    // Neither may continue, or hide, the entries that the log gets at their indexes.
-    if (replica.log().hardState().lost() || count < later.size()) {
+    // The files may hold entries of an earlier replica of a lost log, entries after a write that did not finish, or
+    // released entries that recovery has cut. None may continue, or hide, the entries that replace them.
+    if (replica.log().hardState().lost()
+        || wal.getHighestIndex(descriptor.logId(), epoch) > replica.log().tail().getIndex()) {
       wal.createUnusedEpoch(epoch).writeFile(directory);
     }
     wal.releaseChunks(descriptor.logId(), Integer.MAX_VALUE);
     return replica;
+  }
+
+  /** An entry replaces the earlier ones from its index on. The first release could log an index twice in one epoch. */
+  private static List<Entry> removeReplacedEntries(List<Entry> logged) {
+    List<Entry> current = new ArrayList<>();
+    for (Entry entry : logged) {
+      while (!current.isEmpty() && current.getLast().getIndex() >= entry.getIndex()) {
+        current.removeLast();
+      }
+      current.add(entry);
+    }
+    return current;
   }
 
   private static int countContinuation(LogTail tail, List<Entry> entries) {

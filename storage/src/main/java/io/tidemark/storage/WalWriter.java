@@ -93,7 +93,7 @@ final class WalWriter {
             request -> request.entries().forEach(entry -> target.addEntry(request.logId(), request.epoch(), entry)));
         target.flush();
       }
-    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+    } catch (IOException | RuntimeException | Error e) {
       failedSequence = sequence;
       failure = e instanceof IOException cause ? cause : new IOException("writing the write-ahead log failed: " + e, e);
     }

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,12 +41,15 @@ final class WriteAheadLog implements Closeable {
    */
   private record UnwrittenChunk(ByteBuf frames, WalEpoch epoch, long sequence) {}
 
+  private record LogEpoch(long logId, WalEpoch epoch) {}
+
   private final WalOptions.Mode mode;
   private final long fileBytes;
   private final WalWriter writer;
   private final Map<Long, Deque<UnwrittenChunk>> unwrittenByLogId = new TreeMap<>();
   private final WriteBackScheduler writeBackScheduler = new WriteBackScheduler();
   private final Set<Long> loggedLogIds = new HashSet<>();
+  private final Map<LogEpoch, Long> highestIndexes = new HashMap<>();
   private final int[] unwrittenCountByFile = new int[FILE_COUNT];
   private final AtomicInteger segmentFlushCount = new AtomicInteger();
   private final AtomicLong nodeBytes = new AtomicLong();
@@ -73,7 +77,7 @@ final class WriteAheadLog implements Closeable {
     contents.sort(Comparator.comparingLong(WalFile.Content::sequence));
     for (WalFile.Content content : contents) {
       sequence = content.sequence();
-      content.entries().forEach(logged -> recordEpoch(logged.epoch()));
+      content.entries().forEach(logged -> recordEntry(logged.logId(), logged.epoch(), logged.entry()));
       content.entries().stream().filter(logged -> isStored.test(logged.logId()))
           .forEach(logged -> addUnwritten(logged.logId(), logged.epoch(), logged.entry().frame()));
     }
@@ -136,7 +140,7 @@ final class WriteAheadLog implements Closeable {
     if (sizeBytes > remainingFileBytes && !startNextFile(sizeBytes)) {
       return false;
     }
-    recordEpoch(epoch);
+    recordEntry(logId, epoch, entries.getLast());
     remainingFileBytes -= sizeBytes;
     loggedBytes = loggedBytes + sizeBytes;
     entries.forEach(Entry::retain);
@@ -168,6 +172,11 @@ final class WriteAheadLog implements Closeable {
             .flatMap(logged -> Entry.readAll(logged.frames()).stream()).toList();
   }
 
+  /** Returns the highest index that the files may hold for the log in {@code epoch}, released or not, or 0. */
+  synchronized long getHighestIndex(long logId, WalEpoch epoch) {
+    return highestIndexes.getOrDefault(new LogEpoch(logId, epoch), 0L);
+  }
+
   /** Returns an epoch after {@code current} and after that of every entry in the files, released ones included. */
   synchronized WalEpoch createUnusedEpoch(WalEpoch current) {
     return new WalEpoch(Math.max(highestEpochNumber, current.number()) + 1);
@@ -196,7 +205,8 @@ final class WriteAheadLog implements Closeable {
     writer.closeFile();
   }
 
-  private void recordEpoch(WalEpoch epoch) {
+  private void recordEntry(long logId, WalEpoch epoch, Entry entry) {
+    highestIndexes.merge(new LogEpoch(logId, epoch), entry.getIndex(), Math::max);
     highestEpochNumber = Math.max(highestEpochNumber, epoch.number());
   }
 

@@ -37,9 +37,13 @@ final class RealReplica implements StorageListener, AutoCloseable {
   private final ReplicaStore store;
 
   RealReplica(Path root, boolean directIo) throws IOException {
+    this(root, directIo, WalOptions.Mode.OFF);
+  }
+
+  RealReplica(Path root, boolean directIo, WalOptions.Mode sharedFlushMode) throws IOException {
     directory = DataDirectory.open(
         new StorageContext(new RealFileSystem(directIo), pool, pool, pool, ALLOCATOR, new SplittableRandom(1)), root,
-        "cluster", 1);
+        "cluster", 1, true, new WalOptions(sharedFlushMode, 64 << 10));
     store = directory.openReplica(DESCRIPTOR, eventLoop, this);
   }
 
@@ -83,6 +87,11 @@ final class RealReplica implements StorageListener, AutoCloseable {
       operation.accept(store);
       store.flush(() -> result.complete(true));
     });
+  }
+
+  /** Returns once the maintenance queue has run all earlier requests. */
+  void awaitMaintenance() {
+    awaitResult(result -> store.getBlobStore().putBlob("marker", new byte[1], () -> result.complete(true)));
   }
 
   /** Returns copies of the entries from {@code firstIndex} to {@code lastIndex}. */

@@ -274,7 +274,7 @@ public final class LogReplica {
           reportFailure(describeFullDisk(e));
           onFilesReleased();
         });
-      } catch (IOException | RuntimeException e) {
+      } catch (IOException | RuntimeException | Error e) {
         environment.onFatalError().accept(e);
       }
     });

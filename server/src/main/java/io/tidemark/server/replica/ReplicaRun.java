@@ -153,7 +153,7 @@ final class ReplicaRun implements ReplicaHost {
     }
     try {
       task.run();
-    } catch (RuntimeException | OutOfMemoryError e) {
+    } catch (RuntimeException | Error e) {
       failed = true;
       setup.environment().onFatalError().accept(e);
     }

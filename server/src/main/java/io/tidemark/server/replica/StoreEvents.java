@@ -30,7 +30,7 @@ final class StoreEvents implements Executor, StorageListener {
     eventLoop.execute(() -> {
       try {
         task.run();
-      } catch (RuntimeException | OutOfMemoryError e) {
+      } catch (RuntimeException | Error e) {
         onFatalError.accept(e);
       }
     });

@@ -74,13 +74,18 @@ final class BlobReconciler {
 
   /** Reads part of a blob, and schedules its repair if that part is damaged. */
   void readBlob(String name, long position, int maxBytes, Consumer<Optional<ByteBuf>> onRead) {
+    replica.getBlobStore().readBlob(name, position, maxBytes, detectDamage(name, onRead));
+  }
+
+  /** Returns a callback for a read that starts now, which reports damage and then calls {@code onRead}. */
+  Consumer<Optional<ByteBuf>> detectDamage(String name, Consumer<Optional<ByteBuf>> onRead) {
     boolean wasHeld = replica.getBlobStore().containsBlob(name);
-    replica.getBlobStore().readBlob(name, position, maxBytes, content -> {
+    return content -> {
       if (content.isEmpty() && wasHeld) {
         reportDamage(name);
       }
       onRead.accept(content);
-    });
+    };
   }
 
   /** Remembers the damage even if the blob is not required yet: after a start, replay has yet to reach its manifest. */

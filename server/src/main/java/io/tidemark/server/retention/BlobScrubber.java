@@ -44,7 +44,8 @@ final class BlobScrubber {
       return;
     }
     reading = true;
-    reconciler.readBlob(remainingNames.getFirst(), position, STEP_BYTES, content -> {
+    String name = remainingNames.getFirst();
+    replica.getBlobStore().scrubBlob(name, position, STEP_BYTES, reconciler.detectDamage(name, content -> {
       reading = false;
       int byteCount = content.map(ByteBuf::readableBytes).orElse(0);
       position += byteCount;
@@ -57,6 +58,6 @@ final class BlobScrubber {
       if (!remainingNames.isEmpty()) {
         requestNextTurn.run();
       }
-    });
+    }));
   }
 }

@@ -78,6 +78,17 @@ final class MemoryFileSystem implements FileSystem {
     return capacityBytes;
   }
 
+  @Override
+  public long getFreeBytes(Path directory) {
+    return capacityBytes;
+  }
+
+  @Override
+  public FileStatus getStatus(Path file) {
+    return entries.getOrDefault(file, Optional.empty()).map(found -> new FileStatus(found.getSize(), 1))
+        .orElse(FileStatus.MISSING);
+  }
+
   private Optional<MemoryFile> getEntry(Path path) throws NoSuchFileException {
     Optional<MemoryFile> entry = entries.get(path);
     if (entry == null) {

@@ -2,7 +2,9 @@ package io.tidemark.simulation.disk;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -18,6 +20,13 @@ final class FileInode implements Inode {
   private final TreeMap<Integer, byte[]> dirtySectors = new TreeMap<>();
   /** The durable content of the sectors that a failed flush marked clean without writing them. */
   private final TreeMap<Integer, byte[]> lostSectors = new TreeMap<>();
+
+  private final Set<Long> unreadableBlocks = new TreeSet<>();
+
+  /** Returns the numbers of the blocks whose reads fail, as a modifiable set. */
+  Set<Long> getUnreadableBlocks() {
+    return unreadableBlocks;
+  }
 
   int getSize() {
     return size;
@@ -86,6 +95,14 @@ final class FileInode implements Inode {
     lostSectors.forEach(this::restoreSector);
     lostSectors.clear();
     clearBytesBeyondSize();
+  }
+
+  /** Inverts one bit on the disk only. */
+  void flipBitOnDevice(int position) {
+    int sector = position / SECTOR_BYTES;
+    byte[] content = Arrays.copyOfRange(bytes, sector * SECTOR_BYTES, (sector + 1) * SECTOR_BYTES);
+    content[position % SECTOR_BYTES] ^= 1;
+    lostSectors.put(sector, content);
   }
 
   /** Inverts one bit on the disk and in the cache. */

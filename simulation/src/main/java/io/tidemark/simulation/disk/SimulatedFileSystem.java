@@ -3,6 +3,7 @@ package io.tidemark.simulation.disk;
 import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.fs.FileSystem;
+import io.tidemark.storage.fs.UnreadableBlockException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -114,6 +115,16 @@ public final class SimulatedFileSystem implements FileSystem {
     getExistingFile(file).flipBit((int) position, random.nextInt(Byte.SIZE));
   }
 
+  /** Like {@link #flipBit} for a flushed file, but the page cache keeps the intact content. */
+  public void flipBitOnDevice(Path file, long position) {
+    getExistingFile(file).flipBitOnDevice(Math.toIntExact(position));
+  }
+
+  /** Fails every read of the block that contains {@code position}, until a write replaces the whole block. */
+  public void markUnreadable(Path file, long position) {
+    getExistingFile(file).getUnreadableBlocks().add(position / BLOCK_BYTES);
+  }
+
   public long getFileSize(Path file) {
     return getExistingFile(file).getSize();
   }
@@ -166,7 +177,7 @@ public final class SimulatedFileSystem implements FileSystem {
     }
     boolean writable = optionList.contains(OpenOption.CREATE) || optionList.contains(OpenOption.WRITE);
     boolean direct = optionList.contains(OpenOption.DIRECT);
-    if (writable && direct) {
+    if (writable && direct || optionList.contains(OpenOption.UNCACHED)) {
       inode.evictCleanSectors();
     }
     openHandleCount++;
@@ -235,6 +246,17 @@ public final class SimulatedFileSystem implements FileSystem {
   @Override
   public long getCapacityBytes(Path directory) {
     return capacityBytes;
+  }
+
+  @Override
+  public long getFreeBytes(Path directory) {
+    return capacityBytes == DEFAULT_CAPACITY_BYTES ? capacityBytes : Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  @Override
+  public FileStatus getStatus(Path file) throws IOException {
+    checkRunning();
+    return findInode(file) instanceof FileInode inode ? new FileStatus(inode.getSize(), 1) : FileStatus.MISSING;
   }
 
   private void createInode(Path path, Inode inode) throws IOException {
@@ -351,6 +373,11 @@ public final class SimulatedFileSystem implements FileSystem {
     public int read(ByteBuffer target, long position) throws IOException {
       checkOpen();
       checkAlignment(target, position);
+      long endPosition = Math.min(position + target.remaining(), inode.getSize());
+      if (inode.getUnreadableBlocks().stream()
+          .anyMatch(block -> block >= position / BLOCK_BYTES && block * BLOCK_BYTES < endPosition)) {
+        throw new UnreadableBlockException(path + ": simulated read error at position " + position);
+      }
       return inode.read(target, position);
     }
 
@@ -358,6 +385,8 @@ public final class SimulatedFileSystem implements FileSystem {
     public void write(ByteBuffer source, long position) throws IOException {
       checkAlignment(source, position);
       startChange(position + source.remaining());
+      inode.getUnreadableBlocks().removeIf(
+          block -> block * BLOCK_BYTES >= position && (block + 1) * BLOCK_BYTES <= position + source.remaining());
       inode.write(source, Math.toIntExact(position));
     }
 

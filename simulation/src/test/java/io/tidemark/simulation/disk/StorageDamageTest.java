@@ -10,6 +10,7 @@ import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RecoveredLog;
 import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.storage.BlobStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,6 +21,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Damage is reported and repaired, and never served. The log has four segments of ten entries. */
 class StorageDamageTest {
@@ -60,6 +63,49 @@ class StorageDamageTest {
     assertThat(scrubAndRepairLog()).as("repairs after the restart").isZero();
     assertThat(fixture.readRange(1, ENTRY_COUNT)).isEqualTo(describeEntries(entries));
     assertThat(fixture.listFiles(".index")).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({".segment, 1, 0", ".segment, 1, 100000", ".segment, 1, 300700", ".index, 1, 0", ".checkpoint, 0, 0",
+      ".checkpoint, 2, 0", "identity, 0, 0", "hard-state, 0, 4096", "descriptor, 0, 0", "highest-log-id, 0, 0"})
+  void repairsUnreadableBlock(String suffix, int fileIndex, long position) throws IOException {
+    fixture.disk.markUnreadable(fixture.listFiles(suffix).get(fileIndex), position);
+
+    RecoveredLog log = fixture.restartProcess();
+    scrubAndRepairLog();
+
+    assertThat(log.tail().getIndex()).isEqualTo(ENTRY_COUNT);
+    assertThat(log.hardState().lost()).isFalse();
+    assertThat(scrubAndRepairLog()).as("repairs in the second pass").isZero();
+    assertThat(fixture.readRange(1, ENTRY_COUNT)).isEqualTo(describeEntries(entries));
+  }
+
+  @Test
+  void cutsLastSegmentAtUnreadableBlock() throws IOException {
+    fixture.disk.markUnreadable(fixture.listFiles(".segment").getLast(), 2 * FRAME_BYTES + 10_000);
+
+    assertThat(fixture.restartProcess().tail().getIndex()).isEqualTo(32);
+  }
+
+  @Test
+  void scrubFindsCheckpointThatIsIntactOnlyInPageCache() {
+    fixture.disk.flipBitOnDevice(fixture.listFiles(".checkpoint").getFirst(), 20);
+
+    fixture.<Long>awaitResult(onResult -> fixture.store.scrub(11, ENTRY_COUNT, FRAME_BYTES, onResult::accept));
+
+    assertThat(fixture.damagedCheckpoints).containsExactly(10L);
+  }
+
+  @Test
+  void scrubFindsBlobThatIsIntactOnlyInPageCache() {
+    BlobStore blobs = fixture.store.getBlobStore();
+    fixture.awaitCompletion(onDone -> blobs.putBlob("snapshot", new byte[5000], onDone));
+    fixture.disk.flipBitOnDevice(fixture.listFiles(".blob").getFirst(), 1000);
+
+    assertThat(fixture.<Boolean>awaitResult(
+        onResult -> blobs.readBlob("snapshot", 0, 5000, content -> onResult.accept(content.isPresent())))).isTrue();
+    assertThat(fixture.<Boolean>awaitResult(
+        onResult -> blobs.scrubBlob("snapshot", 0, 5000, content -> onResult.accept(content.isPresent())))).isFalse();
   }
 
   @Test

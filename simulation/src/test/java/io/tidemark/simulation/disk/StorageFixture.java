@@ -121,6 +121,14 @@ final class StorageFixture implements StorageListener {
     return store.getRecoveredLog();
   }
 
+  /** Closes and opens the replica within one process, as a node does after a full disk. */
+  RecoveredLog reopenReplica() throws IOException {
+    failures.clear();
+    awaitCompletion(store::close);
+    store = directory.openReplica(DESCRIPTOR, loopTasks::add, this);
+    return store.getRecoveredLog();
+  }
+
   RecoveredLog restartProcess() throws IOException {
     disk.killProcess();
     return openReplica();

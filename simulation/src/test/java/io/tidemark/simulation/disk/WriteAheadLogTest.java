@@ -103,6 +103,20 @@ class WriteAheadLogTest {
     assertThat(fixture.restartHost().tail().getIndex()).isEqualTo(2 * ENTRY_COUNT);
   }
 
+  @Test
+  void recoversEntriesThatWereLoggedAgainAfterReopeningCutDamage() throws IOException {
+    List<Entry> entries = appendEntries(LogTail.START, 1, true);
+    fixture.store.startWriteBack();
+    fixture.runAllTasks();
+    fixture.disk.flipBit(fixture.listFiles(".segment").getFirst(), 2 * PAYLOAD_BYTES);
+    LogTail cut = fixture.reopenReplica().tail();
+    assertThat(cut).isEqualTo(entries.getFirst().header().getTailAfter());
+
+    entries = appendEntries(cut, 1, false);
+
+    assertThat(fixture.restartHost().tail()).isEqualTo(entries.getLast().header().getTailAfter());
+  }
+
   /** Flushes each entry by itself, so that all but the first go to the write-ahead log. */
   private List<Entry> appendEntries(LogTail start, long term, boolean startsSegment) {
     List<Entry> entries = new ArrayList<>();

@@ -30,7 +30,20 @@ public interface FileSystem {
      * Bypasses the page cache where possible. Positions and lengths must be multiples of {@link #BLOCK_BYTES}. A handle
      * that is also writable never shows cached bytes that an earlier failed flush has lost.
      */
-    DIRECT
+    DIRECT,
+    /** Evicts the file's flushed pages from the page cache, so that reads show what the device holds. */
+    UNCACHED
+  }
+
+  /** The size of a file, and the number of paths that name it. */
+  record FileStatus(long sizeBytes, int linkCount) {
+    /** The status of a path that does not exist. */
+    public static final FileStatus MISSING = new FileStatus(0, 0);
+
+    /** Returns whether a change of the content would also change another path, such as that of a backup. */
+    public boolean isShared() {
+      return linkCount > 1;
+    }
   }
 
   FileHandle openFile(Path file, OpenOption... options) throws IOException;
@@ -39,6 +52,9 @@ public interface FileSystem {
   void createDirectory(Path directory) throws IOException;
 
   boolean exists(Path path) throws IOException;
+
+  /** Returns the status of a file without opening it. */
+  FileStatus getStatus(Path file) throws IOException;
 
   /** Returns the names of the directory's entries in ascending order; {@link NotDirectoryException} for a file. */
   List<String> listDirectory(Path directory) throws IOException;
@@ -57,4 +73,7 @@ public interface FileSystem {
 
   /** Returns the size that {@code directory} can reach: its files, plus the free space that this user may allocate. */
   long getCapacityBytes(Path directory) throws IOException;
+
+  /** Returns the free space that this user may allocate on the file system of {@code directory}. */
+  long getFreeBytes(Path directory) throws IOException;
 }

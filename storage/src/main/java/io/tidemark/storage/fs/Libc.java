@@ -27,12 +27,17 @@ enum Libc {
 
   static final int ENOENT = 2;
   static final int EINTR = 4;
+  static final int EIO = 5;
   static final int EWOULDBLOCK = 11;
   static final int EACCES = 13;
   static final int EEXIST = 17;
   static final int EINVAL = 22;
   static final int ENOSPC = 28;
+  static final int ENODATA = 61;
+  static final int EBADMSG = 74;
+  static final int EILSEQ = 84;
   static final int EOPNOTSUPP = 95;
+  static final int EUCLEAN = 117;
   static final int EDQUOT = 122;
 
   private static final Charset PATH_CHARSET = Charset.forName(System.getProperty("sun.jnu.encoding"));
@@ -81,6 +86,10 @@ enum Libc {
       case ENOENT -> new NoSuchFileException(path.toString(), null, reason);
       case EACCES -> new AccessDeniedException(path.toString(), null, reason);
       case ENOSPC, EDQUOT -> new DiskFullException(path + ": " + reason);
+      // Direct I/O reports a medium error as ENODATA and failed integrity data as EILSEQ. File systems report their own
+      // failed checks as EBADMSG or EUCLEAN.
+      case EIO, ENODATA, EBADMSG, EILSEQ, EUCLEAN ->
+          this == PREAD ? new UnreadableBlockException(path + ": " + reason) : new IOException(path + ": " + reason);
       default -> new IOException(path + ": " + reason);
     };
   }

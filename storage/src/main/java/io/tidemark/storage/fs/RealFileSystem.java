@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -56,10 +58,13 @@ public final class RealFileSystem implements FileSystem {
         case WRITE -> RealFileHandle.O_RDWR;
         case CREATE -> RealFileHandle.O_RDWR | RealFileHandle.O_CREAT;
         case DIRECT -> directIo.get() ? RealFileHandle.O_DIRECT : 0;
+        case UNCACHED -> 0;
       };
     }
     RealFileHandle handle = openHandle(file, flags);
-    if (!handle.isDirect() && (flags & RealFileHandle.O_RDWR) != 0 && List.of(options).contains(OpenOption.DIRECT)) {
+    boolean needsDeviceContent = List.of(options).contains(OpenOption.UNCACHED)
+        || (flags & RealFileHandle.O_RDWR) != 0 && List.of(options).contains(OpenOption.DIRECT);
+    if (needsDeviceContent && !handle.isDirect()) {
       handle.evictCachedPages();
     }
     return handle;
@@ -77,6 +82,17 @@ public final class RealFileSystem implements FileSystem {
   public boolean exists(Path path) {
     // A path whose status cannot be read must not pass as missing, which would be taken for lost data.
     return !Files.notExists(path);
+  }
+
+  @Override
+  public FileStatus getStatus(Path file) throws IOException {
+    try {
+      Map<String, Object> attributes = Files.readAttributes(file, "unix:size,nlink");
+      return new FileStatus((Long) Objects.requireNonNull(attributes.get("size")),
+          (Integer) Objects.requireNonNull(attributes.get("nlink")));
+    } catch (NoSuchFileException _) {
+      return FileStatus.MISSING;
+    }
   }
 
   @Override
@@ -129,6 +145,11 @@ public final class RealFileSystem implements FileSystem {
     FileStore store = Files.getFileStore(directory);
     // A sparse or compressed file occupies less than its size.
     return Math.min(store.getTotalSpace(), store.getUsableSpace() + measureDirectoryBytes(directory));
+  }
+
+  @Override
+  public long getFreeBytes(Path directory) {
+    return directory.toFile().getUsableSpace();
   }
 
   /** Returns the total size of the files under {@code directory}, which may change meanwhile. */
