@@ -42,6 +42,11 @@ final class BlockingClient {
     return await(async.resolveLog(Names.requireValidName("log name", logName), timeout));
   }
 
+  /** For a change of the catalog, which would succeed without effect on a log that was deleted since. */
+  Response.LogLocation resolveConfirmedLog(String logName) {
+    return await(async.resolveConfirmedLog(Names.requireValidName("log name", logName), timeout));
+  }
+
   <T extends Response> T callAnyNode(Message request, Class<T> type) {
     return Failures.castResponse(await(async.callAnyNode(request, timeout)), type);
   }

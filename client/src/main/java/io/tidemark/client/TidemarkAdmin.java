@@ -83,7 +83,8 @@ public final class TidemarkAdmin {
 
   /** Deletes a log and its records. Fails with the code LOG_IN_USE while consumers are registered. */
   public void deleteLog(String logName) {
-    client.callAnyNode(new NodeRequest.DeleteLog(client.resolveLog(logName).logId(), getActor()), Response.Done.class);
+    long logId = client.resolveConfirmedLog(logName).logId();
+    client.callAnyNode(new NodeRequest.DeleteLog(logId, getActor()), Response.Done.class);
   }
 
   /** Returns a log's settings and byte budget. */

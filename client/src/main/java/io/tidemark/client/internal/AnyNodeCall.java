@@ -8,6 +8,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class AnyNodeCall extends RetryingCall {
 
   private final NodeRotation rotation;
   private @Nullable Address address;
+  private long newestUnconfirmedVersion;
 
   AnyNodeCall(ClientContext context, String subject, Supplier<Message> requestFactory, Duration timeout,
       Supplier<List<Address>> ranking) {
@@ -43,6 +45,16 @@ final class AnyNodeCall extends RetryingCall {
     return new AnyNodeCall(context, request.getClass().getSimpleName(), () -> request, timeout, context::rankContacts);
   }
 
+  /** Returns the highest {@link Failure#unconfirmedVersion} of a catalog by which a node has failed the request. */
+  long getNewestUnconfirmedVersion() {
+    return newestUnconfirmedVersion;
+  }
+
+  @Override
+  boolean isRetried(Failure failure) {
+    return super.isRetried(failure) || Failures.isUnconfirmedDenial(failure);
+  }
+
   @Override
   void sendAttempt() {
     address = rotation.selectNode();
@@ -55,7 +67,11 @@ final class AnyNodeCall extends RetryingCall {
 
   @Override
   void handleTransientFailure(Failure failure) {
-    Failure refusal = context.connections.findMajorityRefusal(failure, rotation::listNodes);
+    if (!Failures.isDenial(failure)) {
+      newestUnconfirmedVersion = Math.max(newestUnconfirmedVersion, failure.unconfirmedVersion());
+    }
+    Failure refusal =
+        rotation.recordFailure(failure, context.connections.findRefusal(Objects.requireNonNull(address), failure));
     if (refusal != null) {
       abandonCall(refusal);
     } else {

@@ -80,8 +80,12 @@ public final class AsyncClient implements AutoCloseable {
 
   /** Finds the log that has this name now. */
   public CompletableFuture<Response.LogLocation> resolveLog(String name, Duration timeout) {
-    return callAnyNode(new NodeRequest.ResolveLog(name), timeout)
-        .thenApply(response -> Failures.castResponse(response, Response.LogLocation.class));
+    return new LogResolution(context, name, timeout).start(false);
+  }
+
+  /** Like {@link #resolveLog}, but fails unless a majority of the metadata log confirms the answer. */
+  public CompletableFuture<Response.LogLocation> resolveConfirmedLog(String name, Duration timeout) {
+    return new LogResolution(context, name, timeout).start(true);
   }
 
   /** Creates a log, once however often the request is retried. */

@@ -151,7 +151,7 @@ public final class AsyncSubscription {
 
   private void handleResponse(Address address, Response response, ByteBuf payload) {
     if (response instanceof Response.Records records && opened) {
-      handleRecords(payload, records.visibleOffset());
+      handleRecords(address, payload, records);
       if (exchange != null && spec.nodeId() == 0
           && leaderAvoidance.shouldMove(records.fromLeader(), context.loop.getNanoTime())) {
         moveFromLeader(address);
@@ -159,7 +159,7 @@ public final class AsyncSubscription {
     } else if (response instanceof Response.Subscribed subscribed) {
       handleSubscribed(subscribed);
     } else {
-      handleFailure(Failures.toFailure(response));
+      handleFailure(address, Failures.toFailure(response));
     }
   }
 
@@ -196,14 +196,14 @@ public final class AsyncSubscription {
     completeIfAtStop();
   }
 
-  private void handleRecords(ByteBuf payload, long visibleOffset) {
+  private void handleRecords(Address address, ByteBuf payload, Response.Records records) {
     long endOffset;
     try {
       endOffset = verifyBatches(payload);
     } catch (MalformedDataException e) {
       LOGGER.warn("Reading offset {} of {} from another replica: {}", nextOffset, LogRoute.describeLog(location),
           e.getMessage());
-      handleFailure(Failure.of(ErrorCode.CORRUPT_DATA, String.valueOf(e.getMessage())));
+      handleFailure(address, Failure.of(ErrorCode.CORRUPT_DATA, String.valueOf(e.getMessage())));
       return;
     }
     awaitingBacklog = false;
@@ -212,7 +212,7 @@ public final class AsyncSubscription {
     window.recordDelivery(payload.readableBytes());
     long fromOffset = nextOffset;
     nextOffset = Math.min(endOffset, stopOffset);
-    listener.onRecords(payload, fromOffset, nextOffset, visibleOffset);
+    listener.onRecords(payload, fromOffset, nextOffset, records.visibleOffset());
     completeIfAtStop();
   }
 
@@ -236,14 +236,14 @@ public final class AsyncSubscription {
     return expectedOffset;
   }
 
-  private void handleFailure(Failure failure) {
-    Failure refusal = context.connections.findMajorityRefusal(failure, this::rankReplicas);
+  private void handleFailure(Address address, Failure failure) {
+    Failure refusal = rotation.recordFailure(failure, context.connections.findRefusal(address, failure));
     if (refusal != null) {
       fail(refusal);
       return;
     }
     // A replica that serves local reads may be behind the one that served the earlier records.
-    boolean isReplicaFault = failure.code() == ErrorCode.CORRUPT_DATA
+    boolean isReplicaFault = failure.code() == ErrorCode.CORRUPT_DATA || Failures.isUnconfirmedDenial(failure)
         || failure.code() == ErrorCode.OFFSET_OUT_OF_RANGE && opened && spec.local();
     if (!Failures.isTransient(failure) && !isReplicaFault) {
       fail(failure);

@@ -100,11 +100,16 @@ final class ClientContext {
         resolved.leaderId(), resolved.readReplicaIds(), resolved.placementVersion()));
   }
 
+  Address getDialAddress(NodeInfo node) {
+    return getDialAddress.apply(node);
+  }
+
   List<Address> rankContacts() {
     return contacts.stream().sorted(Comparator.comparing(connections::isSuspected)).toList();
   }
 
   void preferContact(Address address) {
+    addContact(address);
     if (contacts.remove(address)) {
       contacts.add(0, address);
     }

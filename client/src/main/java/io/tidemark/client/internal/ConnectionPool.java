@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,22 +78,15 @@ final class ConnectionPool {
     }
   }
 
-  /**
-   * After a connection failed, returns why most of {@code candidates} refuse this client, if they do. A minority that
-   * refuses may be misconfigured or in the middle of an upgrade, so the caller tries the others.
-   */
+  /** Returns why the node refused the newest connection, if that is the reason for {@code failure}. */
   @Nullable
-  Failure findMajorityRefusal(Failure failure, Supplier<List<Address>> candidates) {
-    if (refusals.isEmpty() || failure.code() != ErrorCode.UNREACHABLE) {
-      return null;
-    }
-    List<Address> addresses = candidates.get();
-    List<Failure> found = addresses.stream().filter(refusals::containsKey).map(refusals::get).toList();
-    return found.size() > addresses.size() / 2 ? found.get(0) : null;
+  Failure findRefusal(Address address, Failure failure) {
+    return failure.code() == ErrorCode.UNREACHABLE ? refusals.get(address) : null;
   }
 
   void recordRefusal(Address address, Failure failure) {
-    refusals.put(address, Failure.of(failure.code(), "node at " + address + ": " + failure.message()));
+    refusals.put(address, Failure.of(failure.code(), "node at " + address + ": " + failure.message())
+        .withUnconfirmedVersion(failure.unconfirmedVersion()));
   }
 
   void recordFailure(Address address) {

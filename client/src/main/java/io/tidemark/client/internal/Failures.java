@@ -44,6 +44,11 @@ public final class Failures {
     return failure.code() == ErrorCode.ACCESS_DENIED || failure.code() == ErrorCode.UNAUTHENTICATED;
   }
 
+  /** Returns whether the node denied the request by rights that may lack a recent grant. */
+  static boolean isUnconfirmedDenial(Failure failure) {
+    return isDenial(failure) && failure.isUnconfirmed();
+  }
+
   static boolean isConnectionLoss(Failure failure) {
     return failure.code() == ErrorCode.UNREACHABLE || failure.code() == ErrorCode.OUTCOME_UNKNOWN;
   }

@@ -49,6 +49,11 @@ abstract class RetryingCall implements Operation {
 
   abstract void handleTransientFailure(Failure failure);
 
+  /** Returns whether another attempt follows {@code failure}. */
+  boolean isRetried(Failure failure) {
+    return Failures.isTransient(failure);
+  }
+
   /** Called once, before the result completes. */
   abstract void onEnded(boolean answered);
 
@@ -114,7 +119,7 @@ abstract class RetryingCall implements Operation {
 
   private void handleResponse(Response response, ByteBuf unused) {
     attempt = null;
-    if (response instanceof Failure failure && Failures.isTransient(failure)) {
+    if (response instanceof Failure failure && isRetried(failure)) {
       mayHaveArrived |= Failures.isAmbiguous(failure);
       // A node's own explanation says more than a refused connection to another node.
       if (lastProblem.isEmpty() || !Failures.isConnectionLoss(failure)) {

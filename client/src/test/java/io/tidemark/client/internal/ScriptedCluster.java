@@ -52,6 +52,7 @@ final class ScriptedCluster implements Network {
   private final List<Request> requests = new ArrayList<>();
   private final Set<Integer> killedNodes = new HashSet<>();
   private final Set<Integer> pausedNodes = new HashSet<>();
+  private final Set<Integer> refusingNodes = new HashSet<>();
   private final List<AsyncClient> clients = new ArrayList<>();
   private int leaderId = 1;
   private long term = 1;
@@ -91,6 +92,12 @@ final class ScriptedCluster implements Network {
   void killNode(int nodeId) {
     killedNodes.add(nodeId);
     links.stream().filter(link -> link.nodeId == nodeId).forEach(Link::close);
+  }
+
+  /** Makes these nodes, and no others, refuse the handshake of new connections. */
+  void setRefusingNodes(Integer... nodeIds) {
+    refusingNodes.clear();
+    refusingNodes.addAll(List.of(nodeIds));
   }
 
   void pauseNode(int nodeId) {
@@ -140,7 +147,11 @@ final class ScriptedCluster implements Network {
   public Connection connect(Address address, EventLoop eventLoop, ConnectionListener listener) {
     Link link = new Link(address.port(), listener);
     links.add(link);
-    loop.execute(killedNodes.contains(link.nodeId) ? link::close : () -> listener.onConnected(link));
+    if (refusingNodes.contains(link.nodeId)) {
+      link.deliver(0, Failure.of(ErrorCode.UNAUTHENTICATED, "the certificate has expired"), new byte[0]);
+    } else {
+      loop.execute(killedNodes.contains(link.nodeId) ? link::close : () -> listener.onConnected(link));
+    }
     return link;
   }
 

@@ -63,7 +63,7 @@ public enum KafkaError {
     }
     return switch (failure.code()) {
       case UNKNOWN_LOG -> UNKNOWN_TOPIC_OR_PARTITION;
-      case ACCESS_DENIED, UNAUTHENTICATED -> TOPIC_AUTHORIZATION_FAILED;
+      case ACCESS_DENIED, UNAUTHENTICATED -> failure.isUnconfirmed() ? whenTransient : TOPIC_AUTHORIZATION_FAILED;
       case NO_QUORUM, UNREACHABLE, OUTCOME_UNKNOWN, CLOSED, DISK_FULL -> whenTransient;
       default -> failure.code().isRetriable() ? whenTransient : whenPermanent;
     };

@@ -11,13 +11,28 @@ import java.util.Optional;
  * @param leaderId with {@link ErrorCode#NOT_LEADER}, the node that the sender believes to lead or to which it has just
  *        handed over; otherwise 0
  * @param missingRange present with {@link ErrorCode#BELOW_FLOOR} and {@link ErrorCode#CONSUMER_EVICTED}
+ * @param unconfirmedVersion 0, unless the failure follows from a copy of the metadata log that the node could not
+ *        confirm to be current; then a number that is higher for a newer copy, and another node may answer otherwise
  */
 @WireTag(100)
-public record Failure(ErrorCode code, String message, int leaderId, Optional<MissingRange> missingRange)
-    implements
-      Response {
+public record Failure(ErrorCode code, String message, int leaderId, Optional<MissingRange> missingRange,
+    long unconfirmedVersion) implements Response {
+  /** Creates a failure that does not depend on an unconfirmed copy of the metadata log. */
+  public Failure(ErrorCode code, String message, int leaderId, Optional<MissingRange> missingRange) {
+    this(code, message, leaderId, missingRange, 0);
+  }
   /** Creates a failure without details. */
   public static Failure of(ErrorCode code, String message) {
     return new Failure(code, message, 0, Optional.empty());
+  }
+
+  /** Returns this failure as the answer of a node that could not confirm its copy of the metadata log. */
+  public Failure withUnconfirmedVersion(long version) {
+    return new Failure(code, message, leaderId, missingRange, version);
+  }
+
+  /** Returns whether a node with a current copy of the metadata log may answer otherwise. */
+  public boolean isUnconfirmed() {
+    return unconfirmedVersion != 0;
   }
 }

@@ -15,9 +15,19 @@ public sealed interface NodeRequest extends Message {
   @WireTag(2)
   record DescribeCluster() implements NodeRequest {}
 
-  /** Answered with {@link Response.LogLocation}. A log that the node knows is resolved without a majority. */
+  /**
+   * Answered with {@link Response.LogLocation}.
+   *
+   * @param requiresConfirmation if false, a log that the node knows is resolved without a majority, or by a catalog
+   *        that was confirmed within the last second
+   */
   @WireTag(3)
-  record ResolveLog(String name) implements NodeRequest {}
+  record ResolveLog(String name, boolean requiresConfirmation) implements NodeRequest {
+    /** Accepts an unconfirmed answer. */
+    public ResolveLog(String name) {
+      this(name, false);
+    }
+  }
 
   /**
    * Answered with a {@link Response.LogList} in the order of ids, which reflects every acknowledged creation.

@@ -47,13 +47,24 @@ public sealed interface Response extends Message
    * @param leaderId a hint, or 0
    * @param readReplicaIds those of {@code replicas} that are read replicas
    * @param placementVersion grows with every change of {@code replicas}
+   * @param unconfirmedVersion as in {@link Failure}; set only in the answer to {@link NodeRequest.ResolveLog}
    */
   @WireTag(103)
   record LogLocation(long logId, String name, List<NodeInfo> replicas, int leaderId, List<Integer> readReplicaIds,
-      long placementVersion) implements Response {
+      long placementVersion, long unconfirmedVersion) implements Response {
+    /** Creates a confirmed location. */
+    public LogLocation(long logId, String name, List<NodeInfo> replicas, int leaderId, List<Integer> readReplicaIds,
+        long placementVersion) {
+      this(logId, name, replicas, leaderId, readReplicaIds, placementVersion, 0);
+    }
     /** Locates a log whose replicas have never changed. */
     public LogLocation(long logId, String name, List<NodeInfo> replicas, int leaderId) {
       this(logId, name, replicas, leaderId, List.of(), 0);
+    }
+
+    /** Returns this location as the answer of a node that could not confirm its catalog. */
+    public LogLocation withUnconfirmedVersion(long version) {
+      return new LogLocation(logId, name, replicas, leaderId, readReplicaIds, placementVersion, version);
     }
   }
 

@@ -87,6 +87,7 @@ final class NodeConfigParser {
         files.isEmpty() ? Optional.empty() : Optional.of(new TlsFiles(files.get(0), files.get(1), files.get(2))),
         parseValue(NodeSetting.ADMIN_USERS, text -> SettingValues.splitEntries(text, "NAME").stream()
             .map(fields -> Names.requireValidName("user name", fields[0])).collect(Collectors.toUnmodifiableSet())),
+        parseValue(NodeSetting.ACCEPT_COMMON_NAMES, SettingValues::parseBoolean),
         parseValue(NodeSetting.MAX_CONNECTIONS, text -> SettingValues.parseInteger(text, Integer.MAX_VALUE)),
         parseValue(NodeSetting.AUTHENTICATION_TIMEOUT, SettingValues::parseDuration));
   }

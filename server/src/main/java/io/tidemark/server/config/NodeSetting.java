@@ -57,6 +57,12 @@ public enum NodeSetting {
   TLS_CERTIFICATE_FILE(""),
   TLS_KEY_FILE(""),
   ADMIN_USERS(""),
+  /**
+   * Identifies a certificate without a {@code tidemark://} name by its common name. It is off because an authority that
+   * other services share issues such names for them. Turn it on only if the authority serves this cluster alone. See
+   * journal/bug-common-name-grants-admin.md.
+   */
+  ACCEPT_COMMON_NAMES("false"),
   MAX_CONNECTIONS("20000"),
   AUTHENTICATION_TIMEOUT("10s"),
   /**

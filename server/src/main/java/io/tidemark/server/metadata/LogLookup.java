@@ -22,14 +22,19 @@ final class LogLookup {
   /** For this long after a barrier, a known log is located without another, so lookups do not load the controller. */
   private static final long BARRIER_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long FAILURE_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final ReplicaManager replicas;
   private final MetadataLog metadataLog;
   private final MetadataLocator locator;
   private final Catalog catalog;
   private final EventLoop eventLoop;
   private final List<LogDescriptor> storedLogs;
-  private @Nullable CompletableFuture<?> barrier;
+  /** Completes with whether it has confirmed the catalog. */
+  private @Nullable CompletableFuture<Boolean> barrier;
+  private boolean lastBarrierFailed;
   private long barrierNanos;
+  private long failureNanos;
 
   /** {@code storedLogs} are the replicas that the node found on its disk, which its stored catalog may lack. */
   LogLookup(ReplicaManager replicas, MetadataLog metadataLog, MetadataLocator locator,
@@ -42,22 +47,30 @@ final class LogLookup {
     eventLoop = replicas.getShard(LogDescriptor.METADATA_LOG_ID).eventLoop();
   }
 
-  /** Existing logs stay usable without the metadata log; only the claim that a log does not exist needs it. */
-  CompletableFuture<Response> resolveLog(String name) {
+  /**
+   * Existing logs stay usable without the metadata log; only the claim that a log does not exist needs it. An answer
+   * without it is marked as unconfirmed, so that the client compares it with those of other nodes.
+   */
+  CompletableFuture<Response> resolveLog(String name, boolean requiresConfirmation) {
     if (name.equals(MetadataLocator.METADATA_LOG_NAME) && locator.getMembership().isPresent()) {
       return CompletableFuture.completedFuture(locator.getAdvertisedLocation());
     }
+    if (requiresConfirmation) {
+      return metadataLog.readCurrentCatalog(BARRIER_TIMEOUT)
+          .thenApply(_ -> findLog(name).<Response>map(this::locateLog).orElseGet(() -> describeUnknownLog(name, true)));
+    }
     boolean isKnown = findLog(name).isPresent();
-    return (isKnown ? awaitRecentBarrier() : metadataLog.readCurrentCatalog(BARRIER_TIMEOUT)).thenCompose(_ -> {
+    return (isKnown ? awaitRecentBarrier() : startBarrier()).thenCompose(isConfirmed -> {
       Optional<LogEntry> log = findLog(name);
       if (log.isPresent()) {
-        return CompletableFuture.completedFuture(locateLog(log.get()));
+        // A stored replica may be newer than the stored catalog.
+        long version = Math.max(catalog.getNextOffset(), log.get().getLogId()) + 1;
+        return CompletableFuture
+            .completedFuture(locateLog(log.get()).withUnconfirmedVersion(isConfirmed ? 0 : version));
       }
       // A shared barrier may have begun before the log was created again.
-      return isKnown
-          ? resolveLog(name)
-          : CompletableFuture.completedFuture(Failure.of(ErrorCode.UNKNOWN_LOG,
-              "log '" + name + "' does not exist; see 'log list', or create it with 'log create " + name + "'"));
+      return isKnown ? resolveLog(name, false)
+          : CompletableFuture.completedFuture(describeUnknownLog(name, isConfirmed));
     });
   }
 
@@ -91,13 +104,32 @@ final class LogLookup {
         .max(Comparator.comparingLong(LogEntry::getLogId));
   }
 
-  /** Completes normally even without a majority. */
-  private CompletableFuture<?> awaitRecentBarrier() {
+  private Failure describeUnknownLog(String name, boolean isConfirmed) {
+    return isConfirmed
+        ? Failure.of(ErrorCode.UNKNOWN_LOG,
+            "log '" + name + "' does not exist; see 'log list', or create it with 'log create " + name + "'")
+        : Failure.of(ErrorCode.REPLICA_UNAVAILABLE, "node " + replicas.getConfig().nodeId() + " knows no log '" + name
+            + "', and cannot confirm that with a majority of log " + MetadataLocator.METADATA_LOG_NAME)
+            .withUnconfirmedVersion(catalog.getNextOffset() + 1);
+  }
+
+  /** During an outage of the metadata log, no lookup waits for a barrier that is likely to fail too. */
+  private CompletableFuture<Boolean> awaitRecentBarrier() {
     long now = eventLoop.getNanoTime();
     if (barrier == null || now - barrierNanos >= BARRIER_INTERVAL_NANOS) {
       barrierNanos = now;
-      barrier = metadataLog.readCurrentCatalog(BARRIER_TIMEOUT).exceptionally(_ -> catalog);
+      barrier = startBarrier();
     }
-    return barrier;
+    return lastBarrierFailed && now - failureNanos < FAILURE_MEMORY_NANOS
+        ? CompletableFuture.completedFuture(false)
+        : barrier;
+  }
+
+  private CompletableFuture<Boolean> startBarrier() {
+    return metadataLog.readCurrentCatalog(BARRIER_TIMEOUT).handle((_, error) -> {
+      lastBarrierFailed = error != null;
+      failureNanos = eventLoop.getNanoTime();
+      return error == null;
+    });
   }
 }

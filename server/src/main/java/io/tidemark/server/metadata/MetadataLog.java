@@ -177,6 +177,7 @@ public final class MetadataLog implements SubscriptionListener {
     if (exception.getCode() == ErrorCode.OFFSET_OUT_OF_RANGE) {
       // Only trusting disks that had lost records can shorten the log.
       catalog.restoreImage(new Catalog().createImage());
+      accessStore.discardHistory();
       current = false;
       openingEndOffset = Long.MAX_VALUE;
     }

@@ -174,7 +174,8 @@ public final class MetadataService {
       case NodeRequest.DescribeNode _ -> CompletableFuture.completedFuture(new Response.NodeDescription(
           config.clusterId(), config.getOwnNode(), processNonce, capacityBytes, locator.getAdvertisedLocation(),
           locator.getMembership(), warmUp.isRunning(), formatVersion));
-      case NodeRequest.ResolveLog resolve -> logLookup.resolveLog(Names.requireValidName("log name", resolve.name()));
+      case NodeRequest.ResolveLog resolve ->
+          logLookup.resolveLog(Names.requireValidName("log name", resolve.name()), resolve.requiresConfirmation());
       case NodeRequest.ListLogs list -> logLookup.listLogs(list);
       case NodeRequest.CreateLog create -> administration.createLog(create).thenApply(logLookup::locateLog);
       case NodeRequest.DeleteLog delete -> administration.deleteLog(delete).thenApply(_ -> Response.DONE);

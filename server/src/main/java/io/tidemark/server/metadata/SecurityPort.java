@@ -14,11 +14,10 @@ import java.util.function.Supplier;
 
 /** Gives the security layer its access to the metadata log. */
 record SecurityPort(MetadataService service, MetadataLog metadataLog, ReplicaManager replicas) implements MetadataPort {
-  private static final Duration BARRIER_TIMEOUT = Duration.ofMillis(500);
 
   @Override
-  public CompletableFuture<?> readCommittedRecords() {
-    return callOnEventLoop(() -> metadataLog.readCurrentCatalog(BARRIER_TIMEOUT));
+  public CompletableFuture<?> readCommittedRecords(Duration timeout) {
+    return callOnEventLoop(() -> metadataLog.readCurrentCatalog(timeout));
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.AccessList;
 import io.tidemark.protocol.message.AccessRequest;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
@@ -15,10 +16,11 @@ import io.tidemark.server.replica.Responder;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
-/** Answers the requests that list and change grants and tokens. The sender's permission has been checked. */
+/** Answers the requests that list and change grants and tokens. */
 final class AccessAdministration {
   private static final int MAX_ENTRY_COUNT = 100_000;
   private static final long MAX_LIFETIME_MILLIS = Duration.ofDays(36_500).toMillis();
@@ -37,9 +39,13 @@ final class AccessAdministration {
   }
 
   void handleRequest(Identity identity, AccessRequest request, Responder responder) {
-    metadata.readCommittedRecords().<Response>thenCompose(_ -> switch (request) {
-      case AccessRequest.ListAccess _ -> CompletableFuture.completedFuture(listAccess(identity));
-      case AccessRequest.ChangeAccess change -> commitChange(identity, change);
+    metadata.readCommittedRecords(MetadataPort.BARRIER_TIMEOUT).<Response>thenCompose(_ -> {
+      // The records that were just read may have revoked the sender's rights.
+      Optional<Failure> denial = security.checkAccess(identity, Permissions.forMessage(request, ""));
+      return denial.isPresent() ? CompletableFuture.completedFuture(denial.get()) : switch (request) {
+        case AccessRequest.ListAccess _ -> CompletableFuture.completedFuture(listAccess(identity));
+        case AccessRequest.ChangeAccess change -> commitChange(identity, change);
+      };
     }).whenComplete((response, error) -> responder.respond(error == null ? response : metadata.describeError(error)));
   }
 

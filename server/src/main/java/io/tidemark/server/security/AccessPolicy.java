@@ -35,11 +35,8 @@ final class AccessPolicy {
   private long nextOffset;
   private int grantCount;
 
-  /** Replaces the policy, and returns true, if {@code image} is newer. A right that both have never lapses. */
-  synchronized boolean restoreImage(Image image) {
-    if (image.nextOffset() <= nextOffset) {
-      return false;
-    }
+  /** Replaces the policy. A right that both have never lapses. */
+  synchronized void restoreImage(Image image) {
     nextOffset = image.nextOffset();
     Set<Grant> keptGrants = Set.copyOf(image.grants());
     createImage().grants().stream().filter(grant -> !keptGrants.contains(grant)).forEach(this::removeGrant);
@@ -48,7 +45,11 @@ final class AccessPolicy {
     image.grants().forEach(this::addGrant);
     image.tokens().forEach(token -> tokens.put(token.info().tokenId(), token));
     recentRequests.addAll(image.recentRequests());
-    return true;
+  }
+
+  /** Returns the offset that follows the last applied record. */
+  synchronized long getNextOffset() {
+    return nextOffset;
   }
 
   synchronized Image createImage() {

@@ -7,7 +7,9 @@ import io.tidemark.storage.StorageContext;
 import io.tidemark.storage.ValueFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +24,12 @@ public final class AccessStore {
   private final AccessPolicy policy = new AccessPolicy();
   private final ValueFile<AccessPolicy.Image> file;
   private final Executor executor;
+  /**
+   * The rights after exactly the records that the catalog covers, until the node has read the metadata log to its end.
+   * They then replace {@code policy}, whose stored copy may be ahead of the catalog or from a history that a restore has
+   * discarded.
+   */
+  private volatile @Nullable AccessPolicy replayed = new AccessPolicy();
   private volatile boolean complete;
   private boolean modified;
   private boolean writing;
@@ -39,6 +47,10 @@ public final class AccessStore {
 
   /** Applies the record at {@code offset} of the metadata log. Records that the copy already covers are skipped. */
   public synchronized void applyRecord(long offset, AccessRecord record) {
+    AccessPolicy replaying = replayed;
+    if (replaying != null) {
+      replaying.applyRecord(offset, record);
+    }
     if (policy.applyRecord(offset, record)) {
       modified = true;
       if (complete) {
@@ -49,22 +61,43 @@ public final class AccessStore {
 
   /** Reports that the node has read the metadata log to its end, and stores the copy in the background. */
   public synchronized void markCaughtUp() {
-    complete = true;
-    if (modified && !writing) {
-      writing = true;
-      modified = false;
-      executor.execute(this::writeFile);
+    AccessPolicy replaying = replayed;
+    if (replaying != null) {
+      modified |= policy.getNextOffset() + replaying.getNextOffset() > 0;
+      policy.restoreImage(replaying.createImage());
+      replayed = null;
     }
+    complete = true;
+    startWrite();
+  }
+
+  /** Reports that the metadata log no longer has the records that were applied, and is read again from its start. */
+  public synchronized void discardHistory() {
+    replayed = new AccessPolicy();
+    complete = false;
   }
 
   /** Returns the grants and tokens for a snapshot of the metadata log. */
-  public byte[] encodePolicy() {
-    return Codec.of(AccessPolicy.Image.class).encode(policy.createImage());
+  public synchronized byte[] encodePolicy() {
+    return Codec.of(AccessPolicy.Image.class).encode(Objects.requireNonNullElse(replayed, policy).createImage());
   }
 
-  /** Takes over the result of {@link #encodePolicy}, unless this copy is newer. */
+  /** Continues from the result of {@link #encodePolicy}. The enforced rights never go back to an older version. */
   public synchronized void restorePolicy(byte[] encoded) {
-    modified |= policy.restoreImage(Codec.of(AccessPolicy.Image.class).decode(encoded));
+    AccessPolicy.Image image = Codec.of(AccessPolicy.Image.class).decode(encoded);
+    AccessPolicy replaying = replayed;
+    if (replaying != null) {
+      replaying.restoreImage(image);
+    }
+    if (image.nextOffset() > policy.getNextOffset()) {
+      policy.restoreImage(image);
+      modified = true;
+    }
+  }
+
+  /** Returns whether this process has read the metadata log to its end. */
+  boolean isCaughtUp() {
+    return replayed == null;
   }
 
   /** Returns false while a node without a stored copy replays the log, whose old records grant revoked rights. */
@@ -74,6 +107,14 @@ public final class AccessStore {
 
   AccessPolicy getPolicy() {
     return policy;
+  }
+
+  private synchronized void startWrite() {
+    if (complete && modified && !writing) {
+      writing = true;
+      modified = false;
+      executor.execute(this::writeFile);
+    }
   }
 
   private void writeFile() {
@@ -90,7 +131,7 @@ public final class AccessStore {
     }
     synchronized (this) {
       writing = false;
-      markCaughtUp();
+      startWrite();
     }
   }
 

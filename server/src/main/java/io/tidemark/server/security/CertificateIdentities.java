@@ -13,7 +13,7 @@ import javax.naming.ldap.LdapName;
 
 /**
  * Reads the identity in a certificate: the subject alternative name {@code tidemark://CLUSTER/node/ID} or
- * {@code tidemark://CLUSTER/user/NAME}, or else the common name as a user name. A common name never makes a node.
+ * {@code tidemark://CLUSTER/user/NAME}, or else, if that is enabled, the common name as a user name.
  */
 final class CertificateIdentities {
   private static final String URI_PREFIX = "tidemark://";
@@ -28,10 +28,16 @@ final class CertificateIdentities {
   }
 
   /** Throws if the certificate names no valid identity, or one of another cluster. */
-  static Identity parseIdentity(X509Certificate certificate, String clusterId) throws CertificateException {
+  static Identity parseIdentity(X509Certificate certificate, String clusterId, boolean acceptCommonName)
+      throws CertificateException {
     List<String> uris = Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of())
         .stream().filter(name -> name.getFirst().equals(URI_NAME_TYPE)).map(name -> (String) name.get(1))
         .filter(uri -> uri.startsWith(URI_PREFIX)).toList();
+    if (uris.isEmpty() && !acceptCommonName) {
+      throw new CertificateException("the certificate has no URI name " + URI_PREFIX + clusterId + "/user/NAME; issue"
+          + " one with 'tidemark certificate issue', or set accept-common-names=true on the nodes if their authority"
+          + " serves only this cluster");
+    }
     if (uris.isEmpty()) {
       return createUser(getCommonName(certificate));
     }

@@ -3,13 +3,16 @@ package io.tidemark.server.security;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.server.replica.Responder;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** What the security layer needs from the metadata log. Every method may be called from any thread. */
 public interface MetadataPort {
+  /** How long a request waits for the metadata log before the node falls back on its own copy. */
+  Duration BARRIER_TIMEOUT = Duration.ofMillis(500);
   /** Completes once the {@link AccessStore} has every record that is committed now; fails without a majority. */
-  CompletableFuture<?> readCommittedRecords();
+  CompletableFuture<?> readCommittedRecords(Duration timeout);
 
   /** Completes once the record is committed and in the {@link AccessStore}. */
   CompletableFuture<?> appendAccessRecord(AccessRecord record);

@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class NodeSecurity {
   private static final String INVALID_TOKEN = "the token is unknown, expired or revoked; ask an admin for a new one";
 
+  /** The first connections of a process take longer than later ones. */
+  private static final Duration FIRST_BARRIER_TIMEOUT = Duration.ofSeconds(2);
+
   private final NodeConfig config;
   private final Network network;
   private final Optional<TlsContext> tls;
@@ -41,6 +45,8 @@ public final class NodeSecurity {
   private final RefusalLog refusals;
   private CompletableFuture<Boolean> runningRefresh = CompletableFuture.completedFuture(true);
   private @Nullable CompletableFuture<Boolean> queuedRefresh;
+  /** Whether a read of the metadata log has ended. The stored rights apply only once one has failed. */
+  private volatile boolean refreshAttempted;
 
   /** {@code network} carries the node's own credentials. */
   public NodeSecurity(NodeConfig config, Network network, AccessStore store, MetadataPort metadata) {
@@ -118,7 +124,8 @@ public final class NodeSecurity {
       X509Certificate presented = certificate.orElseThrow(() -> new CertificateException(
           "the client presented neither a token nor a certificate from an authority that the node trusts"));
       presented.checkValidity();
-      return CompletableFuture.completedFuture(CertificateIdentities.parseIdentity(presented, config.clusterId()));
+      return CompletableFuture.completedFuture(
+          CertificateIdentities.parseIdentity(presented, config.clusterId(), config.security().acceptCommonNames()));
     } catch (CertificateException e) {
       return CompletableFuture
           .failedFuture(TidemarkException.of(ErrorCode.UNAUTHENTICATED, String.valueOf(e.getMessage())));
@@ -126,14 +133,30 @@ public final class NodeSecurity {
   }
 
   /**
-   * Returns the denial, if any. The future is already complete if access is allowed. Before a denial the node catches
-   * up with the metadata log if it can, so an acknowledged grant holds on every node.
+   * Returns the denial, if any. Before a denial the node catches up with the metadata log if it can, so an acknowledged
+   * grant holds on every node. It also does so before it allows what needs the right {@code admin}; otherwise the future
+   * is already complete if access is allowed.
    */
   public CompletableFuture<Optional<Failure>> authorize(Identity identity, Permission permission) {
-    return confirmDenial(() -> checkAccess(identity, permission)).thenApply(denial -> {
+    return authorize(identity, permission, false);
+  }
+
+  /** With {@code requiresMajority}, a right that may have been revoked counts only if the metadata log confirms it. */
+  CompletableFuture<Optional<Failure>> authorize(Identity identity, Permission permission, boolean requiresMajority) {
+    Supplier<Optional<Failure>> check = () -> checkAccess(identity, permission);
+    CompletableFuture<Optional<Failure>> result = needsConfirmation(identity, permission)
+        ? refreshAndCheck(check, requiresMajority)
+        : confirmDenial(check);
+    return result.thenApply(denial -> {
       denial.ifPresent(failure -> recordRefusal("request of " + identity.getActor(), failure));
       return denial;
     });
+  }
+
+  /** Returns whether {@link #checkAccess} alone must not allow the request, because its effect cannot be undone. */
+  boolean needsConfirmation(Identity identity, Permission permission) {
+    return tls.isPresent() && identity.kind() == Identity.Kind.USER && isRevocable(identity)
+        && Permissions.isAdministrative(permission);
   }
 
   /** Returns the denial, if any, by this node's copy of the rights, which may lag a change by milliseconds. */
@@ -153,19 +176,41 @@ public final class NodeSecurity {
       default -> config.security().adminUsers().contains(identity.name())
           || store.isComplete() && store.getPolicy().isGranted(identity.name(), permission);
     };
-    return isAllowed
+    if (!isAllowed) {
+      return Optional.of(Failure.of(ErrorCode.ACCESS_DENIED, describeDenial(identity.name(), permission)));
+    }
+    // The stored rights lack what was revoked while the node was stopped.
+    return store.isCaughtUp() || refreshAttempted || !isRevocable(identity)
         ? Optional.empty()
-        : Optional.of(Failure.of(ErrorCode.ACCESS_DENIED, describeDenial(identity.name(), permission)));
+        : Optional.of(createUnavailableFailure());
+  }
+
+  private boolean isRevocable(Identity identity) {
+    return !identity.tokenId().isEmpty() || !config.security().adminUsers().contains(identity.name());
   }
 
   private CompletableFuture<Optional<Failure>> confirmDenial(Supplier<Optional<Failure>> check) {
-    if (check.get().isEmpty()) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    return refreshStore().thenApply(_ -> check.get().map(denial -> store.isComplete()
-        ? denial
-        : Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
-            "node " + config.nodeId() + " has not yet read the grants and tokens from the metadata log")));
+    return check.get().isEmpty() ? CompletableFuture.completedFuture(Optional.empty()) : refreshAndCheck(check, false);
+  }
+
+  private CompletableFuture<Optional<Failure>> refreshAndCheck(Supplier<Optional<Failure>> check,
+      boolean requiresMajority) {
+    return refreshStore().thenApply(isConfirmed -> {
+      if (!store.isComplete() || requiresMajority && !isConfirmed) {
+        return Optional.of(createUnavailableFailure());
+      }
+      return check.get().map(denial -> isConfirmed ? denial : markUnconfirmed(denial));
+    });
+  }
+
+  /** Tells the client that a node with newer rights may allow the request. */
+  Failure markUnconfirmed(Failure denial) {
+    return denial.withUnconfirmedVersion(store.getPolicy().getNextOffset() + 1);
+  }
+
+  private Failure createUnavailableFailure() {
+    return Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
+        "node " + config.nodeId() + " has not read the current grants and tokens from the metadata log");
   }
 
   /** Callers share one read, which starts after their calls, so denied clients cannot flood the metadata log. */
@@ -184,10 +229,9 @@ public final class NodeSecurity {
       runningRefresh = refresh;
       queuedRefresh = null;
     }
-    metadata.readCommittedRecords().whenComplete((_, error) -> {
-      if (error == null) {
-        store.markCaughtUp();
-      }
+    Duration timeout = store.isCaughtUp() || refreshAttempted ? MetadataPort.BARRIER_TIMEOUT : FIRST_BARRIER_TIMEOUT;
+    metadata.readCommittedRecords(timeout).whenComplete((_, error) -> {
+      refreshAttempted = true;
       refresh.complete(error == null);
     });
   }

@@ -20,13 +20,13 @@ public final class NodeTls {
     }
     String clusterId = config.clusterId();
     TlsContext tls = TlsContext.loadForNode(config.security().tlsFiles().get(), certificate -> {
-      Identity identity = CertificateIdentities.parseIdentity(certificate, clusterId);
+      Identity identity = CertificateIdentities.parseIdentity(certificate, clusterId, false);
       if (!identity.equals(self)) {
         throw new CertificateException("the certificate is for " + identity.getActor() + ", but this is node "
             + config.nodeId() + ", whose certificate names " + CertificateIdentities.formatUri(clusterId, self));
       }
     }, certificate -> {
-      Identity identity = CertificateIdentities.parseIdentity(certificate, clusterId);
+      Identity identity = CertificateIdentities.parseIdentity(certificate, clusterId, false);
       if (identity.kind() != Identity.Kind.NODE) {
         throw new CertificateException("the certificate is for user " + identity.name() + ", not for a node");
       }

@@ -59,7 +59,7 @@ public final class Permissions {
       case NodeRequest.DeleteLog _ -> Permission.of(Right.ADMIN, logName);
       case NodeRequest.ChangeReplicas _ -> Permission.CLUSTER_ADMIN;
       case NodeRequest.SetNodeState _ -> Permission.CLUSTER_ADMIN;
-      case NodeRequest.ListMoves _ -> Permission.CLUSTER_ADMIN;
+      case NodeRequest.ListMoves _ -> Permission.AUTHENTICATED;
       case NodeRequest.DescribeNode _ -> Permission.CLUSTER_ADMIN;
       case NodeRequest.ListNodes _ -> Permission.AUTHENTICATED;
       case NodeRequest.Ping _ -> Permission.AUTHENTICATED;
@@ -72,6 +72,27 @@ public final class Permissions {
       case AccessRequest.ChangeAccess request -> forChange(request.change());
       default -> Permission.NODE;
     };
+  }
+
+  /** Returns whether the right {@code admin} is among those that {@code permission} asks for. */
+  static boolean isAdministrative(Permission permission) {
+    return switch (permission) {
+      case Permission.LogRight needed -> needed.right() == Right.ADMIN;
+      case Permission.Either either -> isAdministrative(either.first()) || isAdministrative(either.second());
+      default -> false;
+    };
+  }
+
+  /** Returns whether {@code message} asks for a change to a log or to the catalog. None of these has a payload. */
+  static boolean isChange(Message message) {
+    return message instanceof LogRequest.Control || message instanceof LogRequest.TrustDisk
+        || message instanceof LogRequest.TransferLeadership || isCatalogChange(message);
+  }
+
+  /** Returns whether {@code message} asks for a change that needs a majority of the metadata log. */
+  static boolean isCatalogChange(Message message) {
+    return message instanceof NodeRequest.CreateLog || message instanceof NodeRequest.DeleteLog
+        || message instanceof NodeRequest.SetNodeState || message instanceof NodeRequest.ChangeReplicas;
   }
 
   private static Permission forChange(AccessChange change) {

@@ -1,6 +1,7 @@
 package io.tidemark.server.security;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.AccessRequest;
@@ -11,6 +12,7 @@ import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
+import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.server.replica.Responder;
 import io.tidemark.transport.Connection;
@@ -25,11 +27,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Passes on the messages that one identity is allowed to send, with that identity as their actor. Allowed messages keep
- * their order and their thread.
+ * their thread, and their order too, except that an administrative change first waits for the current rights.
  */
 final class RequestGuard implements ConnectionListener {
   /** Beyond this many, a denial is answered without first catching up with the metadata log. */
   private static final int MAX_PENDING_DENIALS = 64;
+  private static final int MAX_PENDING_CHANGES = 1024;
   private static final long SUBSCRIPTION_CHECK_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final NodeSecurity security;
@@ -39,6 +42,7 @@ final class RequestGuard implements ConnectionListener {
   private final ConnectionListener target;
   private final boolean isRestricted;
   private final AtomicInteger pendingDenialCount = new AtomicInteger();
+  private final AtomicInteger pendingChangeCount = new AtomicInteger();
   private final Set<Permission> subscriptionPermissions = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
@@ -86,12 +90,22 @@ final class RequestGuard implements ConnectionListener {
       metadata.explainMissingReplica(logId.orElseThrow(), responder);
     } else {
       Permission permission = Permissions.forMessage(message, logName.get());
+      if (Permissions.isChange(message) && security.needsConfirmation(identity, permission)) {
+        authorizeChange(message, permission, responder, () -> connection.getEventLoop().dispatch(() -> {
+          if (!closed) {
+            target.onMessage(connection, requestId, Actors.replaceActor(message, identity.getActor()),
+                Unpooled.EMPTY_BUFFER);
+          }
+        }));
+        return;
+      }
       if (!checkPermission(permission, responder)) {
         return;
       }
       switch (message) {
         case AccessRequest request -> administration.handleRequest(identity, request, responder);
         case NodeRequest.ListLogs request -> listVisibleLogs(request, responder);
+        case NodeRequest.ListMoves request -> listVisibleMoves(request, responder);
         default -> {
           if (message instanceof LogRequest.Subscribe) {
             watchSubscription(connection, permission);
@@ -111,9 +125,23 @@ final class RequestGuard implements ConnectionListener {
         responder.respond(request instanceof NodeRequest.DeleteLog
             ? Response.DONE
             : Failure.of(ErrorCode.UNKNOWN_LOG, "no log has the id " + logId));
-      } else if (checkPermission(Permissions.forMessage(request, logName.get()), responder)) {
-        metadata.submitRequest((NodeRequest) Actors.replaceActor(request, identity.getActor()), responder);
+      } else {
+        authorizeChange(request, Permissions.forMessage(request, logName.get()), responder,
+            () -> metadata.submitRequest((NodeRequest) Actors.replaceActor(request, identity.getActor()), responder));
       }
+    });
+  }
+
+  /** Runs {@code onAllowed}, on any thread, or answers the request. */
+  private void authorizeChange(Message request, Permission permission, Responder responder, Runnable onAllowed) {
+    boolean mayWait = pendingChangeCount.incrementAndGet() <= MAX_PENDING_CHANGES;
+    CompletableFuture<Optional<Failure>> refusal = mayWait
+        ? security.authorize(identity, permission, Permissions.isCatalogChange(request))
+        : CompletableFuture.completedFuture(Optional.of(Failure.of(ErrorCode.OVERLOADED,
+            "the connection has " + MAX_PENDING_CHANGES + " changes that wait for the metadata log; retry")));
+    refusal.thenAccept(failure -> {
+      pendingChangeCount.decrementAndGet();
+      failure.ifPresentOrElse(responder::respond, onAllowed);
     });
   }
 
@@ -124,7 +152,8 @@ final class RequestGuard implements ConnectionListener {
       return true;
     }
     boolean mayWait = pendingDenialCount.incrementAndGet() <= MAX_PENDING_DENIALS;
-    (mayWait ? security.authorize(identity, permission) : CompletableFuture.completedFuture(denial))
+    (mayWait ? security.authorize(identity, permission)
+        : CompletableFuture.completedFuture(denial.map(security::markUnconfirmed)))
         .thenAccept(confirmed -> {
           pendingDenialCount.decrementAndGet();
           // Running the request now would reorder it with later ones, so the client sends it again.
@@ -136,10 +165,24 @@ final class RequestGuard implements ConnectionListener {
 
   private void listVisibleLogs(NodeRequest.ListLogs request, Responder responder) {
     metadata.submitRequest(request, (response, _) -> responder.respond(response instanceof Response.LogList list
-        ? new Response.LogList(list.logs().stream()
-            .filter(log -> security.checkAccess(identity, new Permission.Describe(log.name())).isEmpty()).toList(),
+        ? new Response.LogList(list.logs().stream().filter(log -> isVisible(log.name())).toList(),
             list.nextLogId())
         : response));
+  }
+
+  /** The totals describe the nodes, which every user may list. The reason for a blockage may name any log. */
+  private void listVisibleMoves(NodeRequest.ListMoves request, Responder responder) {
+    metadata.submitRequest(request, (response, _) -> responder.respond(response instanceof Response.MoveList list
+        ? new Response.MoveList(list.moves().stream().filter(move -> isVisible(move.logName())).toList(),
+            list.pendingCount(), list.remainingBytes(), list.remainingMillis(),
+            list.blockedBy().isEmpty() || isVisible(Grant.WILDCARD)
+                ? list.blockedBy()
+                : "a reason that is shown to users with a right on every log")
+        : response));
+  }
+
+  private boolean isVisible(String logName) {
+    return security.checkAccess(identity, new Permission.Describe(logName)).isEmpty();
   }
 
   private void watchSubscription(Connection connection, Permission permission) {

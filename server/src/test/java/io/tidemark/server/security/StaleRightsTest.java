@@ -1,0 +1,279 @@
+package io.tidemark.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.client.internal.Failures;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Tokens;
+import io.tidemark.protocol.message.AccessChange;
+import io.tidemark.protocol.message.AccessRequest;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Grant;
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.MoveInfo;
+import io.tidemark.protocol.model.MoveReason;
+import io.tidemark.protocol.model.NodeState;
+import io.tidemark.protocol.model.Right;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.replica.Responder;
+import io.tidemark.storage.StorageContext;
+import io.tidemark.storage.fs.RealFileSystem;
+import io.tidemark.transport.Connection;
+import io.tidemark.transport.ConnectionListener;
+import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.Network;
+import io.tidemark.transport.netty.NettyNetwork;
+import io.tidemark.transport.tls.TlsFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** One node's checks while its copy of the rights lags the metadata log, which the test plays. */
+class StaleRightsTest implements MetadataPort, Connection {
+  private static final Grant GRANT = new Grant("deploy", Right.ADMIN, "*");
+  private static final String TOKEN_HASH = Tokens.computeHash("token");
+  private static final Identity HOLDER = new Identity(Identity.Kind.USER, "deploy", Tokens.getTokenId(TOKEN_HASH));
+  private static final AccessChange REVOCATION = new AccessChange.RemoveToken(HOLDER.tokenId());
+  private static final Message TRIM = new LogRequest.Control(7, 1, "", new Command.Trim(1));
+
+  private final List<AccessRecord> committedRecords = new ArrayList<>();
+  private @TempDir Path directory;
+  private NodeConfig config;
+  private Network network;
+  private AccessStore store;
+  private NodeSecurity security;
+  private int appliedCount;
+  private boolean hasMajority = true;
+  private CompletableFuture<Message> outcome = new CompletableFuture<>();
+
+  @BeforeEach
+  void startNode() throws IOException {
+    TlsFiles files = CertificateAuthority.create(directory.resolve("tls"), "test")
+        .issueNodeCertificate(1, List.of("127.0.0.1"), Duration.ofDays(1));
+    config = NodeConfig.parse(Map.of("cluster-id", "test", "node-id", "1", "nodes", "1@a@127.0.0.1:1", "data-directory",
+        directory.toString(), "tls-ca-file", files.caFile().toString(), "tls-certificate-file",
+        files.certificateFile().orElseThrow().toString(), "tls-key-file", files.keyFile().orElseThrow().toString()));
+    network = NettyNetwork.create("stale-rights", 1).withCredentials(NodeTls.loadCredentials(config));
+    restartNode();
+    commitChange(new AccessChange.AddGrant(GRANT));
+    commitChange(new AccessChange.AddToken("deploy", TOKEN_HASH, 0));
+    readCommittedRecords(BARRIER_TIMEOUT);
+  }
+
+  @AfterEach
+  void closeNetwork() {
+    network.close();
+  }
+
+  static List<Message> listChanges() {
+    return List.of(TRIM, new LogRequest.Control(7, 1, "", new Command.UpdateSettings(Map.of())),
+        new LogRequest.Control(7, 1, "", new Command.EvictConsumer("reader", "why")),
+        new LogRequest.TrustDisk(7, "", "why"), new NodeRequest.DeleteLog(7, ""),
+        new NodeRequest.SetNodeState(1, NodeState.DRAINED, ""),
+        new AccessRequest.ChangeAccess(99, new AccessChange.AddToken("admin", "0".repeat(64), 0)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listChanges")
+  void refusesChangeOfTokenWhoseRevocationTheNodeHasNotRead(Message request) {
+    commitChange(REVOCATION);
+
+    assertFailure(sendRequest(HOLDER, request), ErrorCode.UNAUTHENTICATED);
+    assertThat(committedRecords).hasSize(3);
+  }
+
+  @Test
+  void refusesAppendOfTokenThatWasRevokedWhileTheNodeWasStopped() throws IOException {
+    commitChange(new AccessChange.AddGrant(new Grant("deploy", Right.APPEND, "*")));
+    readCommittedRecords(BARRIER_TIMEOUT);
+    commitChange(REVOCATION);
+    restartNode();
+
+    assertFailure(sendRequest(HOLDER, new LogRequest.Produce(7)), ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void appliesRevocationAtOffsetThatTheStoredRightsHadPassedBeforeRestore() throws IOException {
+    IntStream.range(0, 3)
+        .forEach(index -> commitChange(new AccessChange.AddGrant(new Grant("u" + index, Right.READ, "*"))));
+    readCommittedRecords(BARRIER_TIMEOUT);
+    committedRecords.subList(2, 5).clear();
+    commitChange(REVOCATION);
+    restartNode();
+    readCommittedRecords(BARRIER_TIMEOUT);
+
+    assertFailure(sendRequest(HOLDER, TRIM), ErrorCode.UNAUTHENTICATED);
+    assertFailure(sendRequest(Identity.ofUser("u0"), new LogRequest.DescribeReplica(7)), ErrorCode.ACCESS_DENIED);
+  }
+
+  @Test
+  void allowsChangeOfLogButNotOfCatalogWithoutMajority() {
+    hasMajority = false;
+
+    assertThat(sendRequest(HOLDER, TRIM)).isInstanceOf(LogRequest.Control.class);
+    assertFailure(sendRequest(HOLDER, new NodeRequest.DeleteLog(7, "")), ErrorCode.REPLICA_UNAVAILABLE);
+  }
+
+  @Test
+  void marksDenialAsUnconfirmedOnlyWithoutMajority() {
+    assertThat(((Failure) sendRequest(Identity.ofUser("new"), TRIM)).isUnconfirmed()).isFalse();
+    hasMajority = false;
+    assertThat(((Failure) sendRequest(Identity.ofUser("new"), TRIM)).isUnconfirmed()).isTrue();
+  }
+
+  @Test
+  void listsOnlyMovesOfVisibleLogs() {
+    commitChange(new AccessChange.AddGrant(new Grant("viewer", Right.READ, "orders")));
+    readCommittedRecords(BARRIER_TIMEOUT);
+
+    assertThat(sendRequest(Identity.ofUser("viewer"), new NodeRequest.ListMoves())).isInstanceOfSatisfying(
+        Response.MoveList.class,
+        list -> assertThat(list.moves()).extracting(MoveInfo::logName).containsExactly("orders"));
+  }
+
+  @Test
+  void refusesCertificateThatNamesNoCluster() throws Exception {
+    X509Certificate withoutUri;
+    try (InputStream input = Files.newInputStream(directory.resolve("tls/ca.pem"))) {
+      withoutUri = (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    }
+
+    assertThatThrownBy(security.authenticate(Optional.of(withoutUri), "")::join)
+        .hasMessageContaining("accept-common-names");
+  }
+
+  private void restartNode() throws IOException {
+    store = new AccessStore(new StorageContext(new RealFileSystem(false), Runnable::run, Runnable::run, Runnable::run,
+        network.getAllocator(), new SplittableRandom(1)), directory);
+    security = new NodeSecurity(config, network, store, this);
+    appliedCount = 0;
+  }
+
+  private void commitChange(AccessChange change) {
+    committedRecords.add(new AccessRecord(change.hashCode(), "admin", 0, change));
+  }
+
+  /** Returns the response, or the request if it has reached the node. */
+  private Message sendRequest(Identity identity, Message request) {
+    outcome = new CompletableFuture<>();
+    ConnectionListener guard = security.guardRequests(identity, new ConnectionListener() {
+      @Override
+      public void onMessage(Connection connection, long requestId, Message message, ByteBuf payload) {
+        outcome.complete(message);
+      }
+
+      @Override
+      public void onClosed(Connection connection, String reason) {
+        outcome.completeExceptionally(new AssertionError(reason));
+      }
+    });
+    getEventLoop().execute(() -> guard.onMessage(this, 1, request, Unpooled.EMPTY_BUFFER));
+    return RawConnection.awaitResult(outcome);
+  }
+
+  private static void assertFailure(Message response, ErrorCode expectedCode) {
+    assertThat(response).isInstanceOfSatisfying(Failure.class,
+        failure -> assertThat(failure.code()).isEqualTo(expectedCode));
+  }
+
+  @Override
+  public CompletableFuture<?> readCommittedRecords(Duration timeout) {
+    if (!hasMajority) {
+      return CompletableFuture.failedFuture(TidemarkException.of(ErrorCode.NO_QUORUM, "no majority"));
+    }
+    for (; appliedCount < committedRecords.size(); appliedCount++) {
+      store.applyRecord(appliedCount, committedRecords.get(appliedCount));
+    }
+    store.markCaughtUp();
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<?> appendAccessRecord(AccessRecord record) {
+    committedRecords.add(record);
+    return readCommittedRecords(BARRIER_TIMEOUT);
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> findLogName(long logId) {
+    return CompletableFuture.completedFuture(findReplicaName(logId));
+  }
+
+  @Override
+  public Optional<String> findReplicaName(long logId) {
+    return Optional.of("orders");
+  }
+
+  @Override
+  public void submitRequest(NodeRequest request, Responder responder) {
+    if (request instanceof NodeRequest.ListMoves) {
+      responder.respond(new Response.MoveList(Stream.of("orders", "payments").map(name -> new MoveInfo(1, name,
+          MoveReason.REPAIR, List.of(), List.of(), List.of(), 0, 0, 0, Optional.empty(), "")).toList(), 0, 0,
+          Optional.empty(), ""));
+    } else {
+      outcome.complete(request);
+    }
+  }
+
+  @Override
+  public void explainMissingReplica(long logId, Responder responder) {
+    throw new UnsupportedOperationException("every log has a replica");
+  }
+
+  @Override
+  public Failure describeError(Throwable error) {
+    return Failures.unwrapFailure(error);
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return network.getEventLoops().getFirst();
+  }
+
+  @Override
+  public void send(long requestId, Message message, List<ByteBuf> payload) {
+    outcome.complete(message);
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return 0;
+  }
+
+  @Override
+  public void setReading(boolean reading) {
+    throw new UnsupportedOperationException("the test sends one request at a time");
+  }
+
+  @Override
+  public void close() {
+    outcome.completeExceptionally(new AssertionError("the connection was closed"));
+  }
+}
