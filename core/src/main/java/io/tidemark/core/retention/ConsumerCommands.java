@@ -5,10 +5,12 @@ import static io.tidemark.core.retention.RefusedException.validateText;
 
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
+import java.util.Optional;
 
 /** Applies the commands that change consumers. Each method validates before its first change. */
 record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
@@ -32,11 +34,21 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     }
     ConsumerRecord.Progress start = resolveStart(command.fromOffset(), command.snapshotKind());
     return storeConsumer(new ConsumerRecord(name, entry.index(), command.evictable(), command.snapshotKind(),
-        command.owner(), 0, start, start, start));
+        command.owner(), 0, start, start, start, Optional.empty()));
   }
 
   Response openConsumer(Command.OpenConsumer command) {
-    return storeConsumer(requireRegistered(data, command.name()).withEpoch(entry.index()));
+    ConsumerRecord consumer = requireRegistered(data, command.name());
+    ConsumerRecord updated =
+        tracksOwnership() ? command.options().map(consumer::withOptions).orElse(consumer) : consumer;
+    if (!updated.equals(consumer)) {
+      validateText("owner", updated.owner());
+      if (!updated.snapshotKind().isEmpty()) {
+        SnapshotCommands.validateKind(updated.snapshotKind());
+      }
+      addDecision(consumer, "options changed from " + describeOptions(consumer) + " to " + describeOptions(updated));
+    }
+    return storeConsumer(takeOver(updated.withEpoch(entry.index()), Ownership.Holder.INSTANCE));
   }
 
   Response moveCheckpoint(Command.Checkpoint command) {
@@ -46,13 +58,21 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
           + consumer.epoch() + ", not " + command.epoch() + ": it was opened elsewhere or rewound; stop this instance");
     }
     long previousOffset = consumer.getCheckpointOffset();
+    if (tracksOwnership() && command.epoch() == Command.Checkpoint.ANY_EPOCH && command.readEpoch() != 0
+        && command.offset() != previousOffset
+        && consumer.getOwnership().isReplaced(command.readEpoch(), previousOffset)) {
+      throw new RefusedException(ErrorCode.CONSUMER_FENCED, describeConsumer(data, consumer.name())
+          + " was opened elsewhere or rewound, and has epoch " + consumer.epoch() + "; read again from its checkpoint "
+          + previousOffset + ", and give the epoch of that read with each checkpoint");
+    }
     if (command.offset() < previousOffset) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "offset " + command.offset() + " is below the checkpoint "
           + previousOffset + " of " + describeConsumer(data, consumer.name()) + "; only a rewind moves it back");
     }
     requireReadable(data, entry, command.offset(), consumer.snapshotKind());
     if (command.offset() > previousOffset) {
-      data.putConsumer(consumer.withProgress(ConsumerRecord.Progress.createAt(entry, command.offset())));
+      data.putConsumer(updateHolder(consumer, command)
+          .withProgress(ConsumerRecord.Progress.createAt(entry, command.offset())));
       if (data.snapshots.hasSnapshotAt(previousOffset)) {
         data.removeObsoleteSnapshots();
       }
@@ -68,7 +88,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
           + consumer.getCheckpointOffset() + " of " + describeConsumer(data, consumer.name())
           + "; commit a checkpoint to move it forward");
     }
-    return storeConsumer(consumer.withRewind(start, entry.index()));
+    return storeConsumer(takeOver(consumer.withRewind(start, entry.index()), Ownership.Holder.READER));
   }
 
   Response evictConsumer(Command.EvictConsumer command) {
@@ -150,6 +170,44 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
 
   private static String describeConsumer(RetentionData data, String name) {
     return "consumer '" + name + "' of log '" + data.getLogName() + "'";
+  }
+
+  private static String describeOptions(ConsumerRecord consumer) {
+    return "evictable=" + consumer.evictable() + ", snapshot kind '" + consumer.snapshotKind() + "', owner '"
+        + consumer.owner() + "'";
+  }
+
+  private boolean tracksOwnership() {
+    return data.formatVersion >= FormatVersion.V2;
+  }
+
+  private ConsumerRecord takeOver(ConsumerRecord consumer, Ownership.Holder holder) {
+    return tracksOwnership()
+        ? consumer.withOwnership(new Ownership(holder, entry.index(), entry.firstOffset()))
+        : consumer;
+  }
+
+  /** Makes the sender of a checkpoint the holder. A different holder is fenced, and a decision names what it lost. */
+  private ConsumerRecord updateHolder(ConsumerRecord consumer, Command.Checkpoint command) {
+    if (!tracksOwnership()) {
+      return consumer;
+    }
+    Ownership ownership = consumer.getOwnership();
+    if (command.epoch() != Command.Checkpoint.ANY_EPOCH) {
+      return consumer.withOwnership(ownership.withHolder(Ownership.Holder.INSTANCE));
+    }
+    Ownership.Holder sender = command.readEpoch() == 0 ? Ownership.Holder.NONE : Ownership.Holder.READER;
+    ConsumerRecord updated = consumer.withOwnership(ownership.withHolder(sender));
+    if (ownership.holder() == Ownership.Holder.NONE || ownership.holder() == sender) {
+      return updated;
+    }
+    addDecision(consumer, "checkpoint moved from " + consumer.getCheckpointOffset() + " to " + command.offset()
+        + " by another than the consumer's last instance, which is fenced");
+    return updated.withEpoch(entry.index());
+  }
+
+  private void addDecision(ConsumerRecord consumer, String reason) {
+    new DecisionWriter(data, entry, actor).addDecision(Decision.Type.POLICY_CHANGE, consumer.name(), reason);
   }
 
   private ConsumerRecord.Progress resolveStart(long requestedOffset, String snapshotKind) {

@@ -1,7 +1,9 @@
 package io.tidemark.core.retention;
 
 import io.tidemark.core.log.EntryHeader;
+import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.model.ConsumerInfo;
+import java.util.Optional;
 
 /**
  * The replicated state of one consumer.
@@ -11,9 +13,10 @@ import io.tidemark.protocol.model.ConsumerInfo;
  * @param current the checkpoint, and when it last moved
  * @param recent an earlier value of {@code current}, replaced every {@link #SAMPLE_INTERVAL_MILLIS}
  * @param baseline the previous value of {@code recent}; the trend of the lag is measured from it
+ * @param ownership absent until a log of format 2 has seen the consumer opened, rewound or checkpointed
  */
 record ConsumerRecord(String name, long epoch, boolean evictable, String snapshotKind, String owner,
-    long evictionDecisionId, Progress current, Progress recent, Progress baseline) {
+    long evictionDecisionId, Progress current, Progress recent, Progress baseline, Optional<Ownership> ownership) {
   private static final long SAMPLE_INTERVAL_MILLIS = 5_000;
 
   /** A checkpoint, with the end of the log and the time at which it was committed. */
@@ -21,6 +24,20 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
     static Progress createAt(EntryHeader entry, long offset) {
       return new Progress(offset, entry.firstOffset(), entry.timeMillis());
     }
+  }
+
+  Ownership getOwnership() {
+    return ownership.orElse(new Ownership(Ownership.Holder.NONE, epoch, 0));
+  }
+
+  ConsumerRecord withOwnership(Ownership newOwnership) {
+    return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, evictionDecisionId, current, recent,
+        baseline, Optional.of(newOwnership));
+  }
+
+  ConsumerRecord withOptions(Command.ConsumerOptions options) {
+    return new ConsumerRecord(name, epoch, options.evictable(), options.snapshotKind(),
+        options.owner().isEmpty() ? owner : options.owner(), evictionDecisionId, current, recent, baseline, ownership);
   }
 
   long getCheckpointOffset() {
@@ -38,21 +55,23 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
 
   ConsumerRecord withEpoch(long newEpoch) {
     return new ConsumerRecord(name, newEpoch, evictable, snapshotKind, owner, evictionDecisionId, current, recent,
-        baseline);
+        baseline, ownership);
   }
 
   ConsumerRecord withEviction(long decisionId) {
-    return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, decisionId, current, recent, baseline);
+    return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, decisionId, current, recent, baseline,
+        ownership);
   }
 
   ConsumerRecord withProgress(Progress next) {
     boolean isSampleDue = next.timeMillis() - recent.timeMillis() >= SAMPLE_INTERVAL_MILLIS;
     return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, evictionDecisionId, next,
-        isSampleDue ? next : recent, isSampleDue ? recent : baseline);
+        isSampleDue ? next : recent, isSampleDue ? recent : baseline, ownership);
   }
 
   ConsumerRecord withRewind(Progress start, long newEpoch) {
-    return new ConsumerRecord(name, newEpoch, evictable, snapshotKind, owner, evictionDecisionId, start, start, start);
+    return new ConsumerRecord(name, newEpoch, evictable, snapshotKind, owner, evictionDecisionId, start, start, start,
+        ownership);
   }
 
   ConsumerInfo toInfo(LogExtent extent, long originTimeMillis) {

@@ -3,6 +3,7 @@ package io.tidemark.protocol.message;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.codec.WireTag;
 import java.util.Map;
+import java.util.Optional;
 
 /** A change to a log's replicated state. Commands are stored in the log, so their encoding is a disk format. */
 public sealed interface Command {
@@ -36,19 +37,40 @@ public sealed interface Command {
       implements
         RetentionCommand {}
 
-  /** Takes a new epoch, which fences the previous instance. Answered with {@link Response.ConsumerResult}. */
+  /**
+   * Takes a new epoch, which fences the previous instance. Answered with {@link Response.ConsumerResult}.
+   *
+   * @param options replace those of the registration; a log of format 1 ignores them
+   */
   @WireTag(11)
-  record OpenConsumer(String name) implements RetentionCommand {}
+  record OpenConsumer(String name, Optional<ConsumerOptions> options) implements RetentionCommand {
+    /** Keeps the options of the registration. */
+    public OpenConsumer(String name) {
+      this(name, Optional.empty());
+    }
+  }
+
+  /** The options of {@link RegisterConsumer}. An empty {@code owner} keeps the registered one. */
+  record ConsumerOptions(boolean evictable, String snapshotKind, String owner) {}
 
   /**
    * Moves a checkpoint forward. Answered with {@link Response.Done}; an offset below the current checkpoint is
    * refused with {@link ErrorCode#INVALID_ARGUMENT}.
    *
-   * @param epoch the consumer's epoch, or {@link #ANY_EPOCH} for an operator's command
+   * @param epoch the consumer's epoch, or {@link #ANY_EPOCH} from a sender that has not opened the consumer. Such a
+   *        sender fences an open instance, which leaves a decision
+   * @param readEpoch with {@link #ANY_EPOCH}: the consumer's epoch when the sender began to read, or
+   *        {@link #UNKNOWN_EPOCH}, or 0 for an operator's command, which is never fenced
    */
   @WireTag(12)
-  record Checkpoint(String name, long epoch, long offset) implements RetentionCommand {
+  record Checkpoint(String name, long epoch, long offset, long readEpoch) implements RetentionCommand {
     public static final long ANY_EPOCH = -1;
+    public static final long UNKNOWN_EPOCH = -1;
+
+    /** Creates the checkpoint of an open instance, or of an operator. */
+    public Checkpoint(String name, long epoch, long offset) {
+      this(name, epoch, offset, 0);
+    }
   }
 
   /** Moves a checkpoint back and fences the current instance. Answered with {@link Response.ConsumerResult}. */
