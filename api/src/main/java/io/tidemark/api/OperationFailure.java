@@ -23,6 +23,10 @@ public class OperationFailure extends RuntimeException {
     this.details = details;
   }
 
+  protected OperationFailure(OperationFailure original) {
+    this(original.code, String.valueOf(original.getMessage()), original.details);
+  }
+
   /** Converts a failure of the client library. */
   public static OperationFailure fromException(TidemarkException exception) {
     Failure failure = exception.getFailure();

@@ -7,6 +7,8 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -22,6 +24,9 @@ import tools.jackson.core.json.JsonFactory;
  * write throws {@link UncheckedIOException}.
  */
 public final class Output {
+  /** The bits of a file mode that give the file type. */
+  public static final int S_IFMT = 0xF000;
+  private static final int S_IFCHR = 0x2000;
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final OutputStream standardOutput;
@@ -54,6 +59,17 @@ public final class Output {
   public boolean isTerminal() {
     Console console = System.console();
     return console != null && console.isTerminal();
+  }
+
+  /** Returns whether standard output may be a terminal, whatever standard input is. */
+  public boolean mayReachTerminal() {
+    try {
+      Path stream = Path.of("/dev/stdout");
+      return ((int) Files.getAttribute(stream, "unix:mode") & S_IFMT) == S_IFCHR
+          && !Files.isSameFile(stream, Path.of("/dev/null"));
+    } catch (IOException | UnsupportedOperationException _) {
+      return isTerminal();
+    }
   }
 
   /** Prints {@code object} with {@code --json}, and {@code text} otherwise. */

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NumberHistory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -28,6 +29,7 @@ public final class AppendSession implements AutoCloseable {
   private final AsyncSession session;
   private final Consumer<AppendSession> onClose;
   private final AtomicBoolean closed = new AtomicBoolean();
+  private volatile boolean failureThrown;
 
   AppendSession(BlockingClient client, AsyncSession session, Consumer<AppendSession> onClose) {
     this.client = client;
@@ -72,6 +74,11 @@ public final class AppendSession implements AutoCloseable {
     return session.getLastNumber();
   }
 
+  /** Returns where the records are that the session's name had stored when it was opened. */
+  public NumberHistory getNumberHistory() {
+    return session.getNumberHistory();
+  }
+
   /** Returns the log's {@code max-record-bytes} when the session was opened. */
   public int getMaxRecordBytes() {
     return session.getMaxRecordBytes();
@@ -83,13 +90,18 @@ public final class AppendSession implements AutoCloseable {
    * @throws AppendException if any record of the session has failed; it describes the first such record
    */
   public void flush() {
-    client.await(session.flush());
+    try {
+      client.await(session.flush());
+    } catch (AppendException e) {
+      failureThrown = true;
+      throw e;
+    }
   }
 
   /**
    * Waits for the unacknowledged records and closes the session.
    *
-   * @throws AppendException if one of those records fails
+   * @throws AppendException if any record of the session has failed, unless {@link #flush()} has thrown that
    */
   @Override
   public void close() {
@@ -101,7 +113,7 @@ public final class AppendSession implements AutoCloseable {
       return CompletableFuture.completedFuture(Response.DONE);
     }
     onClose.accept(this);
-    return session.close();
+    return failureThrown ? session.close().exceptionally(ignored -> Response.DONE) : session.close();
   }
 
   private CompletableFuture<Long> addRecord(long number, NewRecord record) {

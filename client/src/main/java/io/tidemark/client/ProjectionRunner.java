@@ -40,10 +40,11 @@ public final class ProjectionRunner {
   private long snapshotOffset;
   private long snapshotNanos = System.nanoTime();
   private OptionalLong logId = OptionalLong.empty();
-  /** Whether the projection is inside {@code applyRecord}, so that its own failures are not taken for the runner's. */
+  /** Whether a call that changes the projection is in progress or has thrown, so that its state is unknown. */
   private boolean applying;
+  private boolean hasRun;
 
-  /** Creates a runner that starts at the projection's durable offset. */
+  /** Creates a runner. Each run starts no earlier than the projection's durable offset at that time. */
   public ProjectionRunner(TidemarkClient client, ProjectionOptions options, Projection projection) {
     this.client = client;
     this.options = options;
@@ -60,6 +61,7 @@ public final class ProjectionRunner {
    * @throws BelowFloorException if records that the projection needs are deleted, and no snapshot of its kind covers
    *         them
    * @throws ConsumerEvictedException if an operator evicts the protected consumer; running again registers it again
+   * @throws IllegalStateException if an earlier run ended inside {@code applyRecord} or {@code restoreSnapshot}
    */
   public void run() {
     runWithRecovery(true);
@@ -81,9 +83,17 @@ public final class ProjectionRunner {
   }
 
   private void runWithRecovery(boolean follow) {
+    if (applying) {
+      throw new IllegalStateException("the projection failed at offset " + nextOffset + ", so its state is unknown; "
+          + "reset it to its durable offset, and create a new runner");
+    }
+    // Another instance may have advanced shared storage since this runner was created or last ran.
+    nextOffset = hasRun ? Math.max(nextOffset, projection.getDurableOffset()) : projection.getDurableOffset();
+    hasRun = true;
+    ProjectionConsumer registration = new ProjectionConsumer(client, options);
     try {
       do {
-        try (LogConsumer consumer = openConsumer(follow)) {
+        try (LogConsumer consumer = openConsumer(registration, follow)) {
           consumeRecords(consumer);
           return;
         } catch (TidemarkException e) {
@@ -108,7 +118,7 @@ public final class ProjectionRunner {
   }
 
   /** Returns the consumer at a checkpoint that holds what a restart needs, with the projection at or beyond it. */
-  private LogConsumer openConsumer(boolean follow) {
+  private LogConsumer openConsumer(ProjectionConsumer registration, boolean follow) {
     checkLogIdentity();
     Optional<SnapshotInfo> snapshot = snapshots.findNewest();
     snapshotOffset = snapshot.map(SnapshotInfo::offset).orElse(0L);
@@ -116,45 +126,19 @@ public final class ProjectionRunner {
     long checkpointOffset = getRecoverableOffset() >= admin.getOffsets(options.logName()).floorOffset()
         ? getRecoverableOffset()
         : Math.max(nextOffset, snapshotOffset);
-    LogConsumer consumer = openConsumerAt(checkpointOffset, follow);
+    LogConsumer consumer = registration.openConsumerAt(checkpointOffset, follow);
     try {
       if (snapshot.isPresent() && snapshotOffset > nextOffset) {
         LOGGER.info("Projection {} restores snapshot {} at offset {}", options.consumerName(),
             snapshot.get().snapshotId(), snapshotOffset);
-        snapshots.restore(snapshot.get());
+        snapshots.restore(snapshot.get(), () -> applying = true);
+        applying = false;
         nextOffset = snapshotOffset;
       }
       return consumer;
     } catch (RuntimeException e) {
       consumer.close();
       throw e;
-    }
-  }
-
-  private LogConsumer openConsumerAt(long checkpointOffset, boolean follow) {
-    String logName = options.logName();
-    String name = options.consumerName();
-    try {
-      admin.registerConsumer(logName,
-          new ConsumerRegistration(name, checkpointOffset, options.evictable(), options.snapshotKind(),
-              options.owner()));
-    } catch (TidemarkException e) {
-      if (e.getCode() != ErrorCode.CONSUMER_EXISTS) {
-        throw e;
-      }
-    }
-    while (true) {
-      // Opening comes first because it fences an earlier instance, which could still move the checkpoint.
-      LogConsumer consumer = client.openConsumer(logName, ReadOptions.fromCheckpoint(name).follow(follow));
-      if (consumer.getCheckpointOffset() == checkpointOffset) {
-        return consumer;
-      }
-      consumer.close();
-      if (consumer.getCheckpointOffset() > checkpointOffset) {
-        admin.rewindConsumer(logName, name, checkpointOffset);
-      } else {
-        admin.checkpointConsumer(logName, name, checkpointOffset);
-      }
     }
   }
 

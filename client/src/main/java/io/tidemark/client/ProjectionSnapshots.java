@@ -39,10 +39,12 @@ final class ProjectionSnapshots {
     return snapshot.form() == SnapshotInfo.Form.STORED && snapshot.kind().equals(options.snapshotKind());
   }
 
-  void restore(SnapshotInfo snapshot) {
+  /** {@code beforeChange} runs once the snapshot is fetched, before the projection receives it. */
+  void restore(SnapshotInfo snapshot, Runnable beforeChange) {
     withTemporaryFile(file -> {
       snapshots.fetchSnapshot(options.logName(), snapshot.snapshotId(), file);
       try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+        beforeChange.run();
         projection.restoreSnapshot(snapshot.offset(), input);
       }
     });

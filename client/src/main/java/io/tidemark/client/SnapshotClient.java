@@ -8,6 +8,7 @@ import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.SnapshotInfo;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -56,9 +57,10 @@ public final class SnapshotClient {
         throw new IllegalArgumentException("snapshot file " + Names.quote(file.toString()) + " is not a regular file");
       }
       try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
-        long sizeBytes = input.length();
+        SnapshotFileSource source = new SnapshotFileSource(file, input);
+        long sizeBytes = source.getSizeBytes();
         return upload(logName, offset, kind, sizeBytes, (position, chunk) -> {
-          readChunk(file, input, sizeBytes, position, chunk);
+          source.readChunk(position, chunk);
           listener.onProgress(position + chunk.length, sizeBytes);
         });
       }
@@ -126,7 +128,7 @@ public final class SnapshotClient {
       Path target = Files.exists(file) ? file.toRealPath() : file;
       Path partialFile = target.resolveSibling(".tidemark-" + UUID.randomUUID() + ".partial");
       try {
-        try (RandomAccessFile output = new RandomAccessFile(partialFile.toFile(), "rw")) {
+        try (RandomAccessFile output = createReplacement(target, partialFile)) {
           download(location, snapshot, (position, chunk) -> {
             writeChunk(file, output, position, chunk);
             listener.onProgress(position + chunk.length, snapshot.sizeBytes());
@@ -155,6 +157,22 @@ public final class SnapshotClient {
     download(location, snapshot, sink);
     sink.writeHeldChunk();
     return snapshot;
+  }
+
+  /** Creates an empty file that has the owner, permissions and access control list of {@code target}, if that exists. */
+  private static RandomAccessFile createReplacement(Path target, Path replacement) throws IOException {
+    if (!Files.exists(target)) {
+      return new RandomAccessFile(replacement.toFile(), "rw");
+    }
+    // A copy is the only call of the JDK that carries over a POSIX access control list.
+    File copy = Files.copy(target, replacement, StandardCopyOption.COPY_ATTRIBUTES).toFile();
+    boolean wasReadOnly = !copy.canWrite() && copy.setWritable(true);
+    RandomAccessFile output = new RandomAccessFile(copy, "rw");
+    if (wasReadOnly) {
+      copy.setWritable(false);
+    }
+    output.setLength(0);
+    return output;
   }
 
   /** Makes a rename durable. Only a POSIX file system can open a directory. */
@@ -194,18 +212,6 @@ public final class SnapshotClient {
     };
   }
 
-  private static void readChunk(Path file, RandomAccessFile input, long sizeBytes, long position, byte[] chunk) {
-    try {
-      if (input.length() != sizeBytes) {
-        throw new IOException("its size changed from " + sizeBytes + " to " + input.length() + " during the upload");
-      }
-      input.seek(position);
-      input.readFully(chunk);
-    } catch (IOException e) {
-      throw createFileException("read", file, e);
-    }
-  }
-
   private static void writeChunk(Path file, RandomAccessFile output, long position, byte[] chunk) {
     try {
       output.seek(position);
@@ -218,7 +224,7 @@ public final class SnapshotClient {
     }
   }
 
-  private static UncheckedIOException createFileException(String action, Path file, IOException cause) {
+  static UncheckedIOException createFileException(String action, Path file, IOException cause) {
     return new UncheckedIOException(
         "cannot " + action + " snapshot file " + Names.quote(file.toString()) + ": " + cause, cause);
   }

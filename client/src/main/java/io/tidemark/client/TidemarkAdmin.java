@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -161,10 +162,25 @@ public final class TidemarkAdmin {
     return client.queryLog(logName, new Query.ListConsumers(), Response.ConsumerList.class).consumers();
   }
 
-  /** Moves a consumer's checkpoint forward as an operator, whichever instance is running. */
+  /** Moves a consumer's checkpoint forward as an operator. That fences an instance that has read for it. */
   public void checkpointConsumer(String logName, String consumerName, long offset) {
     client.commitCommand(logName, new Command.Checkpoint(Arguments.requireConsumerName(consumerName),
         Command.Checkpoint.ANY_EPOCH, Arguments.requireOffset(offset)), Response.Done.class);
+  }
+
+  /**
+   * Moves a consumer's checkpoint forward for a reader that has not opened it. Fails with the code CONSUMER_FENCED if
+   * the consumer may have been opened or rewound since that reader began.
+   *
+   * @param readEpoch {@link ConsumerInfo#epoch()} from before the read, if it is known
+   */
+  public void checkpointConsumer(String logName, String consumerName, long offset, OptionalLong readEpoch) {
+    if (readEpoch.orElse(1) < 1) {
+      throw new IllegalArgumentException("epoch=" + readEpoch.getAsLong() + " must be at least 1");
+    }
+    client.commitCommand(logName, new Command.Checkpoint(Arguments.requireConsumerName(consumerName),
+        Command.Checkpoint.ANY_EPOCH, Arguments.requireOffset(offset),
+        readEpoch.orElse(Command.Checkpoint.UNKNOWN_EPOCH)), Response.Done.class);
   }
 
   /** Moves a consumer's checkpoint back, and fences its running instance. */

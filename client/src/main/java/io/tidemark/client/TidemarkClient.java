@@ -113,7 +113,16 @@ public final class TidemarkClient implements AutoCloseable {
   public LogConsumer openConsumer(String logName, ReadOptions options) {
     Command command = new Command.OpenConsumer(options.getConsumerName());
     Response.LogLocation location = client.resolveLog(logName);
-    ConsumerInfo consumer = client.commitCommand(location, command, Response.ConsumerResult.class).consumer();
+    return resumeConsumer(location, client.commitCommand(location, command, Response.ConsumerResult.class).consumer(),
+        options);
+  }
+
+  BlockingClient getBlockingClient() {
+    return client;
+  }
+
+  /** Reads from the checkpoint as the instance that holds the epoch of {@code consumer}, and fences nobody. */
+  LogConsumer resumeConsumer(Response.LogLocation location, ConsumerInfo consumer, ReadOptions options) {
     LogReader reader = createReader(location, options.createSpec(consumer.checkpointOffset(), client.timeout));
     return new LogConsumer(client, consumer, reader, new CheckpointWriter(client.async, location, consumer));
   }

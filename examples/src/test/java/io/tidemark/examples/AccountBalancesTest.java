@@ -9,6 +9,8 @@ import io.tidemark.client.LogRecord;
 import io.tidemark.client.Projection;
 import io.tidemark.client.ProjectionOptions;
 import io.tidemark.client.ProjectionRunner;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.model.ConsumerInfo;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,6 +23,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -129,6 +132,62 @@ class AccountBalancesTest {
 
     assertThatThrownBy(createRunner()::runToEnd).isInstanceOf(BelowFloorException.class).hasMessageContaining("kind");
     assertThat(projection.restoredOffsets).isEmpty();
+  }
+
+  @Test
+  void refusesToRunAgainAfterTheProjectionHasThrown() {
+    appendTransfers(10);
+    ProjectionRunner runner = createRunner();
+    projection.beforeRecord = () -> {
+      throw new ArithmeticException("the transaction was rolled back");
+    };
+    assertThatThrownBy(runner::runToEnd).isInstanceOf(ArithmeticException.class);
+
+    assertThatThrownBy(runner::runToEnd).isInstanceOf(IllegalStateException.class).hasMessageContaining("new runner");
+  }
+
+  @Test
+  void standbyStartsAtTheDurableOffsetAsOfItsRun() {
+    appendTransfers(10);
+    ProjectionRunner standby = createRunner();
+    projection.durableOffset = 10;
+
+    standby.runToEnd();
+
+    assertThat(projection.balances.getBalances()).isEmpty();
+  }
+
+  @Test
+  void changedOptionsReplaceThoseOfTheRegistration() {
+    appendTransfers(10);
+    ProjectionOptions first = ProjectionOptions.of(logName, "balances", "v1").withEvictable(true);
+    new ProjectionRunner(cluster.client, first, new AccountBalances()).runToEnd();
+
+    new ProjectionRunner(cluster.client, ProjectionOptions.of(logName, "balances", "v2"), projection).runToEnd();
+
+    assertThat(getConsumer("balances")).extracting(ConsumerInfo::evictable, ConsumerInfo::snapshotKind)
+        .containsExactly(false, "v2");
+  }
+
+  @Test
+  void replacedInstanceDoesNotTakeItsConsumerBackAfterACut() {
+    appendTransfers(1);
+    ProjectionRunner replaced = createRunner();
+    AtomicLong successorEpoch = new AtomicLong();
+    projection.beforeRecord = () -> {
+      projection.beforeRecord = () -> {};
+      // More than the read window, so the replaced instance meets the floor.
+      appendTransfers(400_000);
+      new ProjectionRunner(cluster.client, AccountBalances.createOptions(logName, "balances"), new AccountBalances())
+          .runToEnd();
+      cluster.admin.trimLog(logName);
+      successorEpoch.set(getConsumer("balances").epoch());
+      CompletableFuture.delayedExecutor(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS).execute(replaced::stop);
+    };
+
+    assertThatThrownBy(replaced::run).isInstanceOfSatisfying(TidemarkException.class,
+        failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.CONSUMER_FENCED));
+    assertThat(getConsumer("balances").epoch()).isEqualTo(successorEpoch.get());
   }
 
   private ProjectionRunner createRunner() {

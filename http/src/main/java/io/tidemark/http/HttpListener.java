@@ -6,6 +6,7 @@ import io.tidemark.http.exchange.HttpServer;
 import io.tidemark.http.metrics.MonitoringRoutes;
 import io.tidemark.http.operations.AppendRoute;
 import io.tidemark.http.operations.ClusterRoutes;
+import io.tidemark.http.operations.ConsumerReads;
 import io.tidemark.http.operations.ConsumerRoutes;
 import io.tidemark.http.operations.LogRoutes;
 import io.tidemark.http.operations.MemoryBudget;
@@ -17,10 +18,10 @@ import io.tidemark.http.routing.OriginGuard;
 import io.tidemark.http.routing.Route;
 import io.tidemark.http.routing.Router;
 import io.tidemark.protocol.model.Address;
-import io.tidemark.protocol.model.Identity;
 import io.tidemark.server.Node;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.security.NodeSecurity;
+import io.tidemark.transport.Network;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -73,10 +74,12 @@ public final class HttpListener implements AutoCloseable {
   /** Returns the routes that the OpenAPI description covers. */
   List<Route> listApiRoutes() {
     var memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR);
+    var reads = new ConsumerReads();
     return Stream.of(new MonitoringRoutes(config, node).listRoutes(), ClusterRoutes.listRoutes(),
-        LogRoutes.listRoutes(), ConsumerRoutes.listRoutes(), new SnapshotRoutes(memory).listRoutes(),
+        LogRoutes.listRoutes(), ConsumerRoutes.listRoutes(reads), new SnapshotRoutes(memory).listRoutes(),
         RetentionRoutes.listRoutes(),
-        List.of(new AppendRoute(memory).getRoute(), new ReadRoute(memory).getRoute(),
+        List.of(new AppendRoute(memory, () -> connectClient(node.getNetwork())).getRoute(),
+            new ReadRoute(memory, reads).getRoute(),
             StaticRoutes.getDescriptionRoute()))
         .flatMap(List::stream).toList();
   }
@@ -86,14 +89,14 @@ public final class HttpListener implements AutoCloseable {
       NodeSecurity security = node.getSecurity();
       router = new Router(Stream.concat(listApiRoutes().stream(), StaticRoutes.listConsoleRoutes().stream()).toList(),
           new OriginGuard(config.getOwnNode().httpAddress().orElseThrow().host(), security.getTls().isPresent()),
-          new Authenticator(security, this::connectClient));
+          new Authenticator(security, identity -> connectClient(security.getNetwork(identity))));
     }
     return router;
   }
 
-  private TidemarkClient connectClient(Identity identity) {
+  private TidemarkClient connectClient(Network network) {
     return TidemarkClient.connect(List.of(config.getOwnNode().address()),
-        ClientOptions.builder().network(node.getSecurity().getNetwork(identity)).rack(config.getOwnNode().rack())
+        ClientOptions.builder().network(network).rack(config.getOwnNode().rack())
             .actor("http").requestTimeout(OPERATION_TIMEOUT).appendTimeout(OPERATION_TIMEOUT)
             .readWindowBytes(ReadRoute.WINDOW_BYTES).build());
   }

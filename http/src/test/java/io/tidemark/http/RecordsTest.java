@@ -17,6 +17,7 @@ import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,6 +86,49 @@ class RecordsTest {
     api.send("POST", records + "?session=s&first_number=9&allow_gaps", "{'value':'j'}").assertSuccess();
 
     assertThat(readValues("")).containsExactly("a", "b", "j");
+  }
+
+  @Test
+  void reportsNoDuplicateForASkippedNumberOrAnotherRecord() {
+    api.send("POST", records + "?session=s&first_number=20&allow_gaps", "{'value':'late'}").assertSuccess();
+
+    api.send("POST", records + "?session=s&first_number=10&allow_gaps", "{'value':'overtaken'}").assertFailure(409,
+        "NUMBER_GAP");
+    api.send("POST", records + "?session=s&first_number=20", "[{'value':'other'},{'value':'next'}]").assertFailure(409,
+        "NUMBER_CONFLICT");
+    api.send("POST", records + "?session=s&first_number=20", "{'value':'late'}").assertSuccess();
+
+    assertThat(readValues("")).containsExactly("late");
+  }
+
+  @Test
+  void answersNo413AfterAPrefixWasStored() {
+    api.send("POST", records, "{'value':'opens the session'}").assertSuccess();
+    api.send("PATCH", "logs/" + logName + "/settings", "{'settings':{'max-record-bytes':'4KiB'}}").assertSuccess();
+    String smallRecords = ("{'value':'" + "x".repeat(1000) + "'},").repeat(1000);
+
+    JsonNode failure = api.send("POST", records, "[" + smallRecords + "{'value':'" + "x".repeat(8000) + "'}]")
+        .assertFailure(409, "RECORD_TOO_LARGE");
+
+    assertThat(readValues("")).hasSize(failure.get("line").asInt());
+  }
+
+  @Test
+  void fencesAReaderFromBeforeARewindButNotItsSuccessor() {
+    String consumer = "logs/" + logName + "/consumers/audit/";
+    api.send("POST", records, "[{'value':'a'},{'value':'b'},{'value':'c'}]").assertSuccess();
+    api.send("POST", "logs/" + logName + "/consumers", "{'name':'audit','from':1}").assertSuccess();
+    String epoch = api.exchange("GET", records + "?consumer=audit", "", new byte[0], BodyHandlers.ofString()).headers()
+        .firstValue("X-Consumer-Epoch").orElseThrow();
+    api.send("POST", consumer + "rewind", "{'offset':0}").assertSuccess();
+    api.send("POST", consumer + "checkpoint", "{'offset':3}").assertFailure(409, "CONSUMER_FENCED");
+
+    assertThat(readValues("?consumer=audit&limit=1")).containsExactly("a");
+
+    api.send("POST", consumer + "checkpoint", "{'offset':3}").assertFailure(409, "CONSUMER_FENCED");
+    api.send("POST", consumer + "checkpoint", "{'offset':1,'epoch':" + epoch + "}").assertFailure(409,
+        "CONSUMER_FENCED");
+    api.send("POST", consumer + "checkpoint", "{'offset':1}").assertSuccess();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.cli.stream;
 
+import io.tidemark.api.DuplicateCheck;
 import io.tidemark.api.OperationFailure;
 import io.tidemark.api.RecordJson;
 import io.tidemark.cli.CommandFailure;
@@ -53,7 +54,7 @@ public final class AppendCommand extends LogCommand {
     }
     AppendSession session =
         sessionName == null ? client.openSession(logName) : client.openSession(logName, sessionName);
-    Thread.ofPlatform().daemon().name("tidemark-input").start(() -> submitLines(session));
+    Thread.ofPlatform().daemon().name("tidemark-input").start(() -> submitLines(client, session));
     try {
       printResults();
       getOutput().flush();
@@ -63,9 +64,10 @@ public final class AppendCommand extends LogCommand {
     }
   }
 
-  private void submitLines(AppendSession session) {
+  private void submitLines(TidemarkClient client, AppendSession session) {
     var reader = new LineReader(System.in, lineFormat.getMaxLineBytes(session.getMaxRecordBytes()));
     long storedNumber = session.getLastNumber();
+    var duplicates = new DuplicateCheck(client, logName, session.getNumberHistory());
     try {
       for (long lineIndex = 0; true; lineIndex++) {
         byte[] line = reader.readLine();
@@ -75,8 +77,10 @@ public final class AppendCommand extends LogCommand {
         } else if (firstNumber == null) {
           addResult(session.append(lineFormat.parseLine(line)));
         } else if (firstNumber + lineIndex > storedNumber) {
+          duplicates.close();
           addResult(session.append(firstNumber + lineIndex, lineFormat.parseLine(line)));
         } else {
+          duplicates.requireStored(firstNumber + lineIndex, lineFormat.parseLine(line), lineIndex + 1);
           addResult(CompletableFuture.completedFuture(ALREADY_STORED));
         }
       }
@@ -121,7 +125,7 @@ public final class AppendCommand extends LogCommand {
       if (e.getCause() instanceof AppendException failure) {
         throw OperationFailure.fromFailedLine(failure, lineNumber);
       }
-      throw e;
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
   }
 

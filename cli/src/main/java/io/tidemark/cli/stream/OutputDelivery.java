@@ -1,19 +1,9 @@
 package io.tidemark.cli.stream;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT;
-
 import io.tidemark.cli.Output;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Waits until printed records have left the kernel's buffers, so that a checkpoint may cover them (journal/82). */
 final class OutputDelivery {
-  private static final int S_IFMT = 0xF000;
+  private static final int S_IFSOCK = 0xC000;
   private static final int S_IFIFO = 0x1000;
   private static final int S_IFREG = 0x8000;
   private static final long MIN_PAUSE_NANOS = Duration.ofNanos(20_000).toNanos();
@@ -34,16 +24,20 @@ final class OutputDelivery {
 
   OutputDelivery(Output output) throws IOException {
     this.output = output;
-    fileType = (int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & S_IFMT;
+    fileType = (int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & Output.S_IFMT;
+    if (fileType == S_IFSOCK && !StandardOutputCalls.isUnixSocket()) {
+      throw new IllegalArgumentException("--commit cannot tell what the peer of a network socket has read; write to a "
+          + "file, a pipe or a Unix socket, or run 'consumer checkpoint' once the peer has confirmed the records");
+    }
   }
 
   /**
-   * Flushes the output. Returns once a file has it on disk, or the reader of a pipe has asked for its last byte.
+   * Flushes the output. Returns once a file has it on disk, or the reader of a pipe or socket has asked for its last byte.
    *
    * @throws Output.ClosedPipeException if the reader exits before that
    */
   void deliverOutput() throws IOException {
-    if (fileType == S_IFIFO) {
+    if (fileType == S_IFIFO || fileType == S_IFSOCK) {
       // A reader such as head takes a whole buffer and uses a part. It reads again only if it needs the last record.
       output.flushExceptLastByte();
       waitUntilPipeIsEmpty();
@@ -58,37 +52,21 @@ final class OutputDelivery {
   }
 
   private void waitUntilPipeIsEmpty() throws IOException {
-    for (long pauseNanos = MIN_PAUSE_NANOS; pipe.available() > 0;) {
+    for (long pauseNanos = MIN_PAUSE_NANOS; getUnreadBytes() > 0;) {
       // The reader may empty the pipe and exit between the first check and the poll.
-      if (pauseNanos == MAX_PAUSE_NANOS && Poll.isReaderClosed() && pipe.available() > 0) {
+      if (pauseNanos == MAX_PAUSE_NANOS && StandardOutputCalls.hasError() && getUnreadBytes() > 0) {
         throw new Output.ClosedPipeException(new IOException("the reader closed the pipe"));
       }
       LockSupport.parkNanos(pauseNanos);
       pauseNanos = Math.min(pauseNanos + pauseNanos / 4, MAX_PAUSE_NANOS);
     }
+    // Closing a socket discards what it has not read, and sets an error on this end.
+    if (fileType == S_IFSOCK && StandardOutputCalls.hasError()) {
+      throw new Output.ClosedPipeException(new IOException("the reader closed the socket"));
+    }
   }
 
-  /** Linked only if a reader is slow or has exited, because linking adds to the start time. */
-  private static final class Poll {
-    private static final int STDOUT_FILENO = 1;
-    private static final int POLLERR = 0x8;
-    private static final long POLLFD_BYTES = 8;
-    private static final long REVENTS_OFFSET = 6;
-    @SuppressWarnings("restricted")
-    private static final MethodHandle POLL = Linker.nativeLinker().downcallHandle(
-        Linker.nativeLinker().defaultLookup().findOrThrow("poll"),
-        FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
-
-    /** poll(2) reports POLLERR on the write end of a pipe whose read end is closed. */
-    static boolean isReaderClosed() throws IOException {
-      try (Arena arena = Arena.ofConfined()) {
-        MemorySegment descriptor = arena.allocate(POLLFD_BYTES, Integer.BYTES);
-        descriptor.set(JAVA_INT, 0, STDOUT_FILENO);
-        int readyCount = (int) POLL.invokeExact(descriptor, 1L, 0);
-        return readyCount > 0 && (descriptor.get(JAVA_SHORT, REVENTS_OFFSET) & POLLERR) != 0;
-      } catch (Throwable e) {
-        throw new IOException("cannot poll standard output", e);
-      }
-    }
+  private int getUnreadBytes() throws IOException {
+    return fileType == S_IFSOCK ? StandardOutputCalls.getSendQueueBytes() : pipe.available();
   }
 }

@@ -74,7 +74,8 @@ public final class ReadCommand extends LogCommand {
         TextArguments.selectReadStart(fromOffset, fromTime, consumerName).follow(follow).local(local).node(nodeId);
     var printer = new RecordPrinter(getOutput(), base64, valuesOnly);
     if (commit) {
-      consumeRecords(client.openConsumer(logName, options), printer);
+      var delivery = new OutputDelivery(getOutput());
+      consumeRecords(client.openConsumer(logName, options), printer, delivery);
     } else {
       LogReader reader = client.openReader(logName, options);
       while (remainingCount > 0 && !reader.isAtEnd()) {
@@ -84,8 +85,7 @@ public final class ReadCommand extends LogCommand {
     }
   }
 
-  private void consumeRecords(LogConsumer consumer, RecordPrinter printer) throws IOException {
-    var delivery = new OutputDelivery(getOutput());
+  private void consumeRecords(LogConsumer consumer, RecordPrinter printer, OutputDelivery delivery) throws IOException {
     long writtenOffset = consumer.getNextOffset();
     CompletableFuture<Long> checkpoint = CompletableFuture.completedFuture(writtenOffset);
     while (remainingCount > 0 && !consumer.isAtEnd()) {

@@ -21,7 +21,7 @@ final class RecordPrinter {
     this.output = output;
     this.base64 = base64;
     this.valuesOnly = valuesOnly;
-    this.terminal = output.isTerminal();
+    this.terminal = output.mayReachTerminal();
   }
 
   void printRecord(LogRecord record) {

@@ -6,6 +6,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NumberHistory;
 import io.tidemark.protocol.record.Header;
 import java.time.Duration;
 import java.util.List;
@@ -46,6 +47,10 @@ public final class AsyncSession {
     return sender.getLastNumber();
   }
 
+  public NumberHistory getNumberHistory() {
+    return opened.numbers();
+  }
+
   /** Appends a record without number and headers, with the current time. */
   public CompletableFuture<Long> append(byte @Nullable [] key, byte @Nullable [] value) {
     return append(LogRequest.NO_NUMBER, client.getEventLoop().getTimeMillis(), key, value, List.of());
@@ -83,17 +88,16 @@ public final class AsyncSession {
 
   /**
    * Rejects later records, waits for the earlier ones, and frees the session's state in the log if that is possible
-   * promptly. Fails only if a record that was unfinished at the call fails.
+   * promptly. Fails like {@link #flush}.
    */
   public CompletableFuture<Response> close() {
     buffer.rejectLaterRecords(new AppendException(ErrorCode.CLOSED, "the session is closed; open a new one"));
-    CompletableFuture<Response> last = buffer.getLastCompletion();
-    CompletableFuture<Response> drained = last.isDone() ? CompletableFuture.completedFuture(Response.DONE) : last;
-    return drained.thenCompose(unused -> {
+    CompletableFuture<Response> flushed = flush();
+    return flushed.exceptionally(ignored -> Response.DONE).thenCompose(unused -> {
       client.getEventLoop().execute(sender::abort);
       return client.commitCommand(location, new Command.CloseSession(opened.sessionId()), CLOSE_TIMEOUT)
           .exceptionally(ignored -> Response.DONE);
-    });
+    }).thenCompose(unused -> flushed);
   }
 
   void submit() {

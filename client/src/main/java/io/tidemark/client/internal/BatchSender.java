@@ -129,8 +129,16 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       if (batch == null) {
         return;
       }
-      batch.seal(context.options.getCompression());
       window.addLast(batch);
+      try {
+        batch.seal(context.options.getCompression());
+      } catch (RuntimeException | Error e) {
+        recordFailure(batch.sequence, Failure.of(ErrorCode.INVALID_ARGUMENT, "compression="
+            + context.options.getCompression() + " failed in this process: " + e + "; native codecs need a writable "
+            + "java.io.tmpdir that allows execution"));
+        context.loop.execute(this::advance);
+        return;
+      }
       updateMinSendBytes();
       sendBatch(batch, leader);
     }

@@ -15,6 +15,7 @@ import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NumberHistory;
 import io.tidemark.protocol.record.RecordBatches;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,16 @@ class AsyncSessionTest {
     window.get(0).answer(new Response.Appended(50));
     assertThat(offsets).containsExactly(50L, 51L);
     assertThat(cluster.takeRequests(0)).extracting(AsyncSessionTest::getSequence).containsExactly(8L, 9L);
+  }
+
+  @Test
+  void closeReportsARecordThatFailedEarlier() {
+    assertThat(appendRecord(MAX_RECORD_BYTES + 1)).isCompletedExceptionally();
+
+    CompletableFuture<Response> closing = session.close();
+    cluster.takeRequest(0).answer(Response.DONE);
+
+    assertThat(closing).isCompletedExceptionally();
   }
 
   @Test
@@ -277,7 +288,7 @@ class AsyncSessionTest {
 
   private AsyncSession openSession() {
     CompletableFuture<AsyncSession> opened = client.openSession(LOCATION, "outbox", TIMEOUT);
-    cluster.takeRequest(0).answer(new Response.SessionOpened(3, 40, MAX_RECORD_BYTES));
+    cluster.takeRequest(0).answer(new Response.SessionOpened(3, 40, MAX_RECORD_BYTES, NumberHistory.EMPTY));
     return opened.join();
   }
 

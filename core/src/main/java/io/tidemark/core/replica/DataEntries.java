@@ -52,6 +52,8 @@ public final class DataEntries {
     int tableIndex = findTable(entry);
     int row = tableIndex;
     for (int start = EntryHeader.BYTES; start < tableIndex; start += RecordBatches.getSize(frame, start)) {
+      sessions.recordNumbers(frame.getLong(row), frame.getLong(row + 2 * Long.BYTES),
+          RecordBatches.getBaseOffset(frame, start), RecordBatches.getRecordCount(frame, start));
       sessions.recordBatch(frame.getLong(row), frame.getLong(row + Long.BYTES), frame.getLong(row + 2 * Long.BYTES),
           RecordBatches.getBaseOffset(frame, start));
       row += ROW_BYTES;

@@ -7,6 +7,7 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NumberHistory;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Session {
   /** The stored form. {@code baseOffsets} is a ring indexed by sequence. */
   record Image(long sessionId, long token, String name, boolean fenced, long nextSequence, long lastNumber,
-      long lastUseOffset, List<Long> baseOffsets) {}
+      long lastUseOffset, List<Long> baseOffsets, NumberHistory numbers) {}
 
   private final long sessionId;
   private final long token;
@@ -25,6 +26,7 @@ final class Session {
   private long nextSequence;
   private long lastNumber;
   private long lastUseOffset;
+  private NumberHistory numbers;
 
   Session(Image image) {
     sessionId = image.sessionId();
@@ -34,6 +36,7 @@ final class Session {
     nextSequence = image.nextSequence();
     lastNumber = image.lastNumber();
     lastUseOffset = image.lastUseOffset();
+    numbers = image.numbers();
     for (int slot = 0; slot < image.baseOffsets().size(); slot++) {
       baseOffsets[slot] = image.baseOffsets().get(slot);
     }
@@ -41,7 +44,7 @@ final class Session {
 
   Image toImage() {
     return new Image(sessionId, token, name, fenced, nextSequence, lastNumber, lastUseOffset,
-        Arrays.stream(baseOffsets).limit(nextSequence).boxed().toList());
+        Arrays.stream(baseOffsets).limit(nextSequence).boxed().toList(), numbers);
   }
 
   long getSessionId() {
@@ -62,6 +65,24 @@ final class Session {
 
   long getLastUseOffset() {
     return lastUseOffset;
+  }
+
+  NumberHistory getNumbers() {
+    return numbers;
+  }
+
+  /** Passes the numbers on to the session that replaces this one, which then vouches for none. */
+  NumberHistory takeNumbers() {
+    NumberHistory taken = numbers;
+    numbers = new NumberHistory(List.of(), Long.MAX_VALUE);
+    return taken;
+  }
+
+  /** Call it before {@link #recordBatch}. */
+  void recordNumbers(long batchLastNumber, long baseOffset, int recordCount) {
+    if (!name.isEmpty() && batchLastNumber > lastNumber) {
+      numbers = numbers.withBatch(lastNumber, batchLastNumber, baseOffset, recordCount);
+    }
   }
 
   void fence() {

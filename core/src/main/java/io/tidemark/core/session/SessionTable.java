@@ -8,6 +8,7 @@ import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NumberHistory;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -72,6 +73,14 @@ public final class SessionTable {
     return session.checkBatch(append);
   }
 
+  /** Records where the numbers of a committed batch are. Call it before {@link #recordBatch}. */
+  public void recordNumbers(long sessionId, long lastNumber, long baseOffset, int recordCount) {
+    Session session = lastNumber == LogRequest.NO_NUMBER ? null : sessionsById.get(sessionId);
+    if (session != null) {
+      session.recordNumbers(lastNumber, baseOffset, recordCount);
+    }
+  }
+
   /** Records a batch that passed {@link #checkBatch}. */
   public void recordBatch(long sessionId, long sequence, long lastNumber, long baseOffset) {
     if (sessionId < 0) {
@@ -95,11 +104,13 @@ public final class SessionTable {
       }
       long lastNumber = previous == null ? LogRequest.NO_NUMBER : previous.getLastNumber();
       session = new Session(
-          new Session.Image(entry.index(), token, name, false, 0, lastNumber, entry.firstOffset(), List.of()));
+          new Session.Image(entry.index(), token, name, false, 0, lastNumber, entry.firstOffset(), List.of(),
+              previous == null ? NumberHistory.EMPTY : previous.takeNumbers()));
       addSession(session);
       expireSessions();
     }
-    return new Response.SessionOpened(session.getSessionId(), session.getLastNumber(), maxRecordBytes);
+    return new Response.SessionOpened(session.getSessionId(), session.getLastNumber(), maxRecordBytes,
+        session.getNumbers());
   }
 
   private Response closeSession(long sessionId) {

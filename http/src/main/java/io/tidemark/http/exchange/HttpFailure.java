@@ -12,6 +12,12 @@ public final class HttpFailure extends OperationFailure {
     statusCode = status.code();
   }
 
+  /** Gives {@code failure} another status than that of its code. */
+  public HttpFailure(HttpResponseStatus status, OperationFailure failure) {
+    super(failure);
+    statusCode = status.code();
+  }
+
   public HttpResponseStatus getStatus() {
     return HttpResponseStatus.valueOf(statusCode);
   }

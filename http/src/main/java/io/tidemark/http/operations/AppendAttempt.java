@@ -1,10 +1,12 @@
 package io.tidemark.http.operations;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tidemark.api.OperationFailure;
 import io.tidemark.api.RecordJson;
 import io.tidemark.client.AppendException;
 import io.tidemark.client.AppendSession;
 import io.tidemark.client.NewRecord;
+import io.tidemark.http.exchange.HttpFailure;
 import io.tidemark.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,11 +37,18 @@ final class AppendAttempt {
     this.session = session;
     this.reused = reused;
     this.firstNumber = firstNumber;
-    duplicateCount = isNumbered() ? Math.clamp(session.getLastNumber() - firstNumber + 1, 0, records.size()) : 0;
+    duplicateCount = countDuplicates(session, records, firstNumber);
     for (int index = duplicateCount; index < records.size(); index++) {
       NewRecord record = records.get(index);
       offsets.add(isNumbered() ? session.append(firstNumber + index, record) : session.append(record));
     }
+  }
+
+  /** Returns how many of the first records have numbers that the session has passed. */
+  static int countDuplicates(AppendSession session, List<NewRecord> records, long firstNumber) {
+    return firstNumber == AppendSession.NO_NUMBER || firstNumber > session.getLastNumber()
+        ? 0
+        : (int) Math.min(session.getLastNumber() - firstNumber, records.size() - 1) + 1;
   }
 
   AppendSession getSession() {
@@ -83,9 +92,14 @@ final class AppendAttempt {
   RuntimeException createFailure() {
     int storedCount = countStored();
     Throwable cause = offsets.get(storedCount).exceptionNow();
-    return cause instanceof AppendException failure
-        ? OperationFailure.fromFailedLine(failure, duplicateCount + storedCount + 1L)
-        : new CompletionException(cause);
+    if (!(cause instanceof AppendException failure)) {
+      return new CompletionException(cause);
+    }
+    OperationFailure lineFailure = OperationFailure.fromFailedLine(failure, duplicateCount + storedCount + 1L);
+    // Status 413 promises that nothing was stored. The limit was lowered after the session was opened.
+    return failure.getCode() == ErrorCode.RECORD_TOO_LARGE && storedCount > 0
+        ? new HttpFailure(HttpResponseStatus.CONFLICT, lineFailure)
+        : lineFailure;
   }
 
   private boolean isNumbered() {

@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.tidemark.client.AppendSession;
 import io.tidemark.client.NewRecord;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.IdlePool;
@@ -15,17 +16,22 @@ import io.tidemark.server.security.Permission;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** {@code tidemark append}: stores the records of a request in order, and answers once they are committed. */
 public final class AppendRoute {
   private static final Duration SESSION_IDLE_TIMEOUT = Duration.ofSeconds(30);
 
   private final MemoryBudget memory;
-  private final IdlePool<PooledSession.Key, PooledSession> sessions = new IdlePool<>(PooledSession::new,
-      PooledSession::discardSession, SESSION_IDLE_TIMEOUT);
+  private final IdlePool<PooledSession.Key, PooledSession> sessions;
 
-  public AppendRoute(MemoryBudget memory) {
+  /** {@code connectNodeClient} creates a client that has the node's own rights. */
+  public AppendRoute(MemoryBudget memory, Supplier<TidemarkClient> connectNodeClient) {
     this.memory = memory;
+    var nodeClients =
+        new IdlePool<String, TidemarkClient>(_ -> connectNodeClient.get(), TidemarkClient::close, SESSION_IDLE_TIMEOUT);
+    sessions = new IdlePool<>(key -> new PooledSession(key, nodeClients), PooledSession::discardSession,
+        SESSION_IDLE_TIMEOUT);
   }
 
   public Route getRoute() {

@@ -10,19 +10,20 @@ import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.Route;
 import io.tidemark.protocol.message.Response;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The operations of {@code tidemark consumer}. */
 public final class ConsumerRoutes {
   private ConsumerRoutes() {}
 
-  public static List<Route> listRoutes() {
+  public static List<Route> listRoutes(ConsumerReads reads) {
     return List.of(
         Route.of("GET /api/v1/logs/{log}/consumers", ConsumerRoutes::listConsumers),
         Route.of("POST /api/v1/logs/{log}/consumers", ConsumerRoutes::registerConsumer)
             .withFields("name", "from", "evictable", "snapshot_kind", "owner"),
         Route.of("DELETE /api/v1/logs/{log}/consumers/{name}", ConsumerRoutes::unregisterConsumer),
-        Route.of("POST /api/v1/logs/{log}/consumers/{name}/checkpoint", ConsumerRoutes::moveCheckpoint)
-            .withFields("offset"),
+        Route.of("POST /api/v1/logs/{log}/consumers/{name}/checkpoint", call -> moveCheckpoint(call, reads))
+            .withFields("offset", "epoch"),
         Route.of("POST /api/v1/logs/{log}/consumers/{name}/rewind", ConsumerRoutes::rewindConsumer)
             .withFields("offset"),
         Route.of("POST /api/v1/logs/{log}/consumers/{name}/evict", ConsumerRoutes::evictConsumer)
@@ -47,9 +48,11 @@ public final class ConsumerRoutes {
     call.sendObject(Results.convertUnregistration(call.getLogName(), getConsumerName(call)));
   }
 
-  private static void moveCheckpoint(Call call) {
+  private static void moveCheckpoint(Call call, ConsumerReads reads) {
     long offset = call.getArguments().requireNumber("offset");
-    call.getAdmin().checkpointConsumer(call.getLogName(), getConsumerName(call), offset);
+    OptionalLong epoch = call.getArguments().findNumber("epoch").map(OptionalLong::of)
+        .orElseGet(() -> reads.findEpoch(call, getConsumerName(call), offset));
+    call.getAdmin().checkpointConsumer(call.getLogName(), getConsumerName(call), offset, epoch);
     call.sendObject(Results.convertCheckpoint(call.getLogName(), getConsumerName(call), offset));
   }
 

@@ -1,13 +1,17 @@
 package io.tidemark.http.operations;
 
+import io.tidemark.api.DuplicateCheck;
 import io.tidemark.api.OperationFailure;
 import io.tidemark.client.AppendSession;
 import io.tidemark.client.NewRecord;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
+import io.tidemark.http.routing.IdlePool;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.record.RecordBatchBuilder;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,14 +23,22 @@ import org.slf4j.LoggerFactory;
  */
 final class PooledSession {
   private static final Logger LOGGER = LoggerFactory.getLogger(PooledSession.class);
+  private static final Set<String> OUTAGE_CODES =
+      Set.of(ErrorCode.NO_QUORUM.name(), ErrorCode.UNREACHABLE.name(), ErrorCode.OUTCOME_UNKNOWN.name());
 
   /** {@code sessionName} is empty for the shared anonymous session. */
   record Key(TidemarkClient client, String logName, String sessionName) {}
 
   private final Key key;
+  /** Has the node's own rights, because a producer need not have the right to read. */
+  private final IdlePool<String, TidemarkClient> nodeClients;
+  private final Set<AppendSession> failedSessions = ConcurrentHashMap.newKeySet();
   private @Nullable AppendSession session;
+  /** The last failure that showed an outage. Requests that waited for it end with it, and do not each wait again. */
+  private volatile @Nullable RuntimeException lastOutage;
 
-  PooledSession(Key key) {
+  PooledSession(Key key, IdlePool<String, TidemarkClient> nodeClients) {
+    this.nodeClients = nodeClients;
     this.key = key;
   }
 
@@ -57,27 +69,38 @@ final class PooledSession {
   }
 
   private AppendAttempt runAttempt(List<NewRecord> records, long firstNumber, boolean allowGaps) {
+    RuntimeException earlierOutage = lastOutage;
     if (firstNumber == AppendSession.NO_NUMBER) {
-      return awaitAttempt(submitRecords(records, firstNumber, allowGaps));
+      return awaitAttempt(submitRecords(records, firstNumber, allowGaps, earlierOutage));
     }
     // The next request of a named session needs the last committed number, so it waits for this one.
     synchronized (this) {
-      return awaitAttempt(submitRecords(records, firstNumber, allowGaps));
+      return awaitAttempt(submitRecords(records, firstNumber, allowGaps, earlierOutage));
     }
   }
 
   private AppendAttempt awaitAttempt(AppendAttempt attempt) {
     if (!attempt.awaitAnswers()) {
-      synchronized (this) {
-        if (session == attempt.getSession()) {
-          discardSession();
-        }
+      if (attempt.createFailure() instanceof OperationFailure failure && OUTAGE_CODES.contains(failure.getCode())) {
+        lastOutage = failure;
       }
+      // No lock is taken, because another request may hold it while it opens a session.
+      failedSessions.add(attempt.getSession());
     }
     return attempt;
   }
 
-  private synchronized AppendAttempt submitRecords(List<NewRecord> records, long firstNumber, boolean allowGaps) {
+  private synchronized AppendAttempt submitRecords(List<NewRecord> records, long firstNumber, boolean allowGaps,
+      @Nullable RuntimeException earlierOutage) {
+    RuntimeException outage = lastOutage;
+    if (outage != null && !outage.equals(earlierOutage)) {
+      throw new OperationFailure(ErrorCode.NO_QUORUM.name(),
+          "no record was stored, because the request waited for one that failed: " + outage.getMessage());
+    }
+    if (session != null && failedSessions.remove(session)) {
+      discardSession();
+    }
+    failedSessions.removeIf(failed -> !failed.equals(session));
     // Only the log can say that a record is a duplicate: it may have been deleted and created again since.
     // Likewise for a gap, which a request to another node may have filled.
     if (session != null && !records.isEmpty() && findOversizedRecord(session, records) < 0
@@ -86,9 +109,7 @@ final class PooledSession {
       return new AppendAttempt(session, true, records, firstNumber);
     }
     discardSession();
-    AppendSession opened = key.sessionName().isEmpty()
-        ? key.client().openSession(key.logName())
-        : key.client().openSession(key.logName(), key.sessionName());
+    AppendSession opened = openSession();
     session = opened;
     int index = findOversizedRecord(opened, records);
     if (index >= 0) {
@@ -98,13 +119,38 @@ final class PooledSession {
           + "log's setting");
     }
     if (!allowGaps && !records.isEmpty() && skipsNumbers(opened, firstNumber)) {
-      // The skipped numbers would count as duplicates, so a request that this one has overtaken would be lost.
+      // A request that this one has overtaken could no longer be stored under its numbers.
       throw new OperationFailure("NUMBER_GAP",
           "first_number=" + firstNumber + " is above " + (opened.getLastNumber() + 1)
               + ", the next number of session '" + key.sessionName() + "', so no record was stored; send the earlier "
               + "numbers first, or add allow_gaps if they do not exist");
     }
+    requireStored(opened, records.subList(0, AppendAttempt.countDuplicates(opened, records, firstNumber)), firstNumber);
     return new AppendAttempt(opened, false, records, firstNumber);
+  }
+
+  private AppendSession openSession() {
+    try {
+      return key.sessionName().isEmpty()
+          ? key.client().openSession(key.logName())
+          : key.client().openSession(key.logName(), key.sessionName());
+    } catch (TidemarkException e) {
+      if (OUTAGE_CODES.contains(e.getCode().name())) {
+        lastOutage = e;
+      }
+      throw e;
+    }
+  }
+
+  private void requireStored(AppendSession opened, List<NewRecord> duplicates, long firstNumber) {
+    if (!duplicates.isEmpty()) {
+      try (var lease = nodeClients.acquireLease("");
+          var check = new DuplicateCheck(lease.getValue(), key.logName(), opened.getNumberHistory())) {
+        for (int index = 0; index < duplicates.size(); index++) {
+          check.requireStored(firstNumber + index, duplicates.get(index), index + 1L);
+        }
+      }
+    }
   }
 
   private static boolean skipsNumbers(AppendSession target, long firstNumber) {

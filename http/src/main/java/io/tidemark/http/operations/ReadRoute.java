@@ -5,10 +5,12 @@ import io.tidemark.api.TextArguments;
 import io.tidemark.client.LogReader;
 import io.tidemark.client.LogRecord;
 import io.tidemark.client.ReadOptions;
+import io.tidemark.client.RecordBatch;
 import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.JsonResponse;
 import io.tidemark.http.routing.Route;
+import io.tidemark.protocol.model.ConsumerInfo;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,8 +27,10 @@ public final class ReadRoute {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
   private final MemoryBudget memory;
+  private final ConsumerReads reads;
 
-  public ReadRoute(MemoryBudget memory) {
+  public ReadRoute(MemoryBudget memory, ConsumerReads reads) {
+    this.reads = reads;
     this.memory = memory;
   }
 
@@ -42,6 +46,13 @@ public final class ReadRoute {
     long remainingCount = arguments.findNumber("limit").orElse(Long.MAX_VALUE);
     ReadOptions options = selectStart(arguments).follow(follow).local(arguments.isSet("local"))
         .node(arguments.findValue("node", TextArguments::parseNodeId).orElse(0));
+    // The epoch is read before the checkpoint, so a rewind in between fences this reader and no other.
+    Optional<ConsumerInfo> consumer = arguments.findText("consumer").flatMap(name -> call.getAdmin()
+        .listConsumers(call.getLogName()).stream().filter(found -> found.name().equals(name)).findFirst());
+    consumer.ifPresent(found -> {
+      reads.beginRead(call, found.name(), found.epoch());
+      call.getExchange().getResponseHeaders().set("x-consumer-epoch", found.epoch());
+    });
     try (MemoryBudget.Reservation reservation = memory.openReservation()) {
       reservation.addBytes(WINDOW_BYTES);
       try (LogReader reader = call.getClient().openReader(call.getLogName(), options)) {
@@ -51,7 +62,10 @@ public final class ReadRoute {
           if (follow) {
             lines.flush();
           }
-          Iterator<LogRecord> records = reader.poll(POLL_TIMEOUT).iterator();
+          RecordBatch batch = reader.poll(POLL_TIMEOUT);
+          long endOffset = reader.getNextOffset() - Math.max(0, batch.size() - remainingCount);
+          consumer.ifPresent(found -> reads.recordRead(call, found.name(), found.epoch(), endOffset));
+          Iterator<LogRecord> records = batch.iterator();
           for (; remainingCount > 0 && records.hasNext(); remainingCount--) {
             LogRecord record = records.next();
             lines.writeLine(generator -> RecordJson.writeRecord(generator, record, base64));

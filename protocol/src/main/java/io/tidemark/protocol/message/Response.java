@@ -9,6 +9,7 @@ import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.MoveInfo;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.NodeSummary;
+import io.tidemark.protocol.model.NumberHistory;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.RetentionExplanation;
 import io.tidemark.protocol.model.SnapshotInfo;
@@ -78,7 +79,8 @@ public sealed interface Response extends Message
 
   /** {@code lastNumber} is the highest number committed under the name, or {@link LogRequest#NO_NUMBER}. */
   @WireTag(106)
-  record SessionOpened(long sessionId, long lastNumber, int maxRecordBytes) implements Response {}
+  record SessionOpened(long sessionId, long lastNumber, int maxRecordBytes,
+      NumberHistory numbers) implements Response {}
 
   /** {@code endOffset} is the replica's visible offset, after the barrier unless the subscription is local. */
   @WireTag(107)

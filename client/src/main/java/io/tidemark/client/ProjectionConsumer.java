@@ -1,0 +1,87 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ConsumerInfo;
+import java.util.Optional;
+
+/**
+ * The consumer of one run of a projection. The run takes it over once. After a failure it continues in the same epoch,
+ * so it never takes the consumer back from a successor.
+ */
+final class ProjectionConsumer {
+  private final TidemarkClient client;
+  private final BlockingClient calls;
+  private final ProjectionOptions options;
+  /** The epoch that this run holds; 0 before it has one, or while its own command may have changed it. */
+  private long epoch;
+
+  ProjectionConsumer(TidemarkClient client, ProjectionOptions options) {
+    this.client = client;
+    this.options = options;
+    calls = client.getBlockingClient();
+  }
+
+  /** Returns the consumer, registered with the projection's options and at {@code checkpointOffset}. */
+  LogConsumer openConsumerAt(long checkpointOffset, boolean follow) {
+    Response.LogLocation location = calls.resolveLog(options.logName());
+    String name = options.consumerName();
+    while (true) {
+      ConsumerInfo consumer = findHeldConsumer(location).orElseGet(() -> takeOver(location, checkpointOffset));
+      if (consumer.checkpointOffset() == checkpointOffset) {
+        return client.resumeConsumer(location, consumer, ReadOptions.fromCheckpoint(name).follow(follow));
+      }
+      if (consumer.checkpointOffset() > checkpointOffset) {
+        epoch = 0;
+        calls.commitCommand(location, new Command.RewindConsumer(name, checkpointOffset), Response.class);
+      } else {
+        calls.commitCommand(location, new Command.Checkpoint(name, epoch, checkpointOffset), Response.class);
+      }
+    }
+  }
+
+  /** Returns the consumer if this run holds it and it is registered. */
+  private Optional<ConsumerInfo> findHeldConsumer(Response.LogLocation location) {
+    if (epoch == 0) {
+      return Optional.empty();
+    }
+    Optional<ConsumerInfo> consumer =
+        calls.queryLog(location, new Query.FindStart(options.consumerName()), Response.StartPoint.class).consumer();
+    if (consumer.isPresent() && consumer.get().epoch() != epoch) {
+      throw TidemarkException.of(ErrorCode.CONSUMER_FENCED, "consumer " + Names.quote(options.consumerName())
+          + " has epoch " + consumer.get().epoch() + ", not " + epoch
+          + ": it was opened elsewhere or rewound; stop this instance");
+    }
+    return consumer.filter(found -> found.state() == ConsumerInfo.State.REGISTERED);
+  }
+
+  private ConsumerInfo takeOver(Response.LogLocation location, long checkpointOffset) {
+    boolean wasHolder = epoch != 0;
+    epoch = 0;
+    try {
+      calls.commitCommand(location, new Command.RegisterConsumer(options.consumerName(), checkpointOffset,
+          options.evictable(), options.snapshotKind(), options.owner()), Response.class);
+    } catch (TidemarkException e) {
+      if (e.getCode() != ErrorCode.CONSUMER_EXISTS) {
+        throw e;
+      }
+      if (wasHolder) {
+        throw TidemarkException.of(ErrorCode.CONSUMER_FENCED, "another instance has registered consumer "
+            + Names.quote(options.consumerName()) + " again; stop this instance");
+      }
+    }
+    Command open = new Command.OpenConsumer(options.consumerName(),
+        Optional.of(new Command.ConsumerOptions(options.evictable(), options.snapshotKind(), options.owner())));
+    ConsumerInfo consumer = calls.commitCommand(location, open, Response.ConsumerResult.class).consumer();
+    if (consumer.evictable() != options.evictable() || !consumer.snapshotKind().equals(options.snapshotKind())) {
+      throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION, "consumer " + Names.quote(consumer.name())
+          + " is registered with evictable=" + consumer.evictable() + " and snapshot kind "
+          + Names.quote(consumer.snapshotKind()) + ", which cannot change until every node is upgraded");
+    }
+    epoch = consumer.epoch();
+    return consumer;
+  }
+}

@@ -1,0 +1,11 @@
+# The outbox recipe lost rows with concurrent writers
+
+**Found by** an independent model-run test of the clients.
+
+**How it showed.** A relay that used PostgreSQL row ids as record numbers passed over rows that committed late, and then deleted them.
+
+**Cause.** Ids are assigned before the commit, so they do not become visible in order. The log cannot see a row that it is never sent.
+
+**Fix.** The recipe lets the one relay number rows after they have committed. The SQLite example is unchanged, since SQLite has one writer.
+
+**Test.** The script that showed it, with the new statements: eight writers, 4,000 rows. The build has no test, because it needs PostgreSQL.
