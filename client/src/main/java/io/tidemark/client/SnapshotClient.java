@@ -159,7 +159,9 @@ public final class SnapshotClient {
     return snapshot;
   }
 
-  /** Creates an empty file that has the owner, permissions and access control list of {@code target}, if that exists. */
+  /**
+   * Creates an empty file that has the owner, permissions and access control list of {@code target}, if that exists.
+   */
   private static RandomAccessFile createReplacement(Path target, Path replacement) throws IOException {
     if (!Files.exists(target)) {
       return new RandomAccessFile(replacement.toFile(), "rw");

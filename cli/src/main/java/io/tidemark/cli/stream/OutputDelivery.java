@@ -32,7 +32,8 @@ final class OutputDelivery {
   }
 
   /**
-   * Flushes the output. Returns once a file has it on disk, or the reader of a pipe or socket has asked for its last byte.
+   * Flushes the output. Returns once a file has it on disk, or the reader of a pipe or socket has asked for its last
+   * byte.
    *
    * @throws Output.ClosedPipeException if the reader exits before that
    */
