@@ -49,7 +49,8 @@ final class FormatUpgrade {
 
   private void finishRound(Map<Integer, CompletableFuture<Boolean>> answers) {
     int previousNodeId = blockingNodeId;
-    blockingNodeId = answers.keySet().stream().filter(nodeId -> !answers.get(nodeId).join()).findFirst().orElse(0);
+    blockingNodeId = answers.entrySet().stream().filter(answer -> !answer.getValue().join()).map(Map.Entry::getKey)
+        .findFirst().orElse(0);
     if (blockingNodeId == 0 && nodes.listMembers().stream().map(NodeEntry::getNodeId).allMatch(answers::containsKey)) {
       nodes.requireFormat(context.ownFormatVersion);
       context.appendRecord(new CatalogRecord.FormatRaised(context.ownFormatVersion))
