@@ -10,8 +10,15 @@ import java.util.Arrays;
 final class DecompressionBuffer {
   static final int MAX_BYTES = Limits.MAX_BATCH_BYTES - RecordBatches.HEADER_BYTES;
 
+  private final boolean requiresPortable;
   private byte[] array = new byte[0];
   private int size;
+  private boolean hasEmptyBlock;
+
+  /** {@code requiresPortable} is for new batches. A stored one may precede that rule, and must stay readable. */
+  DecompressionBuffer(boolean requiresPortable) {
+    this.requiresPortable = requiresPortable;
+  }
 
   /**
    * Returns a view of the decompressed records, which is valid until the next call.
@@ -20,6 +27,7 @@ final class DecompressionBuffer {
    */
   ByteBuffer decompress(Compression compression, byte[] input) {
     size = 0;
+    hasEmptyBlock = false;
     try {
       compression.getCodec().decompress(input, this);
     } catch (IOException e) {
@@ -27,6 +35,24 @@ final class DecompressionBuffer {
           "the " + compression + " data of a record batch cannot be decompressed: " + e.getMessage());
     }
     return ByteBuffer.wrap(array, 0, size);
+  }
+
+  boolean requiresPortable() {
+    return requiresPortable;
+  }
+
+  /** Checks a condition on valid compressed data that the decoder of some Kafka client relies on. */
+  void checkPortable(boolean condition, String problem) throws IOException {
+    if (requiresPortable && !condition) {
+      throw new IOException(problem + ", which some Kafka clients cannot read");
+    }
+  }
+
+  /** Like {@link #addWrittenBytes}, for a block of a stream whose readers may take an empty block for the end. */
+  void addWrittenBlock(int byteCount) throws IOException {
+    checkPortable(!hasEmptyBlock || byteCount == 0, "data follows an empty block");
+    hasEmptyBlock |= byteCount == 0;
+    addWrittenBytes(byteCount);
   }
 
   byte[] getArray() {

@@ -84,10 +84,10 @@ enum Lz4Codec implements CompressionCodec {
       if (header != length) {
         output.reserve(length);
         frame.get(output.getArray(), output.getSize(), length);
-        output.addWrittenBytes(length);
+        output.addWrittenBlock(length);
       } else {
         output.reserveUpTo(hasContentSize ? 0 : maxBlockBytes);
-        output.addWrittenBytes(DECOMPRESSOR.decompress(frame.array(), index, length, output.getArray(),
+        output.addWrittenBlock(DECOMPRESSOR.decompress(frame.array(), index, length, output.getArray(),
             output.getSize(), Math.min(maxBlockBytes, output.getFreeBytes())));
         frame.position(index + length);
       }

@@ -139,7 +139,7 @@ public final class RecordBatches {
           + lastOffsetDelta + "; expected n >= 1 and n - 1");
     }
     int largestContentBytes = 0;
-    for (RecordCursor cursor = new RecordCursor(buffer.nioBuffer()); cursor.advance();) {
+    for (RecordCursor cursor = new RecordCursor(buffer.nioBuffer(), true); cursor.advance();) {
       largestContentBytes = Math.max(largestContentBytes, cursor.getContentBytes());
       visitor.accept(cursor);
     }

@@ -18,6 +18,7 @@ public final class RecordCursor {
   private static final int MAX_VARINT_BYTES = 5;
   private static final int MAX_VARLONG_BYTES = 10;
 
+  private final boolean requiresPortable;
   private @Nullable DecompressionBuffer decompressionBuffer;
   private ByteBuffer batches;
   private int nextBatchIndex;
@@ -41,6 +42,12 @@ public final class RecordCursor {
 
   /** Creates a cursor before the first record between the position and the limit of {@code batches}. */
   public RecordCursor(ByteBuffer batches) {
+    this(batches, false);
+  }
+
+  /** With {@code requiresPortable}, compressed data that some Kafka client cannot decode counts as malformed. */
+  RecordCursor(ByteBuffer batches, boolean requiresPortable) {
+    this.requiresPortable = requiresPortable;
     this.batches = batches;
     buffer = batches;
     nextBatchIndex = batches.position();
@@ -157,7 +164,7 @@ public final class RecordCursor {
 
   private void decompressRecords(Compression compression) {
     if (decompressionBuffer == null) {
-      decompressionBuffer = new DecompressionBuffer();
+      decompressionBuffer = new DecompressionBuffer(requiresPortable);
     }
     byte[] compressed = new byte[batchEnd - position];
     batches.get(position, compressed);

@@ -27,7 +27,10 @@ enum SnappyCodec implements CompressionCodec {
       decompressBlock(input, 0, input.length, output);
       return;
     }
-    ByteBuffer chunks = ByteBuffer.wrap(input).position(STREAM_HEADER_BYTES);
+    ByteBuffer chunks = ByteBuffer.wrap(input).position(STREAM_MAGIC.length);
+    int version = chunks.getInt();
+    int compatibleVersion = chunks.getInt();
+    output.checkPortable(version == 1 && compatibleVersion == 1, "the stream has a version other than 1");
     while (chunks.hasRemaining()) {
       int length = chunks.remaining() < Integer.BYTES ? -1 : chunks.getInt();
       if (length < 0 || length > chunks.remaining()) {
@@ -41,6 +44,6 @@ enum SnappyCodec implements CompressionCodec {
   private static void decompressBlock(byte[] input, int index, int length, DecompressionBuffer output)
       throws IOException {
     output.reserve(Snappy.uncompressedLength(input, index, length));
-    output.addWrittenBytes(Snappy.uncompress(input, index, length, output.getArray(), output.getSize()));
+    output.addWrittenBlock(Snappy.uncompress(input, index, length, output.getArray(), output.getSize()));
   }
 }
