@@ -54,9 +54,12 @@ public final class ClusterAdmin {
     setNodeState(nodeId, NodeState.DECOMMISSIONING);
   }
 
-  /** Returns the names of the logs that a node leads, by its own report; none if it does not answer. */
+  /**
+   * Returns the names of the logs that a node leads, by its own report. If it does not answer and is not listed as
+   * down, those are all its logs that have no other leader.
+   */
   public List<String> listLedLogs(int nodeId) {
-    return new NodeChecks(client).listLedLogs(nodeId);
+    return new NodeChecks(client).listLedLogs(nodeId, () -> findNode(nodeId).filter(NodeSummary::isUp).isEmpty());
   }
 
   /** Returns the logs that would have no current majority if the nodes stopped together; none means that they may. */

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -64,10 +65,22 @@ final class NodeChecks {
     this.client = client;
   }
 
-  List<String> listLedLogs(int nodeId) {
-    return sampleLogs(client.listLogs(nodeId)).stream()
-        .filter(sample -> sample.streamReports().anyMatch(own -> own.nodeId() == nodeId && own.leaderId() == nodeId))
-        .map(sample -> sample.log().name()).toList();
+  /** {@code isDown} tells whether the controller lists the node as down. */
+  List<String> listLedLogs(int nodeId, BooleanSupplier isDown) {
+    List<Sample> suspects = sampleLogs(client.listLogs(nodeId)).stream()
+        .filter(sample -> mayLead(nodeId, sample.streamReports().toList())).toList();
+    boolean isSilent = suspects.stream().flatMap(Sample::streamReports).noneMatch(own -> own.nodeId() == nodeId);
+    return suspects.isEmpty() || isSilent && isDown.getAsBoolean()
+        ? List.of()
+        : suspects.stream().map(sample -> sample.log().name()).toList();
+  }
+
+  /** Without the node's own report, only another leader of the newest term proves that it does not lead. */
+  static boolean mayLead(int nodeId, List<ReplicaStatus> reports) {
+    long term = reports.stream().mapToLong(ReplicaStatus::term).max().orElse(0);
+    return reports.stream().filter(own -> own.nodeId() == nodeId).findAny().map(own -> own.leaderId() == nodeId)
+        .orElseGet(() -> reports.stream()
+            .noneMatch(other -> other.term() == term && other.leaderId() != 0 && other.leaderId() != nodeId));
   }
 
   List<LogProblem> checkStop(Set<Integer> nodeIds) {

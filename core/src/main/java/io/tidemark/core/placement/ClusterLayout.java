@@ -1,5 +1,6 @@
 package io.tidemark.core.placement;
 
+import io.tidemark.core.log.LogDescriptor;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -107,12 +108,22 @@ public final class ClusterLayout {
     return memberCount;
   }
 
+  /** Returns how many nodes must not leave, so that new logs get as many voters as the metadata log has, up to five. */
+  public int computeMinMemberCount() {
+    return findLog(LogDescriptor.METADATA_LOG_ID).map(log -> Math.min(VOTER_COUNT, log.voters().size())).orElse(0);
+  }
+
   /**
    * Returns the weight of the node's replicas relative to its disk. It ignores the use of logs that share space, which
    * changes all the time and would keep replicas moving.
    */
   public double computeLoad(NodeLoad node) {
     return (node.getLogIds().size() * getReplicaWeightBytes() + node.getFixedBytes()) / getCapacityBytes(node);
+  }
+
+  /** Returns the load with one more replica, which is high for a small disk even while it is empty. */
+  double computeLoadWithReplica(NodeLoad node) {
+    return computeLoad(node) + getReplicaWeightBytes() / getCapacityBytes(node);
   }
 
   /** Returns what a replica of {@code log} adds to the load of {@code node}. */

@@ -101,7 +101,8 @@ public final class CopysetPlacement {
 
   private int compareNodes(NodeLoad left, NodeLoad right) {
     int order = Integer.compare(computePenalty(left), computePenalty(right));
-    order = order != 0 ? order : Double.compare(layout.computeLoad(left), layout.computeLoad(right));
+    order =
+        order != 0 ? order : Double.compare(layout.computeLoadWithReplica(left), layout.computeLoadWithReplica(right));
     return order != 0
         ? order
         : Long.compare(NodeRing.hashNode(left.getNodeId(), salt), NodeRing.hashNode(right.getNodeId(), salt));

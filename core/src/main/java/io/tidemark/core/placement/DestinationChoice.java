@@ -12,6 +12,7 @@ final class DestinationChoice {
   /** A new peer costs as much as this fraction of the mean load, so the logs of one copyset move together. */
   private static final double NEW_PEER_COST = 0.05;
   private static final double EXCESS_PEER_COST = 1;
+  private static final double LAST_RESORT_COST = 1e6;
 
   private final ClusterLayout layout;
   private final double meanLoad;
@@ -60,7 +61,7 @@ final class DestinationChoice {
   }
 
   static boolean canHost(NodeLoad node, PlacedLog log) {
-    return node.getNode().isAvailable() && node.hasRoomFor(log.requiredBytes())
+    return node.getNode().isAvailable() && node.hasRoomForMove(log)
         && !log.voters().contains(node.getNodeId()) && !log.readReplicas().contains(node.getNodeId());
   }
 
@@ -70,6 +71,9 @@ final class DestinationChoice {
     double lowestCost = Double.POSITIVE_INFINITY;
     for (NodeLoad node : layout.getNodes()) {
       double cost = filter.test(node) && canHost(node, log) ? computeCost.applyAsDouble(node) : lowestCost;
+      if (cost < lowestCost && node.isLastResortFor(log)) {
+        cost += LAST_RESORT_COST;
+      }
       if (cost < lowestCost) {
         cheapest = node;
         lowestCost = cost;

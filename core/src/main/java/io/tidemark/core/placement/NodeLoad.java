@@ -1,5 +1,6 @@
 package io.tidemark.core.placement;
 
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.retention.SpaceDivision;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ public final class NodeLoad {
   private long fixedBytes;
   private long requiredBytes;
   private int incomingCount;
+  private boolean avoided;
 
   NodeLoad(PlacedNode node) {
     this.node = node;
@@ -46,7 +48,27 @@ public final class NodeLoad {
 
   /** Returns whether the node's free budget covers the required bytes and the overhead of one more log. */
   public boolean hasRoomFor(long logRequiredBytes) {
-    return requiredBytes + logRequiredBytes + logIds.size() * SpaceDivision.LOG_OVERHEAD_BYTES <= node.capacityBytes();
+    return logRequiredBytes <= computeFreeBytes(1);
+  }
+
+  /** Returns whether a replica of {@code log} can move here. */
+  public boolean hasRoomForMove(PlacedLog log) {
+    return log.requiredBytes() <= computeFreeBytes(1) + node.getMoveToleranceBytes();
+  }
+
+  /** Returns whether the logs here, incoming ones included, require more than the node has. */
+  public boolean isOvercommitted() {
+    return computeFreeBytes(0) + node.getMoveToleranceBytes() < 0;
+  }
+
+  /** Marks a node that could not store a copy, so that it is chosen only if no other node can take a replica. */
+  public void setAvoided(boolean isAvoided) {
+    avoided = isAvoided;
+  }
+
+  /** Returns whether a replica of {@code log} is likely to fail here, now or once the log has grown. */
+  boolean isLastResortFor(PlacedLog log) {
+    return avoided || node.isTooSmallFor(log.budgetBytes());
   }
 
   long getFixedBytes() {
@@ -78,5 +100,11 @@ public final class NodeLoad {
         }
       }
     }
+  }
+
+  /** The metadata log has no budget, and the capacity already excludes its space. */
+  private long computeFreeBytes(int additionalCount) {
+    int logCount = logIds.size() - (logIds.contains(LogDescriptor.METADATA_LOG_ID) ? 1 : 0) + additionalCount;
+    return node.capacityBytes() - requiredBytes - Math.max(0, logCount - 1) * SpaceDivision.LOG_OVERHEAD_BYTES;
   }
 }

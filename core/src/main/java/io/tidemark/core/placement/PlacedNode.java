@@ -13,10 +13,20 @@ public record PlacedNode(int nodeId, String rack, long capacityBytes, boolean up
     SERVING,
     /** Keeps its replicas, and gets a new one only if no other node can take it. */
     DRAINED,
-    /** Has been down for so long that its replicas are replaced. */
+    /** Has been down, or too small for its budgets, for so long that its replicas are replaced. */
     FAILED,
     /** Is being decommissioned: its replicas are replaced, and it gets no new one. */
     LEAVING
+  }
+
+  /** Returns whether the node has failed to hold {@code budgetBytes}. Budgets follow a smaller loss of capacity. */
+  public boolean isTooSmallFor(long budgetBytes) {
+    return budgetBytes > capacityBytes + capacityBytes / 16;
+  }
+
+  /** Returns how much more than its capacity moves may put on the node, since equal disks differ a little. */
+  public long getMoveToleranceBytes() {
+    return capacityBytes / 64;
   }
 
   /** Returns whether replicas and leaders may move to the node. */

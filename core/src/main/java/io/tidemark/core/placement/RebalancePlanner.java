@@ -45,11 +45,14 @@ public final class RebalancePlanner {
         .flatMap(turn -> planMoveTo(turn.getKey()).stream()).findFirst();
   }
 
-  /** Returns about how many more replicas the underloaded nodes will take. */
+  /** Returns about how many more logs will move to the underloaded nodes. */
   public long estimateRemainingMoves() {
-    PlacedLog typicalLog = new PlacedLog(0, List.of(), 0, 0);
-    return streamUnderloadedNodes().mapToLong(node -> (long) Math
-        .ceil((getUnderloadThreshold() - layout.computeLoad(node)) / layout.computeLoadOf(typicalLog, node))).sum();
+    List<PlacedLog> logs = layout.getLogs().stream()
+        .filter(log -> log.logId() > LogDescriptor.METADATA_LOG_ID && !log.moving()).toList();
+    long meanFixedBytes = (long) logs.stream().mapToLong(PlacedLog::fixedBytes).average().orElse(0);
+    PlacedLog typicalLog = new PlacedLog(0, List.of(), meanFixedBytes, 0);
+    return Math.min(logs.size(), streamUnderloadedNodes().mapToLong(node -> (long) Math
+        .ceil((getUnderloadThreshold() - layout.computeLoad(node)) / layout.computeLoadOf(typicalLog, node))).sum());
   }
 
   private Stream<NodeLoad> streamUnderloadedNodes() {
@@ -66,7 +69,7 @@ public final class RebalancePlanner {
     double lowestCost = Double.POSITIVE_INFINITY;
     for (PlacedLog log : layout.getLogs()) {
       if (log.logId() <= LogDescriptor.METADATA_LOG_ID || log.moving()
-          || !DestinationChoice.canHost(destination, log)) {
+          || !DestinationChoice.canHost(destination, log) || destination.isLastResortFor(log)) {
         continue;
       }
       for (int sourceId : log.voters()) {

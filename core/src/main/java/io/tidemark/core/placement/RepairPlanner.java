@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Plans the moves that a log needs: off nodes that have failed or are leaving, up to five voters, and over more racks.
@@ -62,8 +63,46 @@ public final class RepairPlanner {
     }
     int rackLimit = rackLimitsByVoterCount[log.voters().size()];
     int currentCount = layout.countLargestRack(log.voters());
-    return replaceVoter(log, source.nodeId(), Math.min(rackLimit, currentCount), reason)
-        .or(() -> replaceVoter(log, source.nodeId(), Math.max(currentCount, (log.voters().size() - 1) / 2), reason));
+    int weakestLimit = Math.max(currentCount, (log.voters().size() - 1) / 2);
+    // A node that is too small still votes, so another one like it would be no gain.
+    boolean isUndersized = source.up() && reason == MoveReason.REPAIR;
+    return Stream.of(Math.min(rackLimit, currentCount), weakestLimit)
+        .flatMap(limit -> replaceVoter(log, source.nodeId(), limit, reason).stream())
+        .filter(move -> isSuitable(log, move)).findFirst()
+        .or(() -> isUndersized ? Optional.empty() : replaceVoter(log, source.nodeId(), weakestLimit, reason))
+        .or(() -> promoteReadReplica(log, source.nodeId(), weakestLimit, reason));
+  }
+
+  /** Returns whether moves can take the log off every node that is leaving. */
+  public boolean canLeaveAllNodes(PlacedLog log) {
+    PlacedLog moved = log;
+    for (int nodeId : log.voters()) {
+      PlacedNode node = layout.getNode(nodeId).getNode();
+      if (node.role() == PlacedNode.Role.LEAVING) {
+        Optional<PlannedMove> move = planReplacement(moved, node);
+        if (move.isEmpty()) {
+          return false;
+        }
+        moved = moved.withMove(move.get());
+      }
+    }
+    return true;
+  }
+
+  private boolean isSuitable(PlacedLog log, PlannedMove move) {
+    return move.voters().stream()
+        .allMatch(nodeId -> log.voters().contains(nodeId) || !layout.getNode(nodeId).isLastResortFor(log));
+  }
+
+  private Optional<PlannedMove> promoteReadReplica(PlacedLog log, int sourceId, int rackLimit, MoveReason reason) {
+    List<Integer> voters = copyWithout(log.voters(), sourceId);
+    return log.readReplicas().stream().map(nodeId -> layout.getNode(nodeId).getNode())
+        .filter(node -> reason == MoveReason.REPAIR && node.isAvailable()
+            && layout.countInRack(voters, node.rack()) < rackLimit)
+        .findFirst().map(node -> {
+          voters.add(node.nodeId());
+          return new PlannedMove(log.logId(), voters, copyWithout(log.readReplicas(), node.nodeId()), reason);
+        });
   }
 
   private Optional<PlannedMove> planGrowth(PlacedLog log) {
@@ -89,7 +128,8 @@ public final class RepairPlanner {
     return log.voters().stream()
         .filter(nodeId -> layout.countInRack(log.voters(), layout.getNode(nodeId).getNode().rack()) > rackLimit)
         .max(Comparator.comparingDouble(nodeId -> layout.computeLoad(layout.getNode(nodeId))))
-        .flatMap(nodeId -> replaceVoter(log, nodeId, rackLimit, MoveReason.REDUNDANCY));
+        .flatMap(nodeId -> replaceVoter(log, nodeId, rackLimit, MoveReason.REDUNDANCY))
+        .filter(move -> isSuitable(log, move));
   }
 
   private Optional<PlannedMove> replaceVoter(PlacedLog log, int sourceId, int rackLimit, MoveReason reason) {

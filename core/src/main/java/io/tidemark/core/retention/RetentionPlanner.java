@@ -50,7 +50,8 @@ public final class RetentionPlanner {
     if (data.deleted || data.isMetadataLog()) {
       return Optional.empty();
     }
-    boolean isAwaitingBudget = data.canGrow && data.budget.settings().maxBytes() == 0 && facts.mayAwaitBudget();
+    boolean isAwaitingBudget = data.canGrow && data.budget.settings().maxBytes() != data.budget.totalBytes()
+        && facts.mayAwaitBudget();
     return planCut().or(this::planRefusalEnd)
         .or(() -> isAwaitingBudget ? Optional.empty() : planEviction().or(this::planRefusalStart));
   }

@@ -1,5 +1,6 @@
 package io.tidemark.core.retention;
 
+import io.tidemark.protocol.Names;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -140,5 +141,14 @@ public final class SnapshotCatalog {
   private static boolean isRestoring(ConsumerRecord consumer, SnapshotInfo snapshot) {
     return consumer.isRegistered() && consumer.getCheckpointOffset() == snapshot.offset()
         && (consumer.snapshotKind().isEmpty() || consumer.snapshotKind().equals(snapshot.kind()));
+  }
+
+  /** Returns {@code kind}, or throws {@link IllegalArgumentException} if no client may publish it. */
+  public static String requireValidKind(String kind) {
+    if (Names.requireValidName("snapshot kind", kind).equals(POSITION_KIND)) {
+      throw new IllegalArgumentException(
+          "snapshot kind '" + kind + "' is reserved for snapshot-policy=position; choose another");
+    }
+    return kind;
   }
 }

@@ -1,6 +1,6 @@
 package io.tidemark.core.retention;
 
-import static io.tidemark.core.retention.RefusedException.validateName;
+import static io.tidemark.core.retention.RefusedException.validateInput;
 import static io.tidemark.core.retention.RefusedException.validateText;
 
 import io.tidemark.core.log.EntryHeader;
@@ -77,11 +77,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
   }
 
   static String validateKind(String kind) {
-    if (validateName("snapshot kind", kind).equals(SnapshotCatalog.POSITION_KIND)) {
-      throw new RefusedException(ErrorCode.INVALID_ARGUMENT,
-          "snapshot kind '" + kind + "' is reserved for snapshot-policy=position; choose another");
-    }
-    return kind;
+    return validateInput(() -> SnapshotCatalog.requireValidKind(kind));
   }
 
   static Failure createUploadTooLarge(RetentionData data, long sizeBytes, long availableBytes) {

@@ -1,12 +1,13 @@
 package io.tidemark.core.retention;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 
 /**
  * A division of the nodes' disks between logs, as a pure function of their use.
@@ -14,7 +15,8 @@ import java.util.stream.IntStream;
  * <p>
  * Every log first keeps what it needs of the budget that it has, so that the growth of one log never pushes another
  * toward eviction. What is left goes to logs below their {@code max-bytes}, then to sharing logs below their need, and
- * the surplus to all sharing logs by write rate.
+ * the surplus to all sharing logs by write rate. A smaller budget causes cuts, so no log shrinks for a creation or a
+ * {@code max-bytes} that cannot be granted in full.
  */
 public final class SpaceDivision {
   /**
@@ -33,6 +35,15 @@ public final class SpaceDivision {
   /** With this many logs on a node, a fifth of the surplus stays free, so that most creations shrink no other log. */
   private static final int MIN_LOG_COUNT_FOR_POOL = 8;
 
+  /** How much is known about a log, which limits the reasons for which it may shrink. */
+  public enum Certainty {
+    COMPLETE,
+    /** Its earlier peaks are unknown, so it gives up space only for what other logs need. */
+    PEAK_UNKNOWN,
+    /** It does not answer. It keeps what it occupies, and since that may be more, its neighbors take no surplus. */
+    UNAVAILABLE
+  }
+
   /**
    * One log, or one that is about to be created and so has the budget 0.
    *
@@ -41,16 +52,28 @@ public final class SpaceDivision {
    * @param peakPinnedBytes the highest recent value of {@code pinnedBytes}
    */
   public record Claim(String name, List<Integer> voters, long maxBytes, long budgetBytes, long occupiedBytes,
-      long pinnedBytes, long peakPinnedBytes, long appendBytesPerSecond) {
+      long pinnedBytes, long peakPinnedBytes, long appendBytesPerSecond, Certainty certainty) {
+    /** Describes a log whose figures are complete. */
+    public Claim(String name, List<Integer> voters, long maxBytes, long budgetBytes, long occupiedBytes,
+        long pinnedBytes, long peakPinnedBytes, long appendBytesPerSecond) {
+      this(name, voters, maxBytes, budgetBytes, occupiedBytes, pinnedBytes, peakPinnedBytes, appendBytesPerSecond,
+          Certainty.COMPLETE);
+    }
+
+    boolean isCreation() {
+      return budgetBytes == 0 && certainty != Certainty.UNAVAILABLE;
+    }
+
     boolean isShared() {
-      return maxBytes == 0;
+      return maxBytes == 0 && certainty != Certainty.UNAVAILABLE;
     }
   }
 
   /**
    * The outcome for one log.
    *
-   * @param targetBytes the budget that the log has once all steps are done
+   * @param targetBytes the budget that the log has once all steps are done; for a creation that does not fit, the
+   *        most that it could get
    * @param nextBytes the budget to set now; raising every log to it overcommits no node
    * @param canGrow whether a later division could give it noticeably more than {@code targetBytes}
    */
@@ -58,19 +81,23 @@ public final class SpaceDivision {
 
   private final List<Claim> claims;
   private final boolean expectsCreations;
+  /** The claims that cannot be granted in full, by index, each with the budget that there is room for. */
+  private final Map<Integer, Long> unmetClaims;
   /** For each claim, the indexes of its nodes in every array of values per node. */
   private final int[][] hosts;
   private final long[] capacities;
   private final long[] neededBytes;
   private final long[] targetBytes;
 
-  private SpaceDivision(List<Claim> claims, Map<Integer, Long> capacitiesByNodeId, boolean expectsCreations) {
+  private SpaceDivision(List<Claim> claims, Map<Integer, Long> capacitiesByNodeId, boolean expectsCreations,
+      Map<Integer, Long> unmetClaims) {
+    this.unmetClaims = unmetClaims;
     this.claims = claims;
     this.expectsCreations = expectsCreations;
     Map<Integer, Integer> indexesByNodeId = new HashMap<>();
     hosts = new int[claims.size()][];
     for (int index = 0; index < claims.size(); index++) {
-      List<Integer> nodeIds = claims.get(index).voters();
+      List<Integer> nodeIds = isRefusedCreation(index) ? List.of() : claims.get(index).voters();
       hosts[index] = new int[nodeIds.size()];
       Arrays.setAll(hosts[index],
           host -> indexesByNodeId.computeIfAbsent(nodeIds.get(host), _ -> indexesByNodeId.size()));
@@ -83,9 +110,14 @@ public final class SpaceDivision {
     targetBytes = new long[claims.size()];
   }
 
-  /** Returns the smallest budget for a log with the setting {@code maxBytes}, which is 0 if it shares space. */
-  public static long computeRequiredBytes(long maxBytes, long pinnedBytes) {
-    return maxBytes > 0 ? maxBytes : Math.max(Budget.MIN_BYTES, addHeadroom(pinnedBytes));
+  /** Returns the smallest budget for a new log with the setting {@code maxBytes}, which is 0 if it shares space. */
+  public static long computeRequiredBytes(long maxBytes) {
+    return Math.max(Budget.MIN_BYTES, maxBytes);
+  }
+
+  /** Returns the budget below which no division takes a log. It never exceeds the budget that the log has. */
+  public static long computeRequiredBytes(long maxBytes, long budgetBytes, long pinnedBytes) {
+    return Math.min(budgetBytes, maxBytes > 0 ? maxBytes : Math.max(Budget.MIN_BYTES, addHeadroom(pinnedBytes)));
   }
 
   /** Returns the part of a disk that budgets may take. The rest is for the metadata log, indexes and checkpoints. */
@@ -101,13 +133,23 @@ public final class SpaceDivision {
   /** With {@code expectsCreations}, half of the surplus stays free and a log grows only when it needs to. */
   public static List<Allocation> divideSpace(List<Claim> claims, Map<Integer, Long> capacitiesByNodeId,
       boolean expectsCreations) {
-    return new SpaceDivision(claims, capacitiesByNodeId, expectsCreations).computeAllocations();
+    Map<Integer, Long> unmetClaims = new HashMap<>();
+    while (true) {
+      int previousCount = unmetClaims.size();
+      List<Allocation> allocations =
+          new SpaceDivision(claims, capacitiesByNodeId, expectsCreations, unmetClaims).computeAllocations();
+      if (unmetClaims.size() == previousCount) {
+        return allocations;
+      }
+    }
   }
 
+  /** The result is void if the call adds to {@code unmetClaims}. */
   private List<Allocation> computeAllocations() {
     long[] sharedCounts = sumByNode(index -> claims.get(index).isShared() ? 1 : 0);
     computeNeeds(sharedCounts);
     Arrays.setAll(targetBytes, index -> Math.min(claims.get(index).budgetBytes(), neededBytes[index]));
+    relieveOvercommittedNodes();
     fillDeficitsInOrder(false);
     fillSharedDeficitsEvenly();
     fillDeficitsInOrder(true);
@@ -116,14 +158,28 @@ public final class SpaceDivision {
     Arrays.setAll(potentialBytes, index -> targetBytes[index] + findMinimum(index, node -> surplus[node]));
     distributeSurplus(surplus, sharedCounts);
     long[] nextBytes = computeNextSteps();
-    return IntStream.range(0, claims.size()).mapToObj(index -> new Allocation(targetBytes[index], nextBytes[index],
-        claims.get(index).isShared() && (potentialBytes[index] > targetBytes[index] + targetBytes[index] / 32
-            || nextBytes[index] < targetBytes[index] - targetBytes[index] / 32)))
-        .toList();
+    List<Allocation> allocations = new ArrayList<>();
+    for (int index = 0; index < claims.size(); index++) {
+      long target = targetBytes[index];
+      if (claims.get(index).isCreation() && target < Budget.MIN_BYTES) {
+        unmetClaims.putIfAbsent(index, target);
+      }
+      boolean canGrow = (claims.get(index).isShared() || target < claims.get(index).maxBytes())
+          && (potentialBytes[index] > target + target / 32 || nextBytes[index] < target - target / 32);
+      allocations.add(isRefusedCreation(index)
+          ? new Allocation(Objects.requireNonNull(unmetClaims.get(index)), 0, false)
+          : new Allocation(target, nextBytes[index], canGrow));
+    }
+    return allocations;
+  }
+
+  private boolean isRefusedCreation(int index) {
+    return claims.get(index).isCreation() && unmetClaims.containsKey(index);
   }
 
   private void computeNeeds(long[] sharedCounts) {
-    long[] sharedSpace = computeRoom(index -> claims.get(index).maxBytes());
+    Arrays.setAll(neededBytes, index -> computeFixedNeed(index, sharedCounts));
+    long[] sharedSpace = computeRoom(index -> neededBytes[index]);
     long[] rates = sumByNode(
         index -> claims.get(index).isShared() ? claims.get(index).appendBytesPerSecond() : 0);
     for (int index = 0; index < claims.size(); index++) {
@@ -135,17 +191,51 @@ public final class SpaceDivision {
             node -> scale(sharedSpace[node] / LOOKAHEAD_SPACE_DIVISOR, rate, rates[node])));
         neededBytes[index] = Math.max(Math.max(Budget.MIN_BYTES, addHeadroom(claim.pinnedBytes() + lookaheadBytes)),
             Math.clamp(addHeadroom(claim.peakPinnedBytes()), equalShare / IDLE_SHARE_DIVISOR, equalShare));
-      } else {
-        neededBytes[index] = claim.maxBytes();
       }
     }
   }
 
-  /** Gives each fixed or each sharing log what it lacks, as far as there is room; earlier claims come first. */
+  /** A {@code max-bytes} that does not fit reserves nothing: next to sharing logs, the log grows with its use. */
+  private long computeFixedNeed(int index, long[] sharedCounts) {
+    Claim claim = claims.get(index);
+    if (claim.isShared() || !unmetClaims.containsKey(index)
+        || Arrays.stream(hosts[index]).allMatch(node -> sharedCounts[node] == 0)) {
+      return claim.maxBytes();
+    }
+    long lookaheadBytes = Math.min(claim.appendBytesPerSecond() * LOOKAHEAD_SECONDS, claim.budgetBytes());
+    return Math.clamp(addHeadroom(claim.pinnedBytes() + lookaheadBytes), claim.budgetBytes(), claim.maxBytes());
+  }
+
+  /** A replica that moves to a node comes before the room that its logs keep for their peaks and next appends. */
+  private void relieveOvercommittedNodes() {
+    IntToLongFunction getSlack = index -> {
+      Claim claim = claims.get(index);
+      return targetBytes[index] - Math.min(targetBytes[index],
+          computeRequiredBytes(claim.maxBytes(), claim.budgetBytes(), claim.pinnedBytes()));
+    };
+    long[] totalSlack = sumByNode(getSlack);
+    long[] room = computeRoom(index -> targetBytes[index] - getSlack.applyAsLong(index));
+    for (int index = 0; index < claims.size(); index++) {
+      long slack = getSlack.applyAsLong(index);
+      targetBytes[index] -= slack - Math.min(slack,
+          findMinimum(index, node -> scale(room[node], slack, totalSlack[node])));
+    }
+  }
+
+  /**
+   * Gives each fixed or each sharing log what it lacks, as far as there is room; earlier claims come first. A fixed log
+   * for which there is too little is added to {@code unmetClaims}.
+   */
   private void fillDeficitsInOrder(boolean shared) {
     long[] room = computeRoom(index -> targetBytes[index]);
     for (int index = 0; index < claims.size(); index++) {
-      if (claims.get(index).isShared() == shared) {
+      if (claims.get(index).isShared() != shared) {
+        continue;
+      }
+      long availableBytes = targetBytes[index] + findMinimum(index, node -> room[node]);
+      if (!shared && availableBytes < neededBytes[index] && !unmetClaims.containsKey(index)) {
+        unmetClaims.put(index, availableBytes);
+      } else {
         targetBytes[index] += takeRoom(room, index, neededBytes[index] - targetBytes[index]);
       }
     }
@@ -188,15 +278,21 @@ public final class SpaceDivision {
   /** Grows a log only into space that is free now, and shrinks logs only on nodes that lack such space. */
   private long[] computeNextSteps() {
     long[] growthBytes = new long[claims.size()];
-    Arrays.setAll(growthBytes, this::computeWorthwhileGrowth);
+    long[] unavailableCounts = sumByNode(index -> claims.get(index).certainty() == Certainty.UNAVAILABLE ? 1 : 0);
+    Arrays.setAll(growthBytes, index -> isBelowNeed(index)
+        || Arrays.stream(hosts[index]).allMatch(node -> unavailableCounts[node] == 0)
+            ? computeWorthwhileGrowth(index)
+            : 0);
+    long[] urgentDemand =
+        sumByNode(index -> claims.get(index).occupiedBytes() + (isBelowNeed(index) ? growthBytes[index] : 0));
     long[] demand = sumByNode(index -> claims.get(index).occupiedBytes() + growthBytes[index]);
     long[] free = computeRoom(index -> claims.get(index).occupiedBytes());
     long[] nextBytes = new long[claims.size()];
     for (int index = 0; index < claims.size(); index++) {
       Claim claim = claims.get(index);
       long grantedBytes = takeRoom(free, index, growthBytes[index]);
-      boolean isContended = Arrays.stream(hosts[index])
-          .anyMatch(node -> demand[node] > capacities[node]);
+      long[] relevantDemand = claim.certainty() == Certainty.COMPLETE ? demand : urgentDemand;
+      boolean isContended = Arrays.stream(hosts[index]).anyMatch(node -> relevantDemand[node] > capacities[node]);
       nextBytes[index] = isContended && targetBytes[index] < claim.budgetBytes()
           ? targetBytes[index]
           : claim.budgetBytes() + grantedBytes;
@@ -208,10 +304,14 @@ public final class SpaceDivision {
   private long computeWorthwhileGrowth(int index) {
     Claim claim = claims.get(index);
     long growthBytes = targetBytes[index] - claim.budgetBytes();
-    boolean isWorthwhile = claim.budgetBytes() < neededBytes[index]
+    boolean isWorthwhile = isBelowNeed(index)
         ? growthBytes > 0
         : growthBytes > claim.budgetBytes() / 4 && !expectsCreations;
     return isWorthwhile && targetBytes[index] >= Budget.MIN_BYTES ? growthBytes : 0;
+  }
+
+  private boolean isBelowNeed(int index) {
+    return claims.get(index).budgetBytes() < neededBytes[index];
   }
 
   private long[] sumByNode(IntToLongFunction getAmount) {

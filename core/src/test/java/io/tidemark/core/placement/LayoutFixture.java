@@ -91,9 +91,9 @@ final class LayoutFixture {
     assertThat(layout.isRackSafe(after.voters()) || !layout.isRackSafe(before.voters())).as("rack safety").isTrue();
     for (int nodeId : after.incomingNodeIds()) {
       assertThat(layout.getNode(nodeId).getNode().isAvailable()).isTrue();
-      assertThat(layout.getNode(nodeId).hasRoomFor(before.requiredBytes())).isTrue();
+      assertThat(layout.getNode(nodeId).hasRoomForMove(before)).isTrue();
     }
     layout.putLog(new PlacedLog(move.logId(), move.voters(), move.readReplicas(), false, List.of(), before.fixedBytes(),
-        before.requiredBytes()));
+        before.requiredBytes(), before.budgetBytes()));
   }
 }

@@ -46,6 +46,14 @@ class SpaceDivisionTest {
   }
 
   @Test
+  void movingLogTakesTheSpaceOfAPastPeak() {
+    Claim idle = new Claim("", List.of(1), 0, 100 * GIB, 100 * GIB, GIB, 45 * GIB, 0);
+
+    assertThat(SpaceDivision.divideSpace(List.of(idle, createClaim(0, 100 * GIB, 55 * GIB)), CAPACITIES).stream()
+        .mapToLong(Allocation::nextBytes).sum()).isLessThanOrEqualTo(100 * GIB);
+  }
+
+  @Test
   void busyLogAmongManyQuietOnesGetsRoomForSecondsOfAppends() {
     List<Claim> claims = IntStream.rangeClosed(1, 60).mapToLong(rank -> (3L << 20) / rank)
         .mapToObj(rate -> new Claim("", List.of(1), 0, 4 << 20, 4 << 20, rate, rate, rate)).toList();

@@ -107,7 +107,7 @@ public final class Cluster {
     CompletableFuture<Optional<ReplicaStatus>> result = new CompletableFuture<>();
     Futures.mapAll(listDialedNodes(candidates), candidate -> client
         .callNode(candidate, new LogRequest.DescribeReplica(location.logId()), PROBE_TIMEOUT)
-        .thenApply(response -> response instanceof Response.ReplicaReport(ReplicaStatus status)
+        .thenApply(response -> response instanceof Response.ReplicaReport(ReplicaStatus status, _, _)
             && status.state() == ReplicaStatus.State.ACTIVE && status.leaderId() != 0
             && result.complete(Optional.of(status))))
         .whenComplete((_, _) -> result.complete(Optional.empty()));

@@ -93,8 +93,19 @@ public sealed interface Response extends Message
   @WireTag(108)
   record Records(long visibleOffset, boolean fromLeader) implements Response {}
 
+  /**
+   * A replica's status. The other components are 0 from a replica that is not running, and from release 0.1.0.
+   *
+   * @param nextIndex the index after the last entry that the replica has applied
+   * @param budgetBytes the log's budget as of that entry
+   */
   @WireTag(109)
-  record ReplicaReport(ReplicaStatus status) implements Response {}
+  record ReplicaReport(ReplicaStatus status, long nextIndex, long budgetBytes) implements Response {
+    /** Reports only the status. */
+    public ReplicaReport(ReplicaStatus status) {
+      this(status, 0, 0);
+    }
+  }
 
   @WireTag(110)
   record Offsets(long floorOffset, long endOffset) implements Response {}

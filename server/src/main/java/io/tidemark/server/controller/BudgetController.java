@@ -1,16 +1,17 @@
 package io.tidemark.server.controller;
 
-import io.tidemark.core.placement.NodeLoad;
 import io.tidemark.core.retention.SpaceDivision;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.transport.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Divides the nodes' disks between logs. Leaders report changes of their use; a round then computes a
  * {@link SpaceDivision} and sends the changed budgets. Without changes there is no round, and the only logs that are
  * asked for their use are those about to lose space. A log grows only into space that the others on its nodes have
- * confirmed as released to this controller.
+ * confirmed as released to this controller. None shrinks until every log is accounted for.
  */
 final class BudgetController {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -33,8 +34,14 @@ final class BudgetController {
   private static final int URGENCY_FACTOR = 5;
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_CALL_COUNT = 250;
+  /** A log that has not reported to a new controller within this time is asked for its use. */
+  private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final Duration ESTIMATE_TIMEOUT = Duration.ofMillis(500);
+  /** A log that has answered this recently is expected to accept a smaller budget. */
+  private static final long MAX_ANSWER_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ControllerContext context;
+  private final NodeRegistry nodes;
   private final TrackedLogs logs;
   private final SpaceReservations reservations;
   private long fencingToken;
@@ -45,13 +52,19 @@ final class BudgetController {
   private boolean dividedInBurst;
   private int callCount;
   private boolean hasSkippedCalls;
+  private boolean reportsOverdue;
 
-  BudgetController(ControllerContext context, TrackedLogs logs, long epoch) {
+  BudgetController(ControllerContext context, NodeRegistry nodes, TrackedLogs logs, long epoch) {
     this.context = context;
+    this.nodes = nodes;
     this.logs = logs;
     reservations = new SpaceReservations(logs);
     fencingToken = epoch << Integer.SIZE;
     lastRoundNanos = context.eventLoop.getNanoTime();
+    context.scheduleTask(REPORT_TIMEOUT_NANOS, () -> {
+      reportsOverdue = true;
+      requestDivision();
+    });
   }
 
   /** Completes with a new log's budget, which is held until the log is in the catalog or {@link #releaseSpace}. */
@@ -97,8 +110,16 @@ final class BudgetController {
     hasSkippedCalls = false;
     List<TrackedLog> tracked = List.copyOf(logs.getAll());
     List<SpaceReservations.Request> requests = reservations.listWaitingRequests();
-    List<SpaceDivision.Allocation> allocations = computeAllocations(tracked, requests);
-    Set<Integer> unfencedNodeIds = tracked.stream().filter(log -> !log.isFenced())
+    logs.acceptEstimates();
+    SpaceClaims claims = new SpaceClaims(context.layout, logs);
+    nodes.setUndersizedNodes(claims.getUndersizedNodeIds());
+    List<SpaceDivision.Allocation> allocations = claims.divideSpace(tracked, requests, dividedInBurst, lastRoundNanos);
+    Set<Integer> unconfirmedNodeIds = findUnconfirmedNodes(tracked, allocations, requests);
+    boolean isComplete = tracked.stream().allMatch(TrackedLog::isAccountedFor);
+    Predicate<List<Integer>> mayShrink = nodeIds -> isComplete && Collections.disjoint(unconfirmedNodeIds, nodeIds);
+    // A log without a majority can neither be fenced nor grow.
+    Set<Integer> unfencedNodeIds = tracked.stream()
+        .filter(log -> !log.isFenced() && !(log.isSilent() && log.isAccountedFor()))
         .flatMap(log -> log.getEntry().listHosts().stream()).collect(Collectors.toSet());
     // Fencing wakes every log on a node, so after a failover it is done only where a budget has to grow.
     Set<Integer> nodeIdsToFence = new TreeSet<>();
@@ -110,7 +131,7 @@ final class BudgetController {
       return isFenced;
     };
     for (int index = 0; index < tracked.size(); index++) {
-      adjustBudget(tracked.get(index), allocations.get(index), mayGrow);
+      adjustBudget(tracked.get(index), allocations.get(index), mayGrow, mayShrink);
     }
     answerRequests(requests, allocations.subList(allocations.size() - requests.size(), allocations.size()), mayGrow);
     nodeIdsToFence.stream().flatMap(nodeId -> logs.getLogsOn(nodeId).stream()).filter(log -> !log.isFenced()).toList()
@@ -121,22 +142,33 @@ final class BudgetController {
     }
   }
 
-  /** The allocations of {@code tracked} come first and those of {@code requests} last. */
-  private List<SpaceDivision.Allocation> computeAllocations(List<TrackedLog> tracked,
+  /**
+   * Returns the nodes of creations and raised settings on which a log that has to shrink has not answered lately.
+   * Should it turn out to be unavailable, the others would have been cut in vain.
+   */
+  private Set<Integer> findUnconfirmedNodes(List<TrackedLog> tracked, List<SpaceDivision.Allocation> allocations,
       List<SpaceReservations.Request> requests) {
-    List<SpaceDivision.Claim> claims = new ArrayList<>();
-    tracked.forEach(log -> claims.add(log.toClaim()));
-    // A grant cannot be changed until the log exists, so it counts as a fixed budget.
-    logs.getGrants().forEach(grant -> claims.add(new SpaceDivision.Claim(grant.name(), grant.voters(),
-        grant.budgetBytes(), grant.budgetBytes(), grant.budgetBytes(), 0, 0, 0)));
-    requests.forEach(request -> claims.add(request.toClaim()));
-    Map<Integer, Long> capacities = context.layout.getNodes().stream()
-        .collect(Collectors.toMap(NodeLoad::getNodeId, node -> node.getNode().capacityBytes()));
-    return SpaceDivision.divideSpace(claims, capacities, dividedInBurst);
+    Set<Integer> claimedNodeIds = new HashSet<>();
+    requests.forEach(request -> claimedNodeIds.addAll(request.voters()));
+    tracked.stream().filter(log -> log.getUsage().budgetBytes() < log.getUsage().maxBytes())
+        .forEach(log -> claimedNodeIds.addAll(log.getEntry().listHosts()));
+    Set<Integer> nodeIds = new HashSet<>();
+    for (int index = 0; index < tracked.size(); index++) {
+      TrackedLog log = tracked.get(index);
+      if (allocations.get(index).nextBytes() < log.getBudgetBytes()
+          && !log.hasUsageSince(previousRoundNanos - MAX_ANSWER_AGE_NANOS)) {
+        log.getEntry().listHosts().stream().filter(claimedNodeIds::contains).forEach(nodeIds::add);
+      }
+    }
+    return nodeIds;
   }
 
-  private void adjustBudget(TrackedLog log, SpaceDivision.Allocation allocation, Predicate<List<Integer>> mayGrow) {
-    if (!log.isKnown()) {
+  private void adjustBudget(TrackedLog log, SpaceDivision.Allocation allocation, Predicate<List<Integer>> mayGrow,
+      Predicate<List<Integer>> mayShrink) {
+    if (log.isUnavailable()) {
+      if (log.isSilent() || reportsOverdue) {
+        callLog(log, null, true);
+      }
       return;
     }
     long budgetBytes = log.getUsage().budgetBytes();
@@ -146,6 +178,8 @@ final class BudgetController {
     if (nextBytes < budgetBytes && !log.hasUsageSince(previousRoundNanos)) {
       // Reports are coarse, and a budget below the log's real need would evict its consumers.
       callLog(log, null, true);
+    } else if (nextBytes < budgetBytes && !mayShrink.test(log.getEntry().listHosts())) {
+      hasSkippedCalls = true;
     } else if (nextBytes != budgetBytes || allocation.canGrow() != log.getUsage().canGrow()
         || log.hasUnconfirmedCommand()) {
       callLog(log, new Command.SetBudget(nextBytes, fencingToken + 1, allocation.canGrow()), true);
@@ -167,13 +201,21 @@ final class BudgetController {
       }
       if (allocation.nextBytes() >= Math.max(request.getRequiredBytes(), allocation.targetBytes() / 2)) {
         answers.add(() -> reservations.grantRequest(request, allocation.nextBytes()));
-      } else if (allocation.targetBytes() < request.getRequiredBytes() && !hasSharingGrants && refreshUsage(request)) {
+      } else if (allocation.targetBytes() + sumUnavailableBytes(request) < request.getRequiredBytes()
+          && !hasSharingGrants && refreshUsage(request)) {
         refusals.add(() -> reservations.refuseRequest(request, allocation.targetBytes()));
       }
     }
     // The earlier half may fit once the later half no longer competes with it.
     answers.addAll(refusals.subList(refusals.size() / 2, refusals.size()));
     answers.forEach(Runnable::run);
+  }
+
+  /** Returns the most that the logs on the request's nodes that do not answer could release. */
+  private long sumUnavailableBytes(SpaceReservations.Request request) {
+    return request.voters().stream().flatMap(nodeId -> logs.getLogsOn(nodeId).stream()).distinct()
+        .filter(TrackedLog::isUnavailable).mapToLong(log -> Math.max(0, log.getOccupiedBytes() - log.getFixedBytes()))
+        .sum();
   }
 
   /** Returns whether the logs on the request's nodes have told their use since it was made; if not, asks them. */
@@ -196,8 +238,10 @@ final class BudgetController {
    * @param needsRound whether a round follows even if the answer is nothing new
    */
   private void callLog(TrackedLog log, Command.@Nullable SetBudget command, boolean needsRound) {
-    if (!log.canBeCalled(lastRoundNanos) || callCount >= MAX_CALL_COUNT) {
-      hasSkippedCalls |= callCount >= MAX_CALL_COUNT;
+    // Calls to silent logs last until their timeout, and must leave room for the others.
+    boolean isAtLimit = callCount >= (log.isSilent() ? MAX_CALL_COUNT / 2 : MAX_CALL_COUNT);
+    if (!log.canBeCalled(lastRoundNanos) || isAtLimit) {
+      hasSkippedCalls |= isAtLimit;
       return;
     }
     callCount++;
@@ -223,7 +267,26 @@ final class BudgetController {
             }
           } else {
             context.scheduleTask(RETRY_DELAY_NANOS, this::requestDivision);
+            if (!log.isAccountedFor()) {
+              requestEstimate(log, location);
+            }
           }
         });
+  }
+
+  /** Asks the replicas of a log that has no leader what it occupies. */
+  private void requestEstimate(TrackedLog log, Response.LogLocation location) {
+    CompletableFuture<Long> highest = CompletableFuture.completedFuture(0L);
+    for (NodeInfo node : location.replicas()) {
+      highest = highest.thenCombine(
+          context.client.callNode(node, new LogRequest.DescribeReplica(location.logId()), ESTIMATE_TIMEOUT),
+          (bytes, response) -> response instanceof Response.ReplicaReport report
+              ? Math.max(bytes, Math.max(report.budgetBytes(), report.status().usedBytes()))
+              : bytes);
+    }
+    highest.thenAccept(bytes -> context.runGuarded(() -> {
+      log.reportEstimate(bytes);
+      requestDivision();
+    }));
   }
 }

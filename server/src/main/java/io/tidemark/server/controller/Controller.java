@@ -40,7 +40,7 @@ final class Controller {
     this.epoch = epoch;
     this.nodes = nodes;
     this.logs = logs;
-    budgets = new BudgetController(context, logs, epoch);
+    budgets = new BudgetController(context, nodes, logs, epoch);
     creator = new LogCreator(context, nodes, budgets);
     moves = new MoveScheduler(context, logs);
     leaders = new LeaderBalancer(context, logs);
@@ -52,7 +52,7 @@ final class Controller {
       leaders.markOutdated();
       budgets.requestDivision();
     });
-    context.catalog.getLogs().forEach(log -> moves.onLogChanged(log.getLogId(), true));
+    context.catalog.getLogs().forEach(log -> moves.onLogChanged(log.getLogId()));
     if (context.catalog.findById(LogDescriptor.METADATA_LOG_ID).isEmpty()) {
       nodes.addFounders();
       founded = context.appendRecord(new CatalogRecord.ClusterFounded(
@@ -155,7 +155,7 @@ final class Controller {
     } else {
       logs.putLog(entry.get());
     }
-    moves.onLogChanged(logId, false);
+    moves.onLogChanged(logId);
   }
 
   private Response recordReports(ControllerRequest.ReportLogs request) {

@@ -4,6 +4,7 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.core.placement.CopysetPlacement;
 import io.tidemark.core.placement.PlacedLog;
 import io.tidemark.core.retention.Budget;
+import io.tidemark.core.retention.SnapshotCatalog;
 import io.tidemark.core.retention.SpaceDivision;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
@@ -58,6 +59,7 @@ public final class LogCreator {
     if (settings.maxBytes() > Budget.MAX_BYTES) {
       throw new IllegalArgumentException("max-bytes=" + settings.maxBytes() + " exceeds " + Budget.MAX_BYTES);
     }
+    settings.snapshotKinds().forEach(SnapshotCatalog::requireValidKind);
     return settings;
   }
 
@@ -120,7 +122,11 @@ public final class LogCreator {
       throw ControllerContext.createClosedException();
     }
     context.layout.removeLog(provisionalId);
-    long requiredBytes = SpaceDivision.computeRequiredBytes(settings.maxBytes(), 0);
+    if (context.layout.getMemberCount() < context.layout.computeMinMemberCount()) {
+      throw new IllegalArgumentException("only " + context.layout.getMemberCount() + " nodes are not being "
+          + "decommissioned, too few for the voters of log '" + request.name() + "'; add a node, or undrain one");
+    }
+    long requiredBytes = SpaceDivision.computeRequiredBytes(settings.maxBytes());
     List<Integer> voters = CopysetPlacement.chooseVoters(context.layout, requiredBytes, request.token());
     context.layout.putLog(new PlacedLog(provisionalId, voters, settings.maxBytes(), requiredBytes));
     long expectedCount = voters.stream().filter(nodeId -> context.layout.getNode(nodeId).getNode().up()).count();

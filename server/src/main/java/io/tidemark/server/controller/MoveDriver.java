@@ -1,8 +1,11 @@
 package io.tidemark.server.controller;
 
+import io.tidemark.client.internal.LogStatusQuery;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.placement.NodeLoad;
 import io.tidemark.core.placement.PlacedNode;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
@@ -13,6 +16,7 @@ import io.tidemark.protocol.model.MoveReason;
 import io.tidemark.server.metadata.CatalogRecord;
 import io.tidemark.server.metadata.LogEntry;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +36,9 @@ final class MoveDriver {
   /** A learner that restarts within this time continues its copy. */
   private static final Duration LEARNER_TIMEOUT = Duration.ofSeconds(30);
 
+  /** A node that could not store a copy is the last choice for this long. */
+  private static final Duration AVOIDANCE_TIME = Duration.ofHours(1);
+
   /** What a driver asks of its scheduler. */
   interface Listener {
     void onBytesCopied(long byteCount);
@@ -47,6 +54,7 @@ final class MoveDriver {
   private final LogEntry.Move move;
   private final long startNanos;
   private final ProgressMeter copyMeter;
+  private final LearnerWatchdog watchdog;
   private final Map<Integer, Long> downNanosByLearnerId = new HashMap<>();
   private boolean hasRoom;
   private boolean stopped;
@@ -55,14 +63,13 @@ final class MoveDriver {
   private long remainingBytes;
   private String waitingFor = "";
 
-  /** {@code isInherited} tells that an earlier controller started the move, so that the copy may be under way. */
-  MoveDriver(ControllerContext context, TrackedLogs logs, Listener listener, LogEntry entry, boolean isInherited) {
+  MoveDriver(ControllerContext context, TrackedLogs logs, Listener listener, LogEntry entry) {
     this.context = context;
     this.logs = logs;
     this.listener = listener;
     this.entry = entry;
     move = entry.move().orElseThrow();
-    hasRoom = isInherited;
+    watchdog = new LearnerWatchdog(context, ROOM_TIMEOUT);
     startNanos = context.eventLoop.getNanoTime();
     copyMeter = new ProgressMeter(startNanos);
     totalBytes = logs.getUsedBytes(entry.getLogId())
@@ -98,21 +105,38 @@ final class MoveDriver {
   private boolean checkRoom() {
     List<Integer> members = entry.descriptor().membership().listMembers();
     List<Integer> fullNodeIds = Stream.concat(move.voters().stream(), move.readReplicas().stream())
-        .filter(nodeId -> !members.contains(nodeId)).filter(nodeId -> {
-          TrackedLogs.NodeSpace space = logs.computeSpace(nodeId, 0);
-          return space.occupiedBytes() > space.capacityBytes();
-        }).toList();
+        .filter(nodeId -> !members.contains(nodeId)).filter(nodeId -> !hasRoomOn(nodeId)).toList();
     hasRoom = fullNodeIds.isEmpty() || entry.getLogId() == LogDescriptor.METADATA_LOG_ID
         || move.reason() == MoveReason.CANCELLATION;
     if (!hasRoom) {
       waitingFor = "the logs on nodes " + fullNodeIds + " to release space";
       if (context.eventLoop.getNanoTime() - startNanos > ROOM_TIMEOUT.toNanos()) {
-        listener.cancelMove(entry, entry.descriptor().voters(), "nodes " + fullNodeIds + " have no room");
+        cancelAndAvoid(fullNodeIds, entry.descriptor().voters(), "have no room");
       } else {
         scheduleStep();
       }
     }
     return hasRoom;
+  }
+
+  /** A node that is too small for the log's budget does not shrink it, and only has to hold what the log requires. */
+  private boolean hasRoomOn(int nodeId) {
+    NodeLoad load = context.layout.getNode(nodeId);
+    TrackedLogs.NodeSpace space = logs.computeSpace(nodeId, 0);
+    boolean isTooSmall =
+        logs.findLog(entry.getLogId()).filter(log -> load.getNode().isTooSmallFor(log.getBudgetBytes())).isPresent();
+    return logs.getLogsOn(nodeId).stream().allMatch(TrackedLog::isAccountedFor) && (isTooSmall
+        ? !load.isOvercommitted()
+        : space.occupiedBytes() <= space.capacityBytes() + load.getNode().getMoveToleranceBytes());
+  }
+
+  private void cancelAndAvoid(List<Integer> nodeIds, List<Integer> voters, String problem) {
+    for (int nodeId : nodeIds) {
+      NodeLoad load = context.layout.getNode(nodeId);
+      load.setAvoided(true);
+      context.scheduleTask(AVOIDANCE_TIME.toNanos(), () -> load.setAvoided(false));
+    }
+    listener.cancelMove(entry, voters, "nodes " + nodeIds + " " + problem);
   }
 
   private void requestMembership() {
@@ -132,11 +156,22 @@ final class MoveDriver {
 
   private void handleFailure(Failure failure) {
     waitingFor = failure.message();
-    if (failure.code() == ErrorCode.INVALID_ARGUMENT && !move.voters().equals(entry.descriptor().voters())) {
-      listener.cancelMove(entry, entry.descriptor().voters(), failure.message());
-    } else {
+    if (failure.code() != ErrorCode.INVALID_ARGUMENT) {
       scheduleStep();
+      return;
     }
+    // The log may have completed an earlier target, and then refuses to return to voters that are not rack-safe.
+    LogStatusQuery.describeReplicas(context.client, logs.locateLog(entry))
+        .thenAccept(replicas -> context.runGuarded(() -> {
+          List<Integer> voters = replicas.stream().flatMap(replica -> replica.status().stream())
+              .map(status -> status.membership().membership()).max(Comparator.comparingLong(Membership::index))
+              .map(Membership::voters).orElse(move.voters());
+          if (stopped || voters.equals(move.voters())) {
+            scheduleStep();
+          } else {
+            listener.cancelMove(entry, voters, failure.message());
+          }
+        }));
   }
 
   private void handleStatus(MembershipStatus status) {
@@ -147,12 +182,17 @@ final class MoveDriver {
       return;
     }
     recordProgress(membership.isChanging() ? status.remainingBytes() : 0);
-    List<Integer> lostLearners = membership.listMembers(Membership.Role.LEARNER).stream().filter(this::isLost).toList();
+    List<Integer> learners = membership.listMembers(Membership.Role.LEARNER);
+    List<Integer> lostLearners = learners.stream().filter(this::isLost).toList();
+    List<Integer> stalledLearners = watchdog.findStalledLearners(logs.locateLog(entry), learners);
     if (!membership.isChanging()) {
       LOGGER.info("log {} is now on nodes {}", entry.getName(), membership.listMembers());
       context.appendRecord(new CatalogRecord.MoveFinished(entry.getLogId(), membership));
     } else if (!lostLearners.isEmpty()) {
       listener.cancelMove(entry, membership.voters(), "nodes " + lostLearners + " are down or leaving");
+    } else if (!stalledLearners.isEmpty()) {
+      cancelAndAvoid(stalledLearners, membership.voters(),
+          "have stored nothing for " + Units.formatDuration(ROOM_TIMEOUT));
     } else {
       scheduleStep();
     }

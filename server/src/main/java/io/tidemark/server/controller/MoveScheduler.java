@@ -81,7 +81,7 @@ final class MoveScheduler implements MoveDriver.Listener {
   }
 
   /** Starts, replaces or stops the log's driver, as its catalog entry says. */
-  void onLogChanged(long logId, boolean isInherited) {
+  void onLogChanged(long logId) {
     Optional<LogEntry> moving = context.catalog.findById(logId).filter(log -> log.move().isPresent());
     MoveDriver driver = drivers.get(logId);
     balanceOutdated = true;
@@ -95,7 +95,7 @@ final class MoveScheduler implements MoveDriver.Listener {
       moveMeter.addProgress(moving.isEmpty() ? 1 : 0, context.eventLoop.getNanoTime());
       schedulePass();
     }
-    moving.ifPresent(log -> drivers.computeIfAbsent(logId, _ -> new MoveDriver(context, logs, this, log, isInherited)));
+    moving.ifPresent(log -> drivers.computeIfAbsent(logId, _ -> new MoveDriver(context, logs, this, log)));
   }
 
   void onTick() {
@@ -122,7 +122,7 @@ final class MoveScheduler implements MoveDriver.Listener {
           context.unrecordedMoves.removeMove(move);
           // The acknowledgement may arrive after the catalog has recorded the end of the move.
           context.catalog.findById(move.logId()).ifPresent(logs::putLog);
-          onLogChanged(move.logId(), false);
+          onLogChanged(move.logId());
         }));
   }
 
@@ -150,12 +150,12 @@ final class MoveScheduler implements MoveDriver.Listener {
     List<MoveInfo> moves = drivers.values().stream().map(MoveDriver::describeMove).toList();
     List<Long> pendingLogIds = Stream.concat(layout.getNodes().stream().filter(node -> node.getNode().isVacating())
         .flatMap(node -> node.getLogIds().stream()), improvableLogIds.stream().filter(id -> !drivers.containsKey(id)))
-        .toList();
+        .distinct().toList();
     boolean isRebalancing = config.rebalanceDelay().isPresent() && balanceOutdated
         || moves.stream().anyMatch(move -> move.reason() == MoveReason.REBALANCE);
     long rebalanceCount = isRebalancing ? new RebalancePlanner(layout).estimateRemainingMoves() : 0;
     double meanBytes = logs.getAll().stream().mapToLong(log -> log.getUsage().usedBytes()).average().orElse(0);
-    long pendingCount = pendingLogIds.size() + rebalanceCount;
+    long pendingCount = Math.min(pendingLogIds.size() + rebalanceCount, layout.getLogs().size());
     long remainingBytes = moves.stream().mapToLong(MoveInfo::remainingBytes).sum()
         + pendingLogIds.stream().mapToLong(logs::getUsedBytes).sum() + (long) (rebalanceCount * meanBytes);
     long now = context.eventLoop.getNanoTime();
@@ -163,7 +163,8 @@ final class MoveScheduler implements MoveDriver.Listener {
     Optional<Long> remainingMillis = Stream.concat(
         remainingBytes == 0 ? Stream.empty() : byteMeter.estimateMillis(remainingBytes, now).stream(),
         moveMeter.estimateMillis(moves.size() + pendingCount, now).stream()).max(Comparator.naturalOrder());
-    String blockedBy = moves.isEmpty() && hasUnplannedRepairs && !repairsOutdated && !pendingLogIds.isEmpty()
+    boolean isPlanning = repairsOutdated || !repairQueue.isEmpty() || !suspendedLogIds.isEmpty();
+    String blockedBy = layout.getMoveCount() == 0 && hasUnplannedRepairs && !isPlanning && !pendingLogIds.isEmpty()
         ? "no node can take the remaining replicas without weakening a log, or their logs have no majority; add a node "
             + "in a suitable rack, or start the nodes that are down"
         : "";

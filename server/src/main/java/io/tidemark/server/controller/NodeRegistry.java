@@ -49,11 +49,12 @@ final class NodeRegistry {
   /** The nodes that were reported as silent and wait for their probe. */
   private final Map<Integer, CompletableFuture<Void>> queuedProbes = new TreeMap<>();
   private final CallPacer probePacer;
-  /** The nodes that are down or leaving, which are the only ones that a tick looks at. */
+  /** The nodes that are down, undersized or leaving, which are the only ones that a tick looks at. */
   private final Set<Integer> irregularNodeIds = new TreeSet<>();
   /** Never later than this node's clock, so that a controller whose clock was ahead does not postpone a repair. */
   private final Map<Integer, Long> downSinceMillisByNodeId = new HashMap<>();
   private final Map<Integer, Long> failureMillisByNodeId = new HashMap<>();
+  private final Map<Integer, Long> undersizedSinceNanosByNodeId = new HashMap<>();
   private long smallestCapacityBytes = Long.MAX_VALUE;
   private int requiredFormatVersion;
   private Runnable onChanged = () -> {};
@@ -170,6 +171,19 @@ final class NodeRegistry {
     return context.appendRecord(new CatalogRecord.NodeChanged(entry, actor));
   }
 
+  /** Sets the nodes that cannot hold their budgets. Like a node that is down, each fails after the repair delay. */
+  void setUndersizedNodes(Set<Integer> nodeIds) {
+    undersizedSinceNanosByNodeId.keySet().retainAll(nodeIds);
+    for (int nodeId : nodeIds) {
+      if (undersizedSinceNanosByNodeId.putIfAbsent(nodeId, context.eventLoop.getNanoTime()) == null) {
+        irregularNodeIds.add(nodeId);
+        LOGGER
+            .warn("the disk of node {} is too small for the budgets of its logs; enlarge it or lower their max-bytes, "
+                + "or its replicas are rebuilt elsewhere after repair-delay", nodeId);
+      }
+    }
+  }
+
   /** Lets nodes fail whose delay has passed, and removes those that have finished leaving. */
   void onTick() {
     long nowMillis = context.eventLoop.getTimeMillis();
@@ -188,7 +202,7 @@ final class NodeRegistry {
         LOGGER.info("node {} holds no more replicas and is removed from the cluster", nodeId);
         writeEntry(entry.withState(NodeState.REMOVED), "");
       } else if (computeRole(entry) != load.getNode().role()) {
-        if (computeRole(entry) == PlacedNode.Role.FAILED) {
+        if (computeRole(entry) == PlacedNode.Role.FAILED && !entry.isUp()) {
           LOGGER.warn("node {} has been down since {}, so its {} replicas are rebuilt on other nodes where possible",
               nodeId, Instant.ofEpochMilli(entry.downSinceMillis()), load.getLogIds().size());
         }
@@ -245,7 +259,8 @@ final class NodeRegistry {
       probes.remove(nodeId);
       return;
     }
-    if (!entry.isUp() || entry.state() == NodeState.DECOMMISSIONING) {
+    if (!entry.isUp() || entry.state() == NodeState.DECOMMISSIONING
+        || undersizedSinceNanosByNodeId.containsKey(nodeId)) {
       irregularNodeIds.add(nodeId);
     }
     placeNode(entry);
@@ -268,7 +283,9 @@ final class NodeRegistry {
       return PlacedNode.Role.LEAVING;
     }
     long failureMillis = getFailureMillis(entry.getNodeId());
-    if (failureMillis != 0 && context.eventLoop.getTimeMillis() >= failureMillis) {
+    Long undersizedNanos = undersizedSinceNanosByNodeId.get(entry.getNodeId());
+    if (failureMillis != 0 && context.eventLoop.getTimeMillis() >= failureMillis || undersizedNanos != null
+        && context.eventLoop.getNanoTime() - undersizedNanos >= context.config.controller().repairDelay().toNanos()) {
       return PlacedNode.Role.FAILED;
     }
     return entry.state() == NodeState.DRAINED ? PlacedNode.Role.DRAINED : PlacedNode.Role.SERVING;

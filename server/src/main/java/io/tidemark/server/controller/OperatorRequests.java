@@ -105,7 +105,7 @@ final class OperatorRequests {
       if (!entry.listHosts().contains(nodeId) && (!node.getNode().up() || node.getNode().isVacating())) {
         throw new IllegalArgumentException("node " + nodeId + " is down or leaving; see 'tidemark node list'");
       }
-      if (!entry.listHosts().contains(nodeId) && !node.hasRoomFor(log.requiredBytes())) {
+      if (!entry.listHosts().contains(nodeId) && !node.hasRoomForMove(log)) {
         throw TidemarkException.of(ErrorCode.DISK_FULL, "node " + nodeId + " has no room for the "
             + Units.formatSize(log.requiredBytes()) + " that log '" + entry.getName() + "' needs; choose another node");
       }
@@ -122,19 +122,36 @@ final class OperatorRequests {
     }
   }
 
+  /** The node may also be the spare on which another decommissioning counts. */
   private void checkReplaceable(NodeLoad load) {
-    RepairPlanner planner = new RepairPlanner(layout);
     PlacedNode node = load.getNode();
-    PlacedNode leaving = new PlacedNode(node.nodeId(), node.rack(), node.capacityBytes(), node.up(),
-        PlacedNode.Role.LEAVING);
-    List<PlacedLog> stuck = layout.streamLogs(load).filter(log -> planner.planReplacement(log, leaving).isEmpty())
-        .toList();
+    Set<PlacedLog> stuckBefore = Set.copyOf(listStuckLogs());
+    layout.putNode(
+        new PlacedNode(node.nodeId(), node.rack(), node.capacityBytes(), node.up(), PlacedNode.Role.LEAVING));
+    List<PlacedLog> stuck = listStuckLogs().stream()
+        .filter(log -> !stuckBefore.contains(log) || log.voters().contains(node.nodeId())).toList();
+    int remainingCount = layout.getMemberCount();
+    layout.putNode(node);
+    if (stuck.isEmpty() && remainingCount < layout.computeMinMemberCount()) {
+      throw new IllegalArgumentException("without node " + node.nodeId() + " and those that are being decommissioned, "
+          + remainingCount + " nodes are left for " + layout.computeMinMemberCount()
+          + " voters; first add a node, or undrain one");
+    }
     if (!stuck.isEmpty()) {
       String name = context.catalog.findById(stuck.getLast().logId()).map(LogEntry::getName).orElse("a new log");
       throw new IllegalArgumentException("no other node can take " + stuck.size() + " of the replicas on node "
-          + node.nodeId() + ", such as that of '" + name + "', without weakening their logs; first add a node to rack "
+          + node.nodeId() + (stuck.stream().allMatch(log -> log.voters().contains(node.nodeId()))
+              ? ""
+              : " or on nodes that are being decommissioned")
+          + ", such as that of '" + name + "', without weakening their logs; first add a node to rack "
           + node.rack() + ", or undrain or start one");
     }
+  }
+
+  private List<PlacedLog> listStuckLogs() {
+    RepairPlanner planner = new RepairPlanner(layout);
+    return layout.getNodes().stream().filter(node -> node.getNode().role() == PlacedNode.Role.LEAVING)
+        .flatMap(layout::streamLogs).distinct().filter(log -> !planner.canLeaveAllNodes(log)).toList();
   }
 
   private LogEntry getLog(long logId) {

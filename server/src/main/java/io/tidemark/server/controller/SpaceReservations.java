@@ -31,11 +31,7 @@ final class SpaceReservations {
   /** A creation that waits until other logs have released space. */
   record Request(String name, List<Integer> voters, long maxBytes, long startNanos, CompletableFuture<Long> budget) {
     long getRequiredBytes() {
-      return Math.max(Budget.MIN_BYTES, maxBytes);
-    }
-
-    SpaceDivision.Claim toClaim() {
-      return new SpaceDivision.Claim(name, voters, maxBytes, 0, 0, 0, 0, 0);
+      return SpaceDivision.computeRequiredBytes(maxBytes);
     }
   }
 

@@ -5,6 +5,7 @@ import io.tidemark.core.retention.SpaceDivision;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.metadata.LogEntry;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** What the controller knows about one log besides its catalog entry: its leader, its use and its budget. */
@@ -17,6 +18,12 @@ final class TrackedLog {
   private boolean known;
   /** Whether no command of an earlier controller can still change the budget. */
   private boolean fenced;
+  /** While the log is not {@code known}: what its replicas report to occupy, or -1 until they have been asked. */
+  private long reportedEstimateBytes = -1;
+  /** The part of that estimate for which its nodes had room, or -1. */
+  private long estimateBytes = -1;
+  /** Until this time, an earlier controller may have seen a higher peak. */
+  private final long peakUnknownUntilNanos;
   private long usageNanos;
   private long sentToken;
   /** The highest budget in a command that may yet be applied, or 0. */
@@ -39,6 +46,7 @@ final class TrackedLog {
     fenced = isNew;
     usageNanos = nanoTime;
     peakNanos = nanoTime;
+    peakUnknownUntilNanos = nanoTime + (isNew ? 0 : PEAK_LIFETIME_NANOS);
   }
 
   LogEntry getEntry() {
@@ -60,6 +68,28 @@ final class TrackedLog {
 
   boolean isKnown() {
     return known;
+  }
+
+  /** Returns whether the log has reported, or an estimate stands in for its report. */
+  boolean isAccountedFor() {
+    return known || estimateBytes >= 0;
+  }
+
+  /** Returns whether the log cannot be changed now, so that it keeps what it occupies. */
+  boolean isUnavailable() {
+    return silent || !known;
+  }
+
+  long getReportedEstimateBytes() {
+    return reportedEstimateBytes;
+  }
+
+  void reportEstimate(long bytes) {
+    reportedEstimateBytes = bytes;
+  }
+
+  void acceptEstimate(long freeBytes) {
+    estimateBytes = Math.min(reportedEstimateBytes, freeBytes);
   }
 
   boolean isFenced() {
@@ -131,17 +161,32 @@ final class TrackedLog {
 
   /** Returns what the log may take until a command changes it, as far as that is known. */
   long getOccupiedBytes() {
-    return known ? Math.max(unconfirmedBytes, Math.max(usage.budgetBytes(), usage.usedBytes())) : 0;
+    return known ? Math.max(unconfirmedBytes, Math.max(usage.budgetBytes(), usage.usedBytes())) : getBudgetBytes();
+  }
+
+  /** Returns the budget, its estimate, or 0. */
+  long getBudgetBytes() {
+    return known ? usage.budgetBytes() : Math.max(0, estimateBytes);
+  }
+
+  /** Returns the part of {@code max-bytes} that the log has been granted. */
+  long getFixedBytes() {
+    return Math.min(usage.maxBytes(), getBudgetBytes());
   }
 
   /** Returns the smallest budget with which the log keeps everything that it must keep. */
   long getRequiredBytes() {
-    return SpaceDivision.computeRequiredBytes(usage.maxBytes(), usage.pinnedBytes());
+    return SpaceDivision.computeRequiredBytes(usage.maxBytes(), getBudgetBytes(), usage.pinnedBytes());
   }
 
-  SpaceDivision.Claim toClaim() {
-    return new SpaceDivision.Claim(entry.getName(), entry.listHosts(), usage.maxBytes(),
-        known ? usage.budgetBytes() : 0, getOccupiedBytes(), usage.pinnedBytes(), peakPinnedBytes,
-        usage.appendBytesPerSecond());
+  SpaceDivision.Claim toClaim(List<Integer> nodeIds, long nanoTime) {
+    if (isUnavailable()) {
+      long bytes = getOccupiedBytes();
+      return new SpaceDivision.Claim(entry.getName(), nodeIds, bytes, bytes, bytes, 0, 0, 0,
+          SpaceDivision.Certainty.UNAVAILABLE);
+    }
+    return new SpaceDivision.Claim(entry.getName(), nodeIds, usage.maxBytes(), usage.budgetBytes(), getOccupiedBytes(),
+        usage.pinnedBytes(), peakPinnedBytes, usage.appendBytesPerSecond(),
+        nanoTime - peakUnknownUntilNanos < 0 ? SpaceDivision.Certainty.PEAK_UNKNOWN : SpaceDivision.Certainty.COMPLETE);
   }
 }

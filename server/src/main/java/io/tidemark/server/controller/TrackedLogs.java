@@ -75,26 +75,23 @@ final class TrackedLogs {
   }
 
   void putLog(LogEntry entry) {
-    long fixedBytes = 0;
-    long requiredBytes = 0;
     if (entry.getLogId() != LogDescriptor.METADATA_LOG_ID) {
       TrackedLog log = logsById.computeIfAbsent(entry.getLogId(), _ -> new TrackedLog(entry,
           removeGrant(entry.getName()).isPresent(), context.eventLoop.getNanoTime()));
       unlinkLog(log);
       log.setEntry(entry);
       entry.listHosts().forEach(nodeId -> logsByNodeId.computeIfAbsent(nodeId, _ -> new LinkedHashSet<>()).add(log));
-      fixedBytes = log.getUsage().maxBytes();
-      requiredBytes = log.getRequiredBytes();
     }
     List<Integer> members = entry.descriptor().membership().listMembers();
     List<Integer> incoming = Stream.concat(entry.getTargetVoters().stream(), entry.getTargetReadReplicas().stream())
         .filter(nodeId -> !members.contains(nodeId)).toList();
     PlacedLog placed = new PlacedLog(entry.getLogId(), entry.getTargetVoters(), entry.getTargetReadReplicas(),
-        entry.move().isPresent(), incoming, fixedBytes, requiredBytes);
+        entry.move().isPresent(), incoming, 0, 0, 0);
     for (PlannedMove move : context.unrecordedMoves.listMoves(entry.getLogId())) {
       placed = placed.withMove(move);
     }
     context.layout.putLog(placed);
+    findLog(entry.getLogId()).ifPresent(this::updateLayout);
   }
 
   void removeLog(long logId) {
@@ -107,11 +104,23 @@ final class TrackedLogs {
 
   void recordUsage(TrackedLog log, Response.Usage usage) {
     log.recordUsage(usage, context.eventLoop.getNanoTime());
-    context.layout.findLog(log.getEntry().getLogId())
-        .filter(placed -> placed.fixedBytes() != log.getUsage().maxBytes()
-            || placed.requiredBytes() != log.getRequiredBytes())
-        .ifPresent(
-            placed -> context.layout.putLog(placed.withBytes(log.getUsage().maxBytes(), log.getRequiredBytes())));
+    updateLayout(log);
+  }
+
+  /**
+   * Lets estimates stand in for the logs that have not reported, once each of them has one. A replica may be outdated,
+   * so an estimate takes at most the space that is free, and never makes another log shrink.
+   */
+  void acceptEstimates() {
+    List<TrackedLog> missing = getAll().stream().filter(log -> !log.isAccountedFor()).toList();
+    if (missing.stream().allMatch(log -> log.getReportedEstimateBytes() >= 0)) {
+      for (TrackedLog log : missing) {
+        log.acceptEstimate(log.getEntry().listHosts().stream().map(nodeId -> computeSpace(nodeId, 0))
+            .mapToLong(space -> space.capacityBytes() - space.occupiedBytes()).filter(bytes -> bytes >= 0).min()
+            .orElse(0));
+        updateLayout(log);
+      }
+    }
   }
 
   /** Sums the budgets on a node, as if it had {@code additionalCount} more logs. */
@@ -136,6 +145,15 @@ final class TrackedLogs {
         * SpaceDivision.LOG_OVERHEAD_BYTES;
     return new NodeSpace(context.layout.getNode(nodeId).getNode().capacityBytes() - overheadBytes, occupiedBytes,
         fixedBytes, sharedCount, fenced);
+  }
+
+  private void updateLayout(TrackedLog log) {
+    context.layout.findLog(log.getEntry().getLogId()).ifPresent(placed -> {
+      PlacedLog updated = placed.withBytes(log.getFixedBytes(), log.getRequiredBytes(), log.getBudgetBytes());
+      if (!updated.equals(placed)) {
+        context.layout.putLog(updated);
+      }
+    });
   }
 
   private void unlinkLog(TrackedLog log) {

@@ -62,7 +62,8 @@ final class StatusService implements ReplicaService {
     boolean isDue = eventLoop.getNanoTime() - waiter.deadlineNanos() >= 0 || raft.getLeader() != null
         || raft.getLeaderId() != 0 && raft.getTerm() > waiter.knownTerm();
     if (isDue) {
-      waiter.responder().respond(new Response.ReplicaReport(replica.getStatus()));
+      waiter.responder().respond(new Response.ReplicaReport(replica.getStatus(),
+          raft.getWatermarks().getVisible().getIndex() + 1, replica.getRetention().getBudgetBytes()));
     }
     return isDue;
   }

@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,7 @@ public final class SimulatedCluster {
   private final World world;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
+  private final Map<Integer, Map<String, String>> addedNodeSettings = new TreeMap<>();
 
   SimulatedCluster(ClusterBuilder parameters) {
     Scheduler scheduler = new Scheduler(parameters.seed);
@@ -80,9 +82,17 @@ public final class SimulatedCluster {
     settings.putAll(COMMON_SETTINGS);
     settings.putAll(Map.of("node-id", Integer.toString(nodes.size() + 1), "seeds", "node-1:7400,node-2:7400"));
     settings.putAll(ownSettings);
+    addedNodeSettings.put(nodes.size() + 1, settings);
     nodes.add(new SimulatedNode(world, NodeConfig.parse(settings)));
     nodes.getLast().start();
     return nodes.getLast();
+  }
+
+  /** Changes a setting of a node from {@link #addNode()}, which applies from its next start. */
+  public void changeSetting(SimulatedNode node, String key, String value) {
+    Map<String, String> settings = Objects.requireNonNull(addedNodeSettings.get(node.getNodeId()));
+    settings.put(key, value);
+    node.setConfig(NodeConfig.parse(settings));
   }
 
   public List<SimulatedNode> getNodes() {

@@ -52,7 +52,7 @@ public final class SimulatedNode implements NodeDisk {
   private static final long STOP_POLL_NANOS = 10_000_000;
 
   private final World world;
-  private final NodeConfig config;
+  private NodeConfig config;
   private final String hostName;
   private final SeededRandom random;
   private final SimulatedFileSystem fileSystem;
@@ -447,5 +447,9 @@ public final class SimulatedNode implements NodeDisk {
 
   private void traceAction(String action) {
     world.trace().writeLine(() -> "FAULT " + hostName + " " + action);
+  }
+
+  void setConfig(NodeConfig newConfig) {
+    config = newConfig;
   }
 }

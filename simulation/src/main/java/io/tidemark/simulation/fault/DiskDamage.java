@@ -55,11 +55,7 @@ final class DiskDamage {
     rejoiningNodeIds.removeIf(nodeId -> hasRejoined(cluster.getNode(nodeId)));
     Set<Integer> faultyNodeIds = new TreeSet<>(rejoiningNodeIds);
     faultyNodeIds.addAll(corruptedNodeIds);
-    // A log that is created while nodes are leaving can have fewer voters than the cluster has nodes.
-    int voterCount = cluster.getCommittedLogs().stream().filter(log -> log.hasMembership() && !isRemoved(log))
-        .mapToInt(log -> log.getMembership().voters().size())
-        .reduce(Math.min(cluster.getNodes().size(), MIN_VOTER_COUNT), Math::min);
-    int spareCount = (voterCount - 1) / 2 - faultyNodeIds.size();
+    int spareCount = (Math.min(cluster.getNodes().size(), MIN_VOTER_COUNT) - 1) / 2 - faultyNodeIds.size();
     if (spareCount < 0) {
       return Optional.empty();
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.SubscriptionSpec;
-import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.ControllerRequest;
@@ -14,7 +13,6 @@ import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.MoveInfo;
 import io.tidemark.protocol.model.NodeState;
-import io.tidemark.protocol.model.NodeSummary;
 import io.tidemark.simulation.network.MessageRule;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,19 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The controller under scripted faults. The simulator checks the invariants of every log at every step. */
-class ControllerTest {
-  private static final Duration TIMEOUT = Duration.ofSeconds(90);
-  private static final long METADATA_LOG_ID = LogDescriptor.METADATA_LOG_ID;
+class ControllerTest extends ControllerScenario {
   private static final Map<String, String> SETTINGS = Map.of("max-bytes", "32MiB");
-
-  @SuppressWarnings("NullAway.Init") // Each test starts its own.
-  private SimulatedCluster cluster;
 
   @Test
   void replacesNodeOnlyAfterItHasStayedDownForTheDelay() {
@@ -308,22 +300,8 @@ class ControllerTest {
     assertThat(cluster.awaitLeader(METADATA_LOG_ID).getNodeId()).isNotEqualTo(1);
   }
 
-  private void startCluster(int nodeCount, Map<String, String> settings) {
-    ClusterBuilder builder = SimulatedCluster.builder().nodeCount(nodeCount).seed(Long.getLong("scenario.seed", 1))
-        .trace(Boolean.getBoolean("scenario.trace") ? System.out::println : null).nodeSetting("rebalance-delay", "off");
-    settings.forEach(builder::nodeSetting);
-    cluster = builder.start();
-  }
-
   private List<Response.LogLocation> createLogs(int count) {
     return IntStream.range(0, count).mapToObj(index -> cluster.createLog("log-" + index, SETTINGS)).toList();
-  }
-
-  private void appendBytes(Response.LogLocation log, int byteCount) {
-    CheckedSession session = cluster.awaitResult(cluster.getClient().openSession(log, ""));
-    for (int remaining = byteCount; remaining > 0; remaining -= 1 << 16) {
-      cluster.awaitResult(session.append("x".repeat(Math.min(remaining, 1 << 16))));
-    }
   }
 
   private CompletableFuture<Response> addReadReplica(Response.LogLocation log, SimulatedNode node) {
@@ -340,29 +318,5 @@ class ControllerTest {
   private MessageRule holdCatalogRecords() {
     return cluster.getNetwork()
         .addRule(frame -> frame.message() instanceof LogRequest.Append append && append.logId() == METADATA_LOG_ID);
-  }
-
-  private Response callAnyNode(NodeRequest request) {
-    return cluster.awaitResult(cluster.getClient().getAsyncClient().callAnyNode(request, TIMEOUT));
-  }
-
-  private Response.NodeList listNodes() {
-    return (Response.NodeList) callAnyNode(new NodeRequest.ListNodes());
-  }
-
-  private Response.MoveList listMoves() {
-    return (Response.MoveList) callAnyNode(new NodeRequest.ListMoves());
-  }
-
-  private NodeSummary getSummary(SimulatedNode node) {
-    return listNodes().nodes().get(node.getNodeId() - 1);
-  }
-
-  private void waitUntil(String goal, BooleanSupplier condition) {
-    long deadlineNanos = cluster.getScheduler().getNowNanos() + TIMEOUT.toNanos();
-    while (!condition.getAsBoolean()) {
-      assertThat(cluster.getScheduler().getNowNanos()).as("wait until " + goal).isLessThan(deadlineNanos);
-      cluster.runFor(Duration.ofMillis(50));
-    }
   }
 }

@@ -1,0 +1,160 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ControllerRequest;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The controller shrinks a budget only from current figures, and only for a claim that it grants. */
+class BudgetDivisionTest extends ControllerScenario {
+  private static final Map<String, String> SMALL_DISKS = Map.of("disk-capacity", "32MiB");
+  private static final Map<String, String> POSITION_POLICY = Map.of("snapshot-policy", "position");
+
+  private long lowestBudgetBytes = Long.MAX_VALUE;
+
+  @Test
+  void refusedCreationShrinksNoLog() {
+    startCluster(3, SMALL_DISKS);
+    long budgetBytes = observeBudget(cluster.createLog("payments", POSITION_POLICY));
+
+    assertThatThrownBy(() -> cluster.createLog("refunds", Map.of("max-bytes", "16GiB")))
+        .hasMessageContaining("can make room for only");
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
+  }
+
+  @Test
+  void newControllerShrinksNoLogBeforeAllHaveReported() {
+    startCluster(3, SMALL_DISKS);
+    Response.LogLocation lowered = cluster.createLog("import", Map.of("max-bytes", "24MiB"));
+    commitCommand(lowered, new Command.UpdateSettings(Map.of("max-bytes", "1MiB")));
+    Response.LogLocation log = cluster.createLog("payments", POSITION_POLICY);
+    cluster.awaitResult(cluster.getClient().getAsyncClient().callLeader(log,
+        new LogRequest.TransferLeadership(log.logId(), cluster.awaitLeader(lowered.logId()).getNodeId() % 3 + 1),
+        TIMEOUT));
+    long budgetBytes = observeBudget(log);
+    cluster.getNetwork().addRule(frame -> frame.message() instanceof LogRequest.CallController call
+        && call.request() instanceof ControllerRequest.ReportLogs reports
+        && reports.reports().stream().anyMatch(report -> report.logId() == lowered.logId()));
+
+    replaceController();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
+  }
+
+  @Test
+  void newControllerKeepsTheBudgetThatAPastPeakHasEarned() {
+    startCluster(3, SMALL_DISKS);
+    Response.LogLocation log = cluster.createLog("payments", POSITION_POLICY);
+    cluster.createLog("audit", POSITION_POLICY);
+    cluster.createLog("search", POSITION_POLICY);
+    commitCommand(log, new Command.RegisterConsumer("indexer", 0, false, "", ""));
+    appendBytes(log, 7 << 20);
+    cluster.runFor(Duration.ofSeconds(1));
+    commitCommand(log, new Command.UnregisterConsumer("indexer"));
+    cluster.runFor(Duration.ofSeconds(40));
+    long budgetBytes = observeBudget(log);
+
+    replaceController();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
+  }
+
+  @Test
+  void maxBytesBeyondTheDisksTakesOnlyWhatTheLogNeeds() {
+    startCluster(3, SMALL_DISKS);
+    Response.LogLocation raised = cluster.createLog("import", Map.of("max-bytes", "2MiB"));
+    long budgetBytes = observeBudget(cluster.createLog("payments", POSITION_POLICY));
+
+    commitCommand(raised, new Command.UpdateSettings(Map.of("max-bytes", "1GiB")));
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
+
+    appendBytes(raised, 4 << 20);
+    assertThat(lowestBudgetBytes).isLessThan(budgetBytes);
+  }
+
+  @Test
+  void voterThatReturnsWithSmallDiskShrinksNoBudgetAndIsReplaced() {
+    startCluster(4, Map.of("disk-capacity", "64MiB", "repair-delay", "5s"));
+    SimulatedNode voter = addNode("rack-2", "64MiB");
+    cluster.awaitMoves(cluster.getClient());
+    Response.LogLocation log = cluster.createLog("payments", POSITION_POLICY);
+    long budgetBytes = observeBudget(log);
+
+    voter.kill();
+    cluster.changeSetting(voter, "disk-capacity", "16MiB");
+    voter.start();
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
+
+    addNode("rack-2", "64MiB");
+    waitUntil("the voter is replaced", () -> getVoters(log).equals(List.of(1, 2, 3, 4, 6)));
+    assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
+  }
+
+  @Test
+  void smallSpareReplacesDeadVoterWithoutShrinkingTheBudget() {
+    startCluster(5, Map.of("disk-capacity", "64MiB", "repair-delay", "1s"));
+    Response.LogLocation log = cluster.createLog("payments", POSITION_POLICY);
+    long budgetBytes = observeBudget(log);
+    addNode("rack-2", "16MiB");
+
+    cluster.getNode(5).kill();
+    waitUntil("the voter is replaced", () -> getVoters(log).equals(List.of(1, 2, 3, 4, 6)));
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
+  }
+
+  @Test
+  void logWithoutMajorityBlocksNoOtherBudgetAfterControllerChange() {
+    startCluster(5, SMALL_DISKS);
+    Response.LogLocation healthy = cluster.createLog("orders", Map.of("max-bytes", "2MiB"));
+    Response.LogLocation unavailable = cluster.createLog("archive", Map.of("max-bytes", "8MiB"));
+    List<SimulatedNode> added = Stream.of("rack-0", "rack-0", "rack-1").map(rack -> addNode(rack, "32MiB")).toList();
+    moveLog(unavailable, List.of(1, 2, 6, 7, 8));
+    added.forEach(SimulatedNode::kill);
+    replaceController();
+
+    commitCommand(healthy, new Command.UpdateSettings(Map.of("max-bytes", "12MiB")));
+    waitUntil("the budget has grown", () -> getBudget(healthy) == 12 << 20);
+
+    cluster.createLog("refunds", Map.of("max-bytes", "1MiB"));
+    commitCommand(healthy, new Command.UpdateSettings(Map.of("max-bytes", "24MiB")));
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(getBudget(healthy) + (8 << 20)).as("the budgets on nodes 1 and 2")
+        .isLessThan(SpaceDivision.computeUsableBytes(32 << 20));
+  }
+
+  /** Lets the division settle, and returns the budget. From then on, {@code lowestBudgetBytes} follows it. */
+  private long observeBudget(Response.LogLocation log) {
+    cluster.runFor(Duration.ofSeconds(1));
+    lowestBudgetBytes = getBudget(log);
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.message() instanceof LogRequest.Control control && control.logId() == log.logId()
+          && control.command() instanceof Command.SetBudget change) {
+        lowestBudgetBytes = Math.min(lowestBudgetBytes, change.budgetBytes());
+      }
+    });
+    return lowestBudgetBytes;
+  }
+
+  private long getBudget(Response.LogLocation log) {
+    return ((Response.Settings) cluster.awaitResult(cluster.getClient().queryLog(log, new Query.GetSettings())))
+        .budgetBytes();
+  }
+}
