@@ -20,6 +20,7 @@ public final class ClientOptions {
   private static final int MIN_BUFFER_BYTES = 1 << 10;
   private static final int MAX_BUFFER_BYTES = 1 << 30;
 
+  private final String clusterId;
   private final String rack;
   private final String actor;
   private final Duration requestTimeout;
@@ -33,6 +34,7 @@ public final class ClientOptions {
   private final Credentials credentials;
 
   private ClientOptions(Builder builder) {
+    clusterId = builder.clusterId;
     rack = builder.rack;
     actor = builder.actor;
     requestTimeout = builder.requestTimeout;
@@ -49,6 +51,11 @@ public final class ClientOptions {
   /** Returns a builder that holds the defaults. */
   public static Builder builder() {
     return new Builder();
+  }
+
+  /** See {@link Builder#clusterId}. */
+  public String getClusterId() {
+    return clusterId;
   }
 
   /** See {@link Builder#rack}. */
@@ -108,6 +115,7 @@ public final class ClientOptions {
 
   /** Collects settings. Each method throws {@link IllegalArgumentException} for a value outside its range. */
   public static final class Builder {
+    private String clusterId = "";
     private String rack = "";
     private String actor = System.getProperty("user.name", "unknown");
     private Duration requestTimeout = Duration.ofSeconds(30);
@@ -122,6 +130,12 @@ public final class ClientOptions {
     private String token = "";
 
     private Builder() {}
+
+    /** Sets the {@code cluster-id} of the only nodes to talk to. Default: empty, for that of the first to answer. */
+    public Builder clusterId(String value) {
+      clusterId = value.isEmpty() ? value : Names.requireValidName("cluster id", value);
+      return this;
+    }
 
     /** Sets the rack whose replicas readers prefer. Default: empty, for none. */
     public Builder rack(String value) {

@@ -51,7 +51,9 @@ public enum ErrorCode {
   /** The identity lacks the right that the request needs. */
   ACCESS_DENIED,
   /** The two sides of a connection have no protocol version in common. */
-  UNSUPPORTED_VERSION;
+  UNSUPPORTED_VERSION,
+  /** The reader has records that the log does not have, because the log was restored from an older copy. */
+  HISTORY_DIVERGED;
 
   /** Returns whether the same request may succeed later or on another node. */
   public boolean isRetriable() {

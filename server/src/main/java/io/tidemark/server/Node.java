@@ -1,10 +1,9 @@
 package io.tidemark.server;
 
 import io.tidemark.client.internal.AsyncClient;
-import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.metadata.MetadataLocator;
+import io.tidemark.server.metadata.ClusterFounding;
 import io.tidemark.server.metadata.MetadataService;
 import io.tidemark.server.metrics.NodeSampler;
 import io.tidemark.server.replica.LogReplica;
@@ -49,16 +48,17 @@ public final class Node {
     metadata = new MetadataService(replicas, environment, dataDirectory, storedLogs);
     network = environment.network();
     security = new NodeSecurity(config, network, metadata.getAccessStore(), metadata.getMetadataPort());
-    RequestRouter router = new RequestRouter(config, replicas, metadata);
+    RequestRouter router = new RequestRouter(replicas, metadata);
     network.listen(config.listenAddress(),
-        connection -> security.guardConnection(connection, router.acceptConnection(connection)));
+        connection -> security.guardConnection(connection, router.acceptConnection(connection),
+            nodeDirectory.getIdentity()));
     storedLogs.forEach(descriptor -> replicas.startReplica(descriptor, false));
     metadata.start();
   }
 
   /**
    * Prepares an empty data directory as a founding member of a new cluster. A node that starts on an empty directory
-   * without this step takes itself to have lost its data.
+   * without this step takes itself to have lost its data, and so does a formatted one that finds the cluster founded.
    */
   public static void format(NodeConfig config, StorageContext storage) throws IOException {
     try (DataDirectory directory = openDataDirectory(config, storage)) {
@@ -66,11 +66,7 @@ public final class Node {
         throw new IOException("data directory " + config.dataDirectory() + " is already in use by node "
             + config.nodeId() + "; a cluster is formatted once. Start the node with 'tidemark server'");
       }
-      directory.recordFormatting();
-      LogDescriptor metadataLog = MetadataLocator.describeMetadataLog(config.nodes());
-      if (metadataLog.voters().contains(config.nodeId())) {
-        directory.createReplica(metadataLog, HardState.FOUNDING);
-      }
+      ClusterFounding.formatDirectory(config, storage, directory);
     }
   }
 

@@ -2,28 +2,30 @@ package io.tidemark.server;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.PeerMessage;
-import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metadata.MetadataService;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts connections, and knows where each of their messages goes. */
 final class RequestRouter {
-  private final NodeConfig config;
+  private record Lane(int senderId, int index) {
+    static Lane of(PeerMessage.Hello hello) {
+      return new Lane(hello.senderId(), hello.lane());
+    }
+  }
   private final ReplicaManager replicas;
   private final MetadataService metadata;
-  private final Map<PeerMessage.Hello, Connection> peerConnections = new ConcurrentHashMap<>();
+  private final Map<Lane, Connection> peerConnections = new ConcurrentHashMap<>();
 
-  RequestRouter(NodeConfig config, ReplicaManager replicas, MetadataService metadata) {
-    this.config = config;
+  RequestRouter(ReplicaManager replicas, MetadataService metadata) {
     this.replicas = replicas;
     this.metadata = metadata;
   }
@@ -48,7 +50,7 @@ final class RequestRouter {
       @Override
       public void onClosed(Connection connection, String reason) {
         if (delegate instanceof PeerReceiver receiver) {
-          peerConnections.remove(receiver.getHello(), connection);
+          peerConnections.remove(Lane.of(receiver.getHello()), connection);
         }
         if (delegate != null) {
           delegate.onClosed(connection, reason);
@@ -58,18 +60,18 @@ final class RequestRouter {
   }
 
   private @Nullable ConnectionListener acceptPeer(Connection connection, PeerMessage.Hello hello) {
-    if (!hello.clusterId().equals(config.clusterId()) || hello.receiverId() != config.nodeId()) {
-      connection.send(0, Failure.of(ErrorCode.INVALID_ARGUMENT,
-          "this is node " + config.nodeId() + " of cluster " + config.clusterId() + ", not node " + hello.receiverId()
-              + " of cluster " + Names.quote(hello.clusterId()) + "; check the setting 'nodes'"));
+    Optional<String> mismatch = replicas.getNodeDirectory().getIdentity().checkPeer(hello);
+    if (mismatch.isPresent()) {
+      connection.send(0, Failure.of(ErrorCode.INVALID_ARGUMENT, mismatch.get()));
       connection.close();
       return null;
     }
     // The peer has given up on its previous connection, possibly without this side being told.
-    Connection previous = peerConnections.put(hello, connection);
+    Connection previous = peerConnections.put(Lane.of(hello), connection);
     if (previous != null) {
       previous.close();
     }
+    hello.sender().filter(sender -> sender.nodeId() == hello.senderId()).ifPresent(metadata::submitPeerAddress);
     return new PeerReceiver(hello, replicas);
   }
 }

@@ -131,7 +131,7 @@ public final class DataDirectory implements Closeable {
     return descriptors;
   }
 
-  /** Records that every log with an id above {@code logId} is created after this directory was opened. */
+  /** Records that every log with a creation version above {@code logId} is created after this directory was opened. */
   public void recordNewestLog(long logId) throws IOException {
     history.recordFounding(logId);
   }
@@ -140,11 +140,6 @@ public final class DataDirectory implements Closeable {
   public List<Long> listLogIds() throws IOException {
     return context.fileSystem().listDirectory(logsPath).stream().map(name -> name.split("\\.", 2)[0])
         .filter(prefix -> prefix.matches("\\d{1,18}")).map(Long::valueOf).distinct().toList();
-  }
-
-  /** Records that the cluster is being formed, so that this directory has lost no replica of any later log. */
-  public void recordFormatting() throws IOException {
-    history.recordFounding(LogDescriptor.METADATA_LOG_ID);
   }
 
   /**
@@ -158,7 +153,7 @@ public final class DataDirectory implements Closeable {
       throw new FileAlreadyExistsException(replica.path().toString(), null, "the log already has a replica here");
     }
     replica.createFiles(descriptor, hardState);
-    history.recordFounding(descriptor.logId());
+    history.recordFounding(LogDescriptor.getCreationVersion(descriptor.logId()));
   }
 
   /**
@@ -169,11 +164,12 @@ public final class DataDirectory implements Closeable {
   public ReplicaStore openReplica(LogDescriptor descriptor, Executor eventLoop, StorageListener listener)
       throws IOException {
     ReplicaDirectory replica = getReplicaDirectory(descriptor.logId());
+    long creationVersion = LogDescriptor.getCreationVersion(descriptor.logId());
     if (!context.fileSystem().exists(replica.path())) {
-      boolean isFounder = descriptor.membership().isFounder(nodeId) && history.isNew(descriptor.logId());
+      boolean isFounder = descriptor.membership().isFounder(nodeId) && history.isNew(creationVersion);
       replica.createFiles(descriptor, isFounder ? HardState.FOUNDING : HardState.LOST);
     }
-    history.recordOpening(descriptor.logId());
+    history.recordOpening(creationVersion);
     RecoveredReplica recovered = WalReplay.recoverReplica(replica, descriptor, wal);
     // The context's random generator need not be thread-safe.
     synchronized (this) {

@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.storage.fs.FileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,7 +12,7 @@ import java.util.List;
  * this, a crash of most voters while a log is created would make them all lost, and the log could never elect a leader.
  * A directory that started empty knows nothing until it founds a log or reads the catalog: every later log is newer
  * than its loss. An old copy of the directory takes a lost replica for a new one, which is no worse than any other
- * rollback.
+ * rollback. An id here is only the ascending part, {@link LogDescriptor#getCreationVersion}.
  */
 final class ReplicaHistory {
   private static final FileFormat<Content> FORMAT = new FileFormat<>("TMRH", Content.class);

@@ -2,6 +2,7 @@ package io.tidemark.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.Message;
 
 /** Receives the events of a connection, on that connection's event loop. */
@@ -16,6 +17,11 @@ public interface ConnectionListener {
 
   /** Called once, before any message, when an outgoing connection is established. */
   default void onConnected(Connection connection) {}
+
+  /** Called in place of {@link #onConnected} on a network whose connections begin with a {@link Handshake}. */
+  default void onAccepted(Connection connection, Handshake.Accepted accepted) {
+    onConnected(connection);
+  }
 
   /** Called exactly once, last, when the connection has closed or could not be established. */
   void onClosed(Connection connection, String reason);

@@ -34,13 +34,13 @@ public final class AsyncClient implements AutoCloseable {
   /** Creates a client that connects on first use. It draws from {@code random} only here and on {@code loop}. */
   public AsyncClient(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
       RandomGenerator random) {
-    this(network, loop, bootstrap, options, random, NodeInfo::address);
+    this(network, loop, bootstrap, options, random, NodeInfo::address, new ClusterPin(options.getClusterId()));
   }
 
   /** Creates the client of a node, which may reach a replica at another address than the advertised one. */
   public AsyncClient(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
-      RandomGenerator random, Function<NodeInfo, Address> getDialAddress) {
-    context = new ClientContext(network, loop, bootstrap, options, random, getDialAddress);
+      RandomGenerator random, Function<NodeInfo, Address> getDialAddress, ClusterPin cluster) {
+    context = new ClientContext(network, loop, bootstrap, options, random, getDialAddress, cluster);
   }
 
   public EventLoop getEventLoop() {
@@ -68,7 +68,7 @@ public final class AsyncClient implements AutoCloseable {
   /** Sends a request once. Takes over one reference to each buffer, and calls {@code handler} exactly once. */
   public void callNode(NodeInfo node, Message request, List<ByteBuf> payload, Duration timeout,
       ResponseHandler handler) {
-    new SingleCall(context, node.address(), request, payload, timeout, handler).submit();
+    new SingleCall(context, node, request, payload, timeout, handler).submit();
   }
 
   /** Sends a request once. The future completes normally, with a {@link Failure} if the request failed. */

@@ -52,6 +52,7 @@ public final class AsyncSubscription {
   private boolean ended;
   private long firstOffset;
   private long nextOffset;
+  private long historyId;
   private long stopOffset = Long.MAX_VALUE;
   private long silenceLimitNanos = NodeConnection.FAILOVER_SILENCE_NANOS;
   private long quietNanos;
@@ -69,6 +70,7 @@ public final class AsyncSubscription {
     this.listener = listener;
     window = new CreditWindow(context.options.getReadWindowBytes());
     nextOffset = spec.fromOffset();
+    historyId = spec.historyId();
     rotation = new NodeRotation(this::rankReplicas, context.random);
     leaderAvoidance = new LeaderAvoidance(context.random);
     retryAlarm = new Alarm(context.loop, this::sendSubscribe);
@@ -88,6 +90,11 @@ public final class AsyncSubscription {
    */
   public void setQuietTime(Duration quietTime) {
     quietNanos = quietTime.toNanos();
+  }
+
+  /** Returns the id of the history of the records delivered so far, or 0. Call it from the listener. */
+  public long getHistoryId() {
+    return historyId;
   }
 
   /** Ends the subscription without calling the listener. From another thread, it takes effect in a later task. */
@@ -143,8 +150,8 @@ public final class AsyncSubscription {
     }
     awaitingBacklog = false;
     LogRequest request = new LogRequest.Subscribe(location.logId(), nextOffset, spec.local(), spec.consumerName(),
-        window.resetCredit());
-    exchange = context.connections.send(address, request, List.of(),
+        window.resetCredit(), historyId);
+    exchange = context.connections.send(address, spec.nodeId(), request, List.of(),
         (response, payload) -> handleResponse(address, response, payload))
         .setSilenceLimit(silenceLimitNanos).setTimeout(Math.max(ATTEMPT_TIMEOUT_NANOS, silenceLimitNanos));
   }
@@ -185,6 +192,7 @@ public final class AsyncSubscription {
       opened = true;
       nextOffset = nextOffset < 0 ? subscribed.startOffset() : nextOffset;
       firstOffset = nextOffset;
+      historyId = historyId == 0 ? subscribed.historyId() : historyId;
       stopOffset = spec.follow() ? Long.MAX_VALUE : subscribed.endOffset();
       timeoutAlarm.cancel();
       listener.onOpened(nextOffset, subscribed.endOffset());
@@ -212,6 +220,7 @@ public final class AsyncSubscription {
     window.recordDelivery(payload.readableBytes());
     long fromOffset = nextOffset;
     nextOffset = Math.min(endOffset, stopOffset);
+    historyId = records.historyId();
     listener.onRecords(payload, fromOffset, nextOffset, records.visibleOffset());
     completeIfAtStop();
   }

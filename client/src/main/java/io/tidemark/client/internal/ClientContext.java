@@ -41,13 +41,13 @@ final class ClientContext {
   private volatile boolean closed;
 
   ClientContext(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
-      RandomGenerator random, Function<NodeInfo, Address> getDialAddress) {
+      RandomGenerator random, Function<NodeInfo, Address> getDialAddress, ClusterPin cluster) {
     this.getDialAddress = getDialAddress;
     this.loop = loop;
     this.options = options;
     this.random = random;
     allocator = network.getAllocator();
-    connections = new ConnectionPool(network, loop);
+    connections = new ConnectionPool(network, loop, cluster);
     this.bootstrap = Set.copyOf(bootstrap);
     contacts = copyShuffled(bootstrap);
   }

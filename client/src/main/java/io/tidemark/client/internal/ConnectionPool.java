@@ -24,6 +24,7 @@ final class ConnectionPool {
 
   private final Network network;
   private final EventLoop loop;
+  private final ClusterPin cluster;
   private final Map<Address, NodeConnection> requestConnections = new LinkedHashMap<>();
   /** Separate, so that an acknowledgement never waits behind megabytes of records or snapshot chunks. */
   private final Map<Address, NodeConnection> bulkConnections = new LinkedHashMap<>();
@@ -33,7 +34,8 @@ final class ConnectionPool {
   private final Map<Address, Failure> refusals = new HashMap<>();
   private long frameCount;
 
-  ConnectionPool(Network network, EventLoop loop) {
+  ConnectionPool(Network network, EventLoop loop, ClusterPin cluster) {
+    this.cluster = cluster;
     this.network = network;
     this.loop = loop;
     idleCheck = new Alarm(loop, this::closeIdleConnections);
@@ -41,6 +43,11 @@ final class ConnectionPool {
 
   /** Sends a request and takes over one reference to each buffer. The handler is called in a later task. */
   Exchange send(Address address, Message request, List<ByteBuf> payload, ResponseHandler handler) {
+    return send(address, 0, request, payload, handler);
+  }
+
+  /** Like the other {@code send}, but fails if the node at the address is not {@code nodeId}, unless that is 0. */
+  Exchange send(Address address, int nodeId, Message request, List<ByteBuf> payload, ResponseHandler handler) {
     boolean isBulk = request instanceof LogRequest.Subscribe || request instanceof LogRequest.WriteSnapshotChunk
         || request instanceof LogRequest.ReadSnapshotChunk;
     Map<Address, NodeConnection> connections = isBulk ? bulkConnections : requestConnections;
@@ -51,7 +58,11 @@ final class ConnectionPool {
       connections.put(address, connection);
       idleCheck.scheduleIfIdle(IDLE_CHECK_INTERVAL_NANOS);
     }
-    return connection.startExchange(request, payload, handler);
+    return connection.startExchange(nodeId, request, payload, handler);
+  }
+
+  ClusterPin getCluster() {
+    return cluster;
   }
 
   /** Returns the number of frames received from all nodes. */

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
   private final NodeConnection connection;
   private final long requestId;
+  /** 0 if any node of the cluster will do. */
+  private final int expectedNodeId;
   private final Message request;
   private final ResponseHandler handler;
   private List<ByteBuf> payload;
@@ -27,7 +29,9 @@ final class Exchange {
   private boolean sent;
   private boolean ended;
 
-  Exchange(NodeConnection connection, long requestId, Message request, List<ByteBuf> payload, ResponseHandler handler) {
+  Exchange(NodeConnection connection, long requestId, int expectedNodeId, Message request, List<ByteBuf> payload,
+      ResponseHandler handler) {
+    this.expectedNodeId = expectedNodeId;
     this.connection = connection;
     this.requestId = requestId;
     this.request = request;
@@ -84,6 +88,11 @@ final class Exchange {
   }
 
   void transmit() {
+    int nodeId = connection.getNodeId();
+    if (expectedNodeId != 0 && nodeId != 0 && nodeId != expectedNodeId) {
+      connection.getEventLoop().execute(() -> fail("it is node " + nodeId + ", not node " + expectedNodeId));
+      return;
+    }
     sent = true;
     connection.sendFrame(requestId, request, payload);
     payload = List.of();

@@ -216,7 +216,7 @@ final class LogRoute {
       return;
     }
     var request = new LogRequest.DescribeReplica(location.logId(), term, hasReport ? PROBE_WAIT_MILLIS : 0);
-    context.connections.send(node.address(), request, List.of(),
+    context.connections.send(node.address(), node.nodeId(), request, List.of(),
         (response, unused) -> {
           probedNodeIds.remove(node.nodeId());
           if (response instanceof Response.ReplicaReport report) {

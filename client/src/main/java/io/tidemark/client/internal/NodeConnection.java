@@ -2,6 +2,7 @@ package io.tidemark.client.internal;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
@@ -42,6 +43,8 @@ final class NodeConnection implements ConnectionListener {
   private long lastQueuedBytes;
   /** Whether the pending check is later than a new exchange allows. */
   private boolean checkDeferred;
+  /** The node that has accepted the connection, or 0 if it does not tell. */
+  private int nodeId;
   private boolean connected;
   private boolean closed;
 
@@ -62,6 +65,10 @@ final class NodeConnection implements ConnectionListener {
     return address;
   }
 
+  int getNodeId() {
+    return nodeId;
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -71,11 +78,11 @@ final class NodeConnection implements ConnectionListener {
   }
 
   /** Requests are held until the connection is established, so a refused connection proves that none was sent. */
-  Exchange startExchange(Message request, List<ByteBuf> payload, ResponseHandler handler) {
+  Exchange startExchange(int expectedNodeId, Message request, List<ByteBuf> payload, ResponseHandler handler) {
     if (exchanges.isEmpty()) {
       lastActivityNanos = loop.getNanoTime();
     }
-    Exchange exchange = new Exchange(this, ++lastRequestId, request, payload, handler);
+    Exchange exchange = new Exchange(this, ++lastRequestId, expectedNodeId, request, payload, handler);
     exchanges.put(lastRequestId, exchange);
     if (connected) {
       exchange.transmit();
@@ -116,6 +123,12 @@ final class NodeConnection implements ConnectionListener {
       pool.recordFailure(address);
       List.copyOf(exchanges.values()).forEach(exchange -> exchange.fail(reason));
     }
+  }
+
+  @Override
+  public void onAccepted(Connection accepting, Handshake.Accepted accepted) {
+    nodeId = accepted.nodeId();
+    pool.getCluster().checkNode(accepted).ifPresentOrElse(this::close, () -> onConnected(accepting));
   }
 
   @Override

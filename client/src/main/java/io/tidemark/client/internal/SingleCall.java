@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.NodeInfo;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -12,17 +13,23 @@ import org.jspecify.annotations.Nullable;
 /** One attempt of a request to one node. */
 final class SingleCall implements Operation {
   private final ClientContext context;
-  private final Address address;
+  private final NodeInfo node;
   private final Message request;
   private final List<ByteBuf> payload;
   private final Duration timeout;
   private final ResponseHandler handler;
   private @Nullable Exchange exchange;
 
+  /** Accepts the answer of whichever node of the cluster has the address. */
   SingleCall(ClientContext context, Address address, Message request, List<ByteBuf> payload, Duration timeout,
       ResponseHandler handler) {
+    this(context, new NodeInfo(0, "", address), request, payload, timeout, handler);
+  }
+
+  SingleCall(ClientContext context, NodeInfo node, Message request, List<ByteBuf> payload, Duration timeout,
+      ResponseHandler handler) {
     this.context = context;
-    this.address = address;
+    this.node = node;
     this.request = request;
     this.payload = payload;
     this.timeout = timeout;
@@ -38,10 +45,11 @@ final class SingleCall implements Operation {
 
   @Override
   public void start() {
-    exchange = context.connections.send(address, request, payload, (response, responsePayload) -> {
-      context.removeOperation(this);
-      handler.onResponse(response, responsePayload);
-    }).setTimeout(timeout.toNanos());
+    exchange =
+        context.connections.send(node.address(), node.nodeId(), request, payload, (response, responsePayload) -> {
+          context.removeOperation(this);
+          handler.onResponse(response, responsePayload);
+        }).setTimeout(timeout.toNanos());
   }
 
   @Override

@@ -13,11 +13,23 @@ import java.time.Duration;
  * @param consumerName the consumer on whose behalf to read, or empty
  * @param timeout how long to look for a replica before failing, or zero for no limit; a subscription that follows the
  *        log has no limit once it has opened
+ * @param historyId 0, or the {@link AsyncSubscription#getHistoryId} with which the records below {@code fromOffset}
+ *        were read
  */
 public record SubscriptionSpec(long fromOffset, boolean follow, boolean local, int nodeId, String consumerName,
-    Duration timeout) {
+    Duration timeout, long historyId) {
+  /** Starts at {@code fromOffset} whatever precedes it. */
+  public SubscriptionSpec(long fromOffset, boolean follow, boolean local, int nodeId, String consumerName,
+      Duration timeout) {
+    this(fromOffset, follow, local, nodeId, consumerName, timeout, 0);
+  }
   /** Returns the specification of a subscription that follows the log on any replica and never times out. */
   public static SubscriptionSpec followFrom(long fromOffset) {
     return new SubscriptionSpec(fromOffset, true, false, 0, "", Duration.ZERO);
+  }
+
+  /** Returns this specification for a reader that has the records below {@code fromOffset} from that history. */
+  public SubscriptionSpec withHistoryId(long id) {
+    return new SubscriptionSpec(fromOffset, follow, local, nodeId, consumerName, timeout, id);
   }
 }

@@ -93,6 +93,10 @@ public final class RaftReplica {
     return log.getMembership();
   }
 
+  public Membership getCommittedMembership() {
+    return log.getMemberships().getCommitted();
+  }
+
   public MembershipStatus getMembershipStatus() {
     return leader != null
         ? leader.getMembershipChange().getStatus()

@@ -3,6 +3,7 @@ package io.tidemark.core.log;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.Membership;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * The fixed facts of a log, and its settings and budget at creation.
@@ -14,11 +15,28 @@ public record LogDescriptor(long logId, String name, Membership membership, LogS
     long initialBudgetBytes) {
   /** The id of the log that records the other logs. */
   public static final long METADATA_LOG_ID = 0;
+  /**
+   * A log's id is a random multiple of this, plus the number of its record in the metadata log. That number alone repeats
+   * after a restore. Every count up to 16 divides this, so consecutive logs take turns among event loops and voters.
+   */
+  private static final long ID_STRIDE = 720_720L << 12;
+  /** Ids stay exact in the floating-point numbers of JSON. */
+  private static final long MAX_ID = 1L << 53;
 
   /** Describes a new log. */
   public LogDescriptor(long logId, String name, List<Integer> voters, LogSettings initialSettings,
       long initialBudgetBytes) {
     this(logId, name, Membership.createInitial(voters), initialSettings, initialBudgetBytes);
+  }
+
+  /** Returns a random number to which {@link #getCreationVersion} is added to make an id. */
+  public static long drawIdBase(RandomGenerator random) {
+    return random.nextLong(1, MAX_ID / ID_STRIDE) * ID_STRIDE;
+  }
+
+  /** Returns the offset that follows the record that created the log, in the metadata log of that time. */
+  public static long getCreationVersion(long logId) {
+    return logId % ID_STRIDE;
   }
 
   /** Returns the voters of {@link #membership}. A running replica may know later ones. */

@@ -27,13 +27,15 @@ final class LogState implements StateMachine {
 
   private record Remembered(long token, Response response) {}
 
-  private record Image(int formatVersion, byte[] sessions, byte[] retention, List<Remembered> responses) {}
+  private record Image(int formatVersion, byte[] sessions, byte[] retention, List<Remembered> responses,
+      List<TermHistory.Term> terms) {}
 
   private final LogDescriptor descriptor;
   private final BiConsumer<EntryHeader, Response> onApplied;
   private final LinkedHashMap<Long, Remembered> responsesByToken = new LinkedHashMap<>();
   private SessionTable sessions = new SessionTable();
   private RetentionState retention;
+  private TermHistory history = new TermHistory(List.of());
 
   LogState(LogDescriptor descriptor, BiConsumer<EntryHeader, Response> onApplied) {
     this.descriptor = descriptor;
@@ -47,6 +49,10 @@ final class LogState implements StateMachine {
 
   RetentionState getRetention() {
     return retention;
+  }
+
+  TermHistory getHistory() {
+    return history;
   }
 
   boolean remembersToken(long token) {
@@ -73,7 +79,11 @@ final class LogState implements StateMachine {
       }
       case CLIENT_COMMAND -> applyClientCommand(entry.header(), CONTROL_CODEC.decode(entry.slicePayload()));
       case LEADER_COMMAND -> retention.applyLeaderCommand(entry.header(), entry.slicePayload());
-      case TERM_START, REJOIN, MEMBERSHIP -> Response.DONE;
+      case TERM_START -> {
+        history.applyTermStart(entry);
+        yield Response.DONE;
+      }
+      case REJOIN, MEMBERSHIP -> Response.DONE;
     };
     onApplied.accept(entry.header(), response);
   }
@@ -83,8 +93,10 @@ final class LogState implements StateMachine {
     Supplier<byte[]> sessionEncoder = sessions.captureState();
     Supplier<byte[]> retentionEncoder = retention.captureState();
     List<Remembered> responses = List.copyOf(responsesByToken.values());
+    List<TermHistory.Term> terms = history.listTerms();
     int formatVersion = retention.getFormatVersion();
-    return () -> IMAGE_CODEC.encode(new Image(formatVersion, sessionEncoder.get(), retentionEncoder.get(), responses));
+    return () -> IMAGE_CODEC
+        .encode(new Image(formatVersion, sessionEncoder.get(), retentionEncoder.get(), responses, terms));
   }
 
   @Override
@@ -100,6 +112,7 @@ final class LogState implements StateMachine {
     }
     sessions = SessionTable.decode(image.sessions());
     retention = RetentionState.decode(descriptor, image.retention());
+    history = new TermHistory(image.terms());
     responsesByToken.clear();
     image.responses().forEach(remembered -> responsesByToken.put(remembered.token(), remembered));
   }

@@ -64,6 +64,11 @@ public final class Replica {
     return state.getRetention();
   }
 
+  /** Returns the history of the applied records. Installing a checkpoint replaces the object, so do not keep it. */
+  public TermHistory getHistory() {
+    return state.getHistory();
+  }
+
   /** Queues a proposal, or refuses it if this replica does not lead. */
   public void propose(Proposal proposal) {
     Sequencer current = updateSequencer();

@@ -1,6 +1,8 @@
 package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import java.util.List;
 
@@ -11,7 +13,7 @@ import java.util.List;
 public sealed interface ControllerRequest
     permits NodeRequest.CreateLog, NodeRequest.ListNodes, NodeRequest.SetNodeState, NodeRequest.ListMoves,
     NodeRequest.ChangeReplicas, ControllerRequest.RegisterNode, ControllerRequest.ReportSilentNode,
-    ControllerRequest.ReportLogs {
+    ControllerRequest.ReportLogs, ControllerRequest.AdoptLog {
 
   /** From a node that is new, has changed, or is listed as down. Answered with {@link Response.Done}. */
   @WireTag(200)
@@ -28,6 +30,17 @@ public sealed interface ControllerRequest
    */
   @WireTag(202)
   record ReportLogs(int leaderId, long catalogOffset, List<LogReport> reports) implements ControllerRequest {}
+
+  /**
+   * From the leader of a log that the catalog lacks or locates wrongly. Answered with {@link Response.Done}. Needs
+   * format 2.
+   *
+   * @param membership the newest committed one
+   * @param members the nodes of {@code membership}, which the catalog may lack too
+   */
+  @WireTag(145)
+  record AdoptLog(long logId, String name, Membership membership, List<NodeInfo> members, LogSettings initialSettings,
+      long initialBudgetBytes) implements ControllerRequest {}
 
   /** The use of one log, as its leader of {@code term} sees it. */
   record LogReport(long logId, long term, Response.Usage usage) {}

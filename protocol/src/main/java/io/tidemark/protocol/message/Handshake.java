@@ -29,7 +29,16 @@ public sealed interface Handshake extends Message {
     }
   }
 
-  /** {@code version} is the highest that both sides speak. */
+  /**
+   * Says who has answered, so that the other side sends nothing to a stranger at a reused address. A node of release
+   * 0.1.0 states only the version.
+   *
+   * @param version the highest that both sides speak
+   * @param clusterUuid empty if the node has none yet, or {@link #UNFOUNDED}
+   */
   @WireTag(211)
-  record Accepted(int version) implements Handshake {}
+  record Accepted(int version, String clusterId, String clusterUuid, int nodeId) implements Handshake {
+    /** The UUID of a formatted node that does not know yet whether it founds a cluster. */
+    public static final String UNFOUNDED = "unfounded";
+  }
 }

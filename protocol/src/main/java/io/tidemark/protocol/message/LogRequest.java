@@ -1,5 +1,6 @@
 package io.tidemark.protocol.message;
 
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.LogPosition;
@@ -55,11 +56,17 @@ public sealed interface LogRequest extends Message {
    * @param local whether to skip the ReadIndex barrier, and keep serving without a leader
    * @param consumerName the consumer on whose behalf the client reads, or empty; selects the snapshot in a failure
    * @param creditBytes payload bytes that the replica may send; the last message may exceed the remaining credit
+   * @param historyId 0, or the id that came with the record before {@code fromOffset} or with a later one; the replica
+   *        answers {@link ErrorCode#HISTORY_DIVERGED} if its records below {@code fromOffset} are others
    */
   @WireTag(23)
-  record Subscribe(long logId, long fromOffset, boolean local, String consumerName, int creditBytes)
-      implements
-        LogRequest {}
+  record Subscribe(long logId, long fromOffset, boolean local, String consumerName, int creditBytes,
+      long historyId) implements LogRequest {
+    /** Starts at an offset whatever precedes it. */
+    public Subscribe(long logId, long fromOffset, boolean local, String consumerName, int creditBytes) {
+      this(logId, fromOffset, local, consumerName, creditBytes, 0);
+    }
+  }
 
   /**
    * Answered from the replica's own knowledge, with {@link Response.ReplicaReport}.

@@ -1,8 +1,10 @@
 package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.NodeInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** A one-way message between nodes. Each node sends on connections that it opened. */
 public sealed interface PeerMessage extends Message {
@@ -11,9 +13,26 @@ public sealed interface PeerMessage extends Message {
     return true;
   }
 
-  /** The first message of a connection between nodes. */
+  /**
+   * The first message of a connection between nodes.
+   *
+   * @param clusterUuid empty if the sender has none yet
+   * @param sender what the sender advertises, by which a receiver finds it at a new address
+   */
   @WireTag(200)
-  record Hello(String clusterId, int senderId, int receiverId, int lane) implements PeerMessage {}
+  record Hello(String clusterId, int senderId, int receiverId, int lane, String clusterUuid, Optional<NodeInfo> sender)
+      implements
+        PeerMessage {
+    /** Creates the message of a sender that states neither a UUID nor an address. */
+    public Hello(String clusterId, int senderId, int receiverId, int lane) {
+      this(clusterId, senderId, receiverId, lane, "", Optional.empty());
+    }
+
+    /** Returns this message from a sender that has the UUID now. */
+    public Hello withClusterUuid(String uuid) {
+      return new Hello(clusterId, senderId, receiverId, lane, uuid, sender);
+    }
+  }
 
   /**
    * A message between two replicas of a log.

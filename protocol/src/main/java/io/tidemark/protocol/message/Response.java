@@ -82,16 +82,38 @@ public sealed interface Response extends Message
   record SessionOpened(long sessionId, long lastNumber, int maxRecordBytes,
       NumberHistory numbers) implements Response {}
 
-  /** {@code endOffset} is the replica's visible offset, after the barrier unless the subscription is local. */
+  /**
+   * The start of a subscription.
+   *
+   * @param endOffset the replica's visible offset, after the barrier unless the subscription is local
+   * @param historyId identifies the leadership that wrote the record before {@code startOffset}; 0 if it is unknown
+   */
   @WireTag(107)
-  record Subscribed(long startOffset, long endOffset) implements Response {}
+  record Subscribed(long startOffset, long endOffset, long historyId) implements Response {
+    /** Creates the answer of a replica that knows no history. */
+    public Subscribed(long startOffset, long endOffset) {
+      this(startOffset, endOffset, 0);
+    }
+  }
 
   /**
    * The payload is one or more whole record batches that continue the subscription. The first batch of a subscription
    * may begin before its start offset.
+   *
+   * @param historyId identifies the leadership that wrote the last record; 0 if it is unknown
    */
   @WireTag(108)
-  record Records(long visibleOffset, boolean fromLeader) implements Response {}
+  record Records(long visibleOffset, boolean fromLeader, long historyId) implements Response {
+    /** Creates a header without a history. */
+    public Records(long visibleOffset, boolean fromLeader) {
+      this(visibleOffset, fromLeader, 0);
+    }
+
+    /** Returns this header for records that end in another leadership. */
+    public Records withHistoryId(long id) {
+      return new Records(visibleOffset, fromLeader, id);
+    }
+  }
 
   /**
    * A replica's status. The other components are 0 from a replica that is not running, and from release 0.1.0.
@@ -179,13 +201,23 @@ public sealed interface Response extends Message
    *
    * @param metadataMembership absent, and {@code metadataLog} has no replicas, until a joining node has reached a seed
    * @param warmingUp whether the JVM is compiling the code of a leader, which slows the node
+   * @param clusterUuid the UUID that the node has, proposes or has heard from a peer; otherwise empty
    * @param formatVersion the newest format that the node reads, or 0 from release 0.1.0
    */
   @WireTag(180)
   record NodeDescription(String clusterId, NodeInfo node, long processNonce, long capacityBytes,
-      LogLocation metadataLog, Optional<Membership> metadataMembership, boolean warmingUp, int formatVersion)
-      implements
-        Response {}
+      LogLocation metadataLog, Optional<Membership> metadataMembership, boolean warmingUp, int formatVersion,
+      Founding founding, String clusterUuid) implements Response {
+    /** What the node knows about the cluster's past. */
+    public enum Founding {
+      /** The metadata log has had a leader, or the node is of a release that does not tell. */
+      FOUNDED,
+      /** The node has no trace of that. */
+      NEW,
+      /** The node is still reading its data directory. */
+      UNKNOWN
+    }
+  }
 
   /** {@code controllerId} is 0 if no controller answered; the list may then be old, and lacks leaders and sizes. */
   @WireTag(181)

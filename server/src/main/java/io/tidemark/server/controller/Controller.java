@@ -30,6 +30,7 @@ final class Controller {
   private final LeaderBalancer leaders;
   private final CatalogCompactor compactor;
   private final FormatUpgrade formatUpgrade;
+  private final IdentityRecorder identityRecorder;
   private final OperatorRequests operatorRequests;
   /** Completes once the catalog lists the founders. */
   private final CompletableFuture<Long> founded;
@@ -46,6 +47,7 @@ final class Controller {
     leaders = new LeaderBalancer(context, logs);
     compactor = new CatalogCompactor(context);
     formatUpgrade = new FormatUpgrade(context, nodes);
+    identityRecorder = new IdentityRecorder(context, nodes);
     operatorRequests = new OperatorRequests(context, nodes, logs, moves);
     nodes.setListener(() -> {
       moves.onNodesChanged();
@@ -99,6 +101,7 @@ final class Controller {
     }
     return switch (request) {
       case ControllerRequest.RegisterNode register -> nodes.registerNode(register.node()).thenApply(_ -> Response.DONE);
+      case ControllerRequest.AdoptLog adoption -> identityRecorder.adoptLog(adoption).thenApply(_ -> Response.DONE);
       case ControllerRequest.ReportSilentNode report ->
           nodes.probeSilentNode(report.nodeId()).thenApply(_ -> Response.DONE);
       case ControllerRequest.ReportLogs report -> context.metadataLog
@@ -130,6 +133,7 @@ final class Controller {
     leaders.onTick();
     compactor.onTick();
     formatUpgrade.onTick();
+    identityRecorder.onTick();
   }
 
   void close() {

@@ -16,6 +16,7 @@ import io.tidemark.server.metadata.LogEntry;
 import io.tidemark.server.metadata.MetadataLog;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.shard.NodeDirectory;
+import io.tidemark.server.shard.Shard;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.Objects;
@@ -47,6 +48,9 @@ final class ControllerContext {
   final MetadataLog metadataLog;
   final Catalog catalog;
   final int ownFormatVersion;
+  final Shard shard;
+  /** One controller writes to one history, so its logs can share this. */
+  final long logIdBase;
   final ClusterLayout layout = new ClusterLayout();
   final UnrecordedMoves unrecordedMoves = new UnrecordedMoves();
   private @Nullable AsyncSession session;
@@ -57,9 +61,11 @@ final class ControllerContext {
     this.metadataLog = metadataLog;
     config = replicas.getConfig();
     nodeDirectory = replicas.getNodeDirectory();
-    client = replicas.getShard(LogDescriptor.METADATA_LOG_ID).client();
+    shard = replicas.getShard(LogDescriptor.METADATA_LOG_ID);
+    client = shard.client();
     eventLoop = client.getEventLoop();
     catalog = metadataLog.getCatalog();
+    logIdBase = LogDescriptor.drawIdBase(shard.random());
   }
 
   /** Fences the earlier controllers, and returns this one's epoch. */

@@ -147,7 +147,8 @@ public final class LogCreator {
       }
       return budgets.reserveSpace(request.name(), voters, settings.maxBytes())
           .thenCompose(budgetBytes -> context.appendRecord(
-              new CatalogRecord.LogCreated(request.name(), request.token(), voters, nonces, settings, budgetBytes)));
+              new CatalogRecord.LogCreated(request.name(), request.token(), voters, nonces, settings, budgetBytes,
+                  context.logIdBase)));
     });
   }
 

@@ -8,7 +8,6 @@ import io.tidemark.core.retention.SpaceDivision;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
-import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.NodeState;
@@ -99,8 +98,8 @@ final class NodeRegistry {
     CompletableFuture<Optional<Response.NodeDescription>> previous = known == null
         || known.node().address().equals(node.address())
             ? CompletableFuture.completedFuture(Optional.empty())
-            : describeNode(known.node(), PROBE_TIMEOUT);
-    return previous.thenCombine(describeNode(node, PROBE_TIMEOUT), (holder, answer) -> {
+            : context.shard.describeNode(known.node(), PROBE_TIMEOUT);
+    return previous.thenCombine(context.shard.describeNode(node, PROBE_TIMEOUT), (holder, answer) -> {
       Response.NodeDescription description = answer.orElseThrow(() -> TidemarkException.of(ErrorCode.OVERLOADED,
           "the controller cannot reach node " + node.nodeId() + " at its advertised address " + node.address()));
       if (holder.isPresent() && holder.get().processNonce() != description.processNonce()) {
@@ -156,10 +155,11 @@ final class NodeRegistry {
     Probe probe = probes.get(nodeId);
     if (probe == null || probe.answer().isDone() && now - probe.startNanos() > PROBE_LIFETIME_NANOS) {
       probe = new Probe(now,
-          describeNode(entry.node(), entry.isUp() ? PROBE_TIMEOUT : DOWN_PROBE_TIMEOUT).thenApply(answer -> {
-            context.runGuarded(() -> answer.ifPresentOrElse(this::recordAnswer, () -> recordSilence(entry)));
-            return answer;
-          }));
+          context.shard.describeNode(entry.node(), entry.isUp() ? PROBE_TIMEOUT : DOWN_PROBE_TIMEOUT)
+              .thenApply(answer -> {
+                context.runGuarded(() -> answer.ifPresentOrElse(this::recordAnswer, () -> recordSilence(entry)));
+                return answer;
+              }));
       probes.put(nodeId, probe);
     }
     return probe.answer();
@@ -210,14 +210,6 @@ final class NodeRegistry {
         onChanged.run();
       }
     }
-  }
-
-  private CompletableFuture<Optional<Response.NodeDescription>> describeNode(NodeInfo node, Duration timeout) {
-    return context.client
-        .callNode(node.withAddress(context.config.getDialAddress(node)), new NodeRequest.DescribeNode(), timeout)
-        .thenApply(response -> response instanceof Response.NodeDescription description
-            && description.clusterId().equals(context.config.clusterId())
-            && description.node().nodeId() == node.nodeId() ? Optional.of(description) : Optional.empty());
   }
 
   private CompletableFuture<?> recordAnswer(Response.NodeDescription description) {

@@ -11,7 +11,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -23,7 +25,7 @@ import java.util.stream.Stream;
 public final class Catalog {
   /** A whole catalog, for snapshots. Its encoding is a disk format. */
   public record Image(long nextOffset, long controllerEpoch, List<NodeEntry> nodes, List<LogEntry> logs,
-      int formatVersion) {}
+      int formatVersion, String clusterUuid, List<Long> deletedLogIds) {}
 
   /** The ids of the nodes and logs that were added, changed or removed. */
   public record Changes(Set<Integer> nodeIds, Set<Long> logIds) {
@@ -32,10 +34,17 @@ public final class Catalog {
     }
   }
 
+  /** A node that misses more deletions keeps the files of the earlier ones, and reports them. */
+  private static final int MAX_DELETED_COUNT = 16_384;
+  /** Puts an adopted log's version above those that clients have from the lost records, which follow its epoch. */
+  private static final long ADOPTION_VERSION_STEP = 1 << 20;
+
   private final Map<Integer, NodeEntry> nodesById = new TreeMap<>();
   private final Map<Integer, Integer> replicaCountsByNodeId = new HashMap<>();
   private final NavigableMap<Long, LogEntry> logsById = new TreeMap<>();
   private final Map<String, LogEntry> logsByName = new HashMap<>();
+  private final SequencedSet<Long> deletedLogIds = new LinkedHashSet<>();
+  private String clusterUuid = "";
   private long nextOffset;
   private long controllerEpoch;
   private int formatVersion = FormatVersion.V1;
@@ -53,6 +62,11 @@ public final class Catalog {
   /** Returns the cluster's format, by whose rules the next record is applied. */
   public int getFormatVersion() {
     return formatVersion;
+  }
+
+  /** Returns the random id of the cluster, or an empty string until it has one. */
+  public String getClusterUuid() {
+    return clusterUuid;
   }
 
   /** Returns the number of nodes and logs. */
@@ -92,9 +106,26 @@ public final class Catalog {
     return Optional.ofNullable(logsById.get(logId));
   }
 
-  /** Returns whether the log is known not to exist. A log beyond the applied prefix may. */
+  /** Returns whether the log is not listed, and will not be created by a later record. It may yet be adopted. */
   public boolean isAbsent(long logId) {
-    return logId != LogDescriptor.METADATA_LOG_ID && logId <= nextOffset && !logsById.containsKey(logId);
+    return logId != LogDescriptor.METADATA_LOG_ID && LogDescriptor.getCreationVersion(logId) <= nextOffset
+        && !logsById.containsKey(logId);
+  }
+
+  /** Returns whether a record has deleted the log. Absence is no proof of that, since this catalog may be restored. */
+  public boolean isDeleted(long logId) {
+    return deletedLogIds.contains(logId);
+  }
+
+  /** Returns whether the catalog lacks the log, or a move that led to this committed membership. */
+  public boolean isBehind(long logId, Membership committed) {
+    LogEntry log = logsById.get(logId);
+    if (log == null) {
+      return !committed.joint();
+    }
+    return !committed.isChanging() && committed.isNewerThan(log.descriptor().membership())
+        && (log.move().isEmpty() || committed.epoch() > log.version()
+            || !log.listHosts().containsAll(committed.listMembers()));
   }
 
   /** Returns what has changed since the last call. */
@@ -106,7 +137,7 @@ public final class Catalog {
 
   Image createImage() {
     return new Image(nextOffset, controllerEpoch, List.copyOf(nodesById.values()), List.copyOf(logsById.values()),
-        formatVersion);
+        formatVersion, clusterUuid, List.copyOf(deletedLogIds));
   }
 
   /** Replaces the whole content. */
@@ -118,13 +149,17 @@ public final class Catalog {
     image.logs().forEach(this::putLog);
     nextOffset = image.nextOffset();
     controllerEpoch = image.controllerEpoch();
+    clusterUuid = image.clusterUuid();
+    deletedLogIds.clear();
+    deletedLogIds.addAll(image.deletedLogIds());
     formatVersion = FormatVersion.fromField(image.formatVersion());
   }
 
   void applyRecord(CatalogRecord record) {
     long version = ++nextOffset;
     switch (record) {
-      case CatalogRecord.LogCreated creation -> createLog(new LogDescriptor(version, creation.name(),
+      case CatalogRecord.LogCreated creation -> createLog(new LogDescriptor(
+          version + (formatVersion >= FormatVersion.V2 ? creation.idBase() : 0), creation.name(),
           creation.voters(), creation.settings(), creation.budgetBytes()), creation.token(), creation.foundingNonces());
       case CatalogRecord.ClusterFounded founding -> {
         formatVersion = Math.max(formatVersion, founding.formatVersion());
@@ -133,7 +168,7 @@ public final class Catalog {
       }
       case CatalogRecord.LogDeleted deletion -> {
         if (deletion.logId() != LogDescriptor.METADATA_LOG_ID) {
-          removeLog(deletion.logId());
+          deleteLog(deletion.logId());
         }
       }
       case CatalogRecord.AccessChanged _ -> {
@@ -141,13 +176,16 @@ public final class Catalog {
       }
       case CatalogRecord.ControllerStarted _ -> controllerEpoch = version;
       case CatalogRecord.FormatRaised raise -> formatVersion = Math.max(formatVersion, raise.formatVersion());
+      case CatalogRecord.ClusterIdentified identity ->
+          clusterUuid = clusterUuid.isEmpty() ? identity.clusterUuid() : clusterUuid;
+      case CatalogRecord.LogAdopted adoption -> adoptLog(adoption, version);
       case CatalogRecord.NodeChanged change -> changeNode(change.entry());
       case CatalogRecord.MoveStarted start -> findById(start.logId())
           .filter(_ -> isValidPlacement(start.voters(), start.readReplicas()))
-          .ifPresent(log -> putLog(log.withMove(start, version)));
+          .ifPresent(log -> putLog(log.withMove(start, log.computeNextVersion(version))));
       case CatalogRecord.MoveFinished finish -> findById(finish.logId())
           .filter(log -> isEndOfMove(log, finish.membership()))
-          .ifPresent(log -> putLog(log.withMembership(finish.membership(), version)));
+          .ifPresent(log -> putLog(log.withMembership(finish.membership(), log.computeNextVersion(version))));
     }
   }
 
@@ -169,6 +207,29 @@ public final class Catalog {
   private void createLog(LogDescriptor descriptor, long token, List<Long> foundingNonces) {
     if (!logsByName.containsKey(descriptor.name()) && isValidPlacement(descriptor.voters(), List.of())) {
       putLog(new LogEntry(descriptor, token, foundingNonces, 0, Optional.empty()));
+    }
+  }
+
+  private void deleteLog(long logId) {
+    removeLog(logId);
+    changes.logIds().add(logId);
+    deletedLogIds.add(logId);
+    if (deletedLogIds.size() > MAX_DELETED_COUNT) {
+      deletedLogIds.removeFirst();
+    }
+  }
+
+  private void adoptLog(CatalogRecord.LogAdopted adoption, long version) {
+    LogDescriptor descriptor = adoption.descriptor();
+    Membership membership = descriptor.membership();
+    LogEntry listed = logsById.get(descriptor.logId());
+    if (adoption.wasListed() == (listed != null) && Objects.equals(logsByName.get(descriptor.name()), listed)
+        && isBehind(descriptor.logId(), membership) && isValidPlacement(membership.listMembers(Membership.Role.VOTER),
+            membership.listMembers(Membership.Role.READ_REPLICA))) {
+      long newVersion = Math.max(version, membership.epoch() + ADOPTION_VERSION_STEP);
+      putLog(listed == null
+          ? new LogEntry(descriptor, 0, List.of(), newVersion, Optional.empty())
+          : listed.withMembership(membership, listed.computeNextVersion(newVersion)));
     }
   }
 

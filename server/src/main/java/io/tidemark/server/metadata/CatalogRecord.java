@@ -1,5 +1,6 @@
 package io.tidemark.server.metadata;
 
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.LogSettings;
@@ -13,13 +14,14 @@ public sealed interface CatalogRecord {
   Codec<CatalogRecord> CODEC = Codec.of(CatalogRecord.class);
 
   /**
-   * Creates a log whose id is the record's offset plus 1, unless the name is taken.
+   * Creates a log whose id is the record's offset plus 1 plus {@code idBase}, unless the name is taken.
    *
    * @param foundingNonces the process nonces of the voters that were running; replaying the record founds nothing
+   * @param idBase from {@link LogDescriptor#drawIdBase}; ignored in format 1
    */
   @WireTag(1)
   record LogCreated(String name, long token, List<Integer> voters, List<Long> foundingNonces, LogSettings settings,
-      long budgetBytes) implements CatalogRecord {}
+      long budgetBytes, long idBase) implements CatalogRecord {}
 
   /** Removes a log from the catalog. */
   @WireTag(2)
@@ -57,4 +59,17 @@ public sealed interface CatalogRecord {
   /** Says that every member reads this format, and that no node of an older release may join. */
   @WireTag(85)
   record FormatRaised(int formatVersion) implements CatalogRecord {}
+
+  /** Gives the cluster its UUID, unless it has one. Needs format 2. */
+  @WireTag(143)
+  record ClusterIdentified(String clusterUuid) implements CatalogRecord {}
+
+  /**
+   * Lists a log where its leader says that it is, after a restore of the metadata log has lost its creation or a move.
+   * Needs format 2.
+   *
+   * @param wasListed whether the catalog had the log; otherwise a concurrent deletion would be undone
+   */
+  @WireTag(144)
+  record LogAdopted(LogDescriptor descriptor, boolean wasListed) implements CatalogRecord {}
 }

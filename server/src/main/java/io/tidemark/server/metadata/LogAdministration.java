@@ -34,9 +34,9 @@ final class LogAdministration {
     LogCreator.parseSettings(request);
     return metadataLog.callController(request, STEP_TIMEOUT).thenCompose(response -> {
       long logId = ((Response.LogLocation) response).logId();
-      // A log's id is the offset that follows its record.
-      return metadataLog.awaitOffset(logId, STEP_TIMEOUT).thenApply(catalog -> catalog.findById(logId).orElseThrow(
-          () -> TidemarkException.of(ErrorCode.UNKNOWN_LOG, "log '" + request.name() + "' was deleted at once")));
+      return metadataLog.awaitOffset(LogDescriptor.getCreationVersion(logId), STEP_TIMEOUT)
+          .thenApply(catalog -> catalog.findById(logId).orElseThrow(
+              () -> TidemarkException.of(ErrorCode.UNKNOWN_LOG, "log '" + request.name() + "' was deleted at once")));
     }).thenCompose(log -> client.queryLog(locateLog(log), new Query.GetOffsets(), STEP_TIMEOUT).exceptionally(_ -> {
       throw TidemarkException.of(ErrorCode.OUTCOME_UNKNOWN,
           "log '" + request.name() + "' is recorded but has no leader yet; see 'log status'");

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * @param descriptor with the newest membership that is recorded as committed
  * @param token that of the request that created the log
  * @param foundingNonces the process nonces of the voters that were running then; emptied by the first move
- * @param version the offset of the last record that changed the log's hosts, plus 1; 0 if none has
+ * @param version the offset of the last record that changed the log's hosts, plus 1, or more after an adoption;
+ *        0 if none has
  */
 public record LogEntry(LogDescriptor descriptor, long token, List<Long> foundingNonces, long version,
     Optional<Move> move) {
@@ -67,6 +68,11 @@ public record LogEntry(LogDescriptor descriptor, long token, List<Long> founding
         .concat(descriptor.membership().readReplicas().stream(), getTargetReadReplicas().stream()).distinct()
         .filter(nodeId -> !descriptor.voters().contains(nodeId) && !getTargetVoters().contains(nodeId)).toList();
     return new Response.LogLocation(getLogId(), getName(), nodes.apply(listHosts()), leaderId, readReplicas, version);
+  }
+
+  /** Returns the version after the record with {@code recordVersion}, which an adoption may have passed. */
+  long computeNextVersion(long recordVersion) {
+    return Math.max(recordVersion, version + 1);
   }
 
   LogEntry withMove(CatalogRecord.MoveStarted start, long epoch) {

@@ -64,7 +64,7 @@ final class LogLookup {
       Optional<LogEntry> log = findLog(name);
       if (log.isPresent()) {
         // A stored replica may be newer than the stored catalog.
-        long version = Math.max(catalog.getNextOffset(), log.get().getLogId()) + 1;
+        long version = Math.max(catalog.getNextOffset(), getCreationVersion(log.get())) + 1;
         return CompletableFuture
             .completedFuture(locateLog(log.get()).withUnconfirmedVersion(isConfirmed ? 0 : version));
       }
@@ -100,8 +100,13 @@ final class LogLookup {
       return listed;
     }
     return Stream.concat(listed.stream(), storedLogs.stream()
-        .filter(log -> log.name().equals(name) && log.logId() > catalog.getNextOffset()).map(LogEntry::of))
-        .max(Comparator.comparingLong(LogEntry::getLogId));
+        .filter(log -> log.name().equals(name)).map(LogEntry::of)
+        .filter(log -> getCreationVersion(log) > catalog.getNextOffset()))
+        .max(Comparator.comparingLong(LogLookup::getCreationVersion));
+  }
+
+  private static long getCreationVersion(LogEntry log) {
+    return LogDescriptor.getCreationVersion(log.getLogId());
   }
 
   private Failure describeUnknownLog(String name, boolean isConfirmed) {

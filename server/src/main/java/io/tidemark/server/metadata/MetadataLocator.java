@@ -42,6 +42,7 @@ public final class MetadataLocator {
   private final ReplicaManager replicas;
   private final NodeDirectory directory;
   private final Shard shard;
+  private final PeerLocator peers;
   private Runnable onMoved = () -> {};
   private @Nullable Membership membership;
   private Response.LogLocation location = new Response.LogLocation(LogDescriptor.METADATA_LOG_ID, METADATA_LOG_NAME,
@@ -54,6 +55,7 @@ public final class MetadataLocator {
     config = replicas.getConfig();
     directory = replicas.getNodeDirectory();
     shard = replicas.getShard(LogDescriptor.METADATA_LOG_ID);
+    peers = new PeerLocator(shard, () -> onMoved.run());
     lastQueryNanos = shard.eventLoop().getNanoTime() - (config.nodes().isEmpty() ? SEARCH_INTERVAL_NANOS : 0);
     if (!config.nodes().isEmpty()) {
       acceptEntry(LogEntry.of(describeMetadataLog(config.nodes())));
@@ -97,9 +99,14 @@ public final class MetadataLocator {
 
   /** Starts this node's replica without the catalog, which cannot be read if the log needs that replica's vote. */
   void startOwnReplica() {
-    if (membership != null && isLocalReplica()) {
+    if (membership != null && isLocalReplica() && !directory.getIdentity().getState().founding()) {
       replicas.startReplica(describeMetadataLog(membership), false);
     }
+  }
+
+  /** Considers the address that a connecting peer has stated. */
+  void checkPeerAddress(NodeInfo peer) {
+    peers.checkAddress(peer);
   }
 
   /** Asks a random node if it is time to. {@code isSearching} tells that the metadata log has not been reached yet. */
@@ -136,6 +143,10 @@ public final class MetadataLocator {
             .forEach(directory::putNode);
       }
       acceptLocation(reported, description.metadataMembership().get());
+      if (isSearching) {
+        reported.replicas().stream().filter(node -> directory.findNode(node.nodeId()).isPresent())
+            .forEach(peers::checkAddress);
+      }
       // A node without founders in its configuration might have been given the id of another by mistake.
       if (isSearching && reported.placementVersion() == location.placementVersion()
           && reported.replicas().stream().anyMatch(node -> node.nodeId() == config.nodeId()

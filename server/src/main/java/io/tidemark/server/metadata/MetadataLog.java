@@ -48,6 +48,7 @@ public final class MetadataLog implements SubscriptionListener {
   private final Catalog catalog = new Catalog();
   private final Set<Waiter> waiters = new LinkedHashSet<>();
   private @Nullable AsyncSubscription subscription;
+  private long historyId;
   private long openingEndOffset = Long.MAX_VALUE;
   private boolean current;
   private boolean restoring;
@@ -72,7 +73,7 @@ public final class MetadataLog implements SubscriptionListener {
   }
 
   public MetadataSnapshot createSnapshot() {
-    return new MetadataSnapshot(catalog.createImage(), accessStore.encodePolicy());
+    return new MetadataSnapshot(catalog.createImage(), accessStore.encodePolicy(), historyId);
   }
 
   /**
@@ -86,6 +87,7 @@ public final class MetadataLog implements SubscriptionListener {
   void restoreSnapshot(MetadataSnapshot snapshot) {
     catalog.restoreImage(snapshot.catalog());
     accessStore.restorePolicy(snapshot.access());
+    historyId = snapshot.historyId();
   }
 
   /** Starts to follow the log, or starts over at the log's newest location. */
@@ -93,7 +95,8 @@ public final class MetadataLog implements SubscriptionListener {
     closeSubscription();
     Response.LogLocation location = getLocation();
     if (!closed && !restoring && !location.replicas().isEmpty()) {
-      subscription = client.subscribe(location, SubscriptionSpec.followFrom(catalog.getNextOffset()), this);
+      subscription = client.subscribe(location,
+          SubscriptionSpec.followFrom(catalog.getNextOffset()).withHistoryId(historyId), this);
       if (!locator.isLocalReplica()) {
         subscription.setQuietTime(QUIET_TIME);
       }
@@ -107,8 +110,16 @@ public final class MetadataLog implements SubscriptionListener {
 
   /** Completes once the catalog includes everything that is committed now. */
   public CompletableFuture<Catalog> readCurrentCatalog(Duration timeout) {
-    return client.queryLog(getLocation(), new Query.GetOffsets(), timeout)
-        .thenCompose(response -> awaitOffset(((Response.Offsets) response).endOffset(), timeout));
+    long knownOffset = catalog.getNextOffset();
+    long knownHistoryId = historyId;
+    return client.queryLog(getLocation(), new Query.GetOffsets(), timeout).thenCompose(response -> {
+      long endOffset = ((Response.Offsets) response).endOffset();
+      if (endOffset < knownOffset && knownHistoryId == historyId && endOffset < catalog.getNextOffset()) {
+        discardHistory();
+        subscribe();
+      }
+      return awaitOffset(endOffset, timeout);
+    });
   }
 
   /** Completes once the record is committed and in the catalog. The controller writes through a session of its own. */
@@ -158,7 +169,8 @@ public final class MetadataLog implements SubscriptionListener {
         catalog.applyRecord(record);
       }
     }
-    Objects.requireNonNull(subscription).returnCredit(batches.readableBytes());
+    historyId = Objects.requireNonNull(subscription).getHistoryId();
+    subscription.returnCredit(batches.readableBytes());
     publishChanges();
   }
 
@@ -174,14 +186,20 @@ public final class MetadataLog implements SubscriptionListener {
       downloadSnapshot(snapshot.get());
       return;
     }
-    if (exception.getCode() == ErrorCode.OFFSET_OUT_OF_RANGE) {
-      // Only trusting disks that had lost records can shorten the log.
-      catalog.restoreImage(new Catalog().createImage());
-      accessStore.discardHistory();
-      current = false;
-      openingEndOffset = Long.MAX_VALUE;
+    if (exception.getCode() == ErrorCode.OFFSET_OUT_OF_RANGE || exception.getCode() == ErrorCode.HISTORY_DIVERGED) {
+      discardHistory();
     }
     retryLater(exception);
+  }
+
+  /** Only a restore, or trusting disks that had lost records, takes committed records from the log. */
+  private void discardHistory() {
+    LOGGER.warn("the metadata log has lost records that this node had read, so the node reads it again");
+    catalog.restoreImage(new Catalog().createImage());
+    accessStore.discardHistory();
+    historyId = 0;
+    current = false;
+    openingEndOffset = Long.MAX_VALUE;
   }
 
   private void downloadSnapshot(SnapshotInfo snapshot) {

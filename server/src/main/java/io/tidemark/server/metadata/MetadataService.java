@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -53,16 +54,19 @@ public final class MetadataService {
   private final long capacityBytes;
   private final int formatVersion;
   private final WarmUpControl warmUp;
+  private final Consumer<Throwable> onFatalError;
   private final MetadataLocator locator;
   private final MetadataLog metadataLog;
   private final AccessStore accessStore;
   private final MetadataPort metadataPort;
   private final CatalogFile catalogFile;
+  private final ClusterFounding founding;
   private final ReplicaReconciler reconciler;
   private final LogLookup logLookup;
   private final LogAdministration administration;
   private final NodeReporter nodeReporter;
   private final LogReporter logReporter;
+  private final AdoptionReporter adoptionReporter;
   private final ControllerHost controllerHost;
   private boolean closed;
 
@@ -74,6 +78,7 @@ public final class MetadataService {
     Shard shard = replicas.getShard(LogDescriptor.METADATA_LOG_ID);
     eventLoop = shard.eventLoop();
     warmUp = environment.warmUp();
+    onFatalError = environment.onFatalError();
     formatVersion = environment.formatVersion();
     processNonce = environment.random().nextLong() | 1;
     capacityBytes = config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes();
@@ -87,11 +92,14 @@ public final class MetadataService {
     catalog.getNodes().forEach(this::updateDirectory);
     Stream.concat(storedLogs.stream().map(LogEntry::of), catalog.getLogs().stream())
         .filter(log -> log.getLogId() == LogDescriptor.METADATA_LOG_ID).forEach(locator::acceptEntry);
+    founding = new ClusterFounding(replicas, environment.storage(), dataDirectory, catalog,
+        storedLogs.stream().anyMatch(log -> log.logId() != LogDescriptor.METADATA_LOG_ID));
     reconciler = new ReplicaReconciler(replicas, catalog, processNonce, dataDirectory.listLogIds());
     logLookup = new LogLookup(replicas, metadataLog, locator, storedLogs);
     administration = new LogAdministration(nodeDirectory, shard.client(), metadataLog);
     nodeReporter = new NodeReporter(replicas, metadataLog, capacityBytes, environment.onFatalError());
     logReporter = new LogReporter(replicas, metadataLog);
+    adoptionReporter = new AdoptionReporter(replicas, metadataLog);
     controllerHost = new ControllerHost(replicas, metadataLog, environment);
     metadataPort = new SecurityPort(this, metadataLog, replicas);
   }
@@ -126,7 +134,7 @@ public final class MetadataService {
 
   public void start() {
     eventLoop.execute(() -> {
-      locator.startOwnReplica();
+      founding.start(locator::startOwnReplica);
       locator.setListener(() -> eventLoop.execute(metadataLog::subscribe));
       metadataLog.subscribe();
       runTick();
@@ -139,7 +147,7 @@ public final class MetadataService {
       closed = true;
       controllerHost.close();
       metadataLog.close();
-      return catalogFile.close();
+      return CompletableFuture.allOf(catalogFile.close(), founding.close());
     }, eventLoop).thenCompose(stored -> stored);
   }
 
@@ -151,6 +159,19 @@ public final class MetadataService {
   /** May be called from any thread. */
   public void submitRequest(NodeRequest request, Responder responder) {
     respondWith(() -> handleRequest(request), responder);
+  }
+
+  /** Reports the address that a connecting peer has stated. May be called from any thread. */
+  public void submitPeerAddress(NodeInfo peer) {
+    Optional<NodeInfo> known = nodeDirectory.findNode(peer.nodeId());
+    if (known.filter(node -> node.address().equals(peer.address())).isEmpty()) {
+      eventLoop.execute(() -> {
+        // A current catalog lists every member, so a node that it lacks is yet to join, or was removed.
+        if (known.isPresent() || !metadataLog.isCurrent()) {
+          locator.checkPeerAddress(peer);
+        }
+      });
+    }
   }
 
   /** Answers a request for a log of which this node has no replica. May be called from any thread. */
@@ -173,7 +194,8 @@ public final class MetadataService {
           config.clusterId(), config.nodeId(), nodeDirectory.listNodes(), processNonce, capacityBytes));
       case NodeRequest.DescribeNode _ -> CompletableFuture.completedFuture(new Response.NodeDescription(
           config.clusterId(), config.getOwnNode(), processNonce, capacityBytes, locator.getAdvertisedLocation(),
-          locator.getMembership(), warmUp.isRunning(), formatVersion));
+          locator.getMembership(), warmUp.isRunning(), formatVersion, founding.describeFounding(),
+          nodeDirectory.getIdentity().suggestUuid()));
       case NodeRequest.ResolveLog resolve ->
           logLookup.resolveLog(Names.requireValidName("log name", resolve.name()), resolve.requiresConfirmation());
       case NodeRequest.ListLogs list -> logLookup.listLogs(list);
@@ -200,10 +222,16 @@ public final class MetadataService {
     logReporter.reportChanges();
     if (metadataLog.isCurrent()) {
       nodeReporter.reportTransitions();
+      adoptionReporter.onTick();
     }
   }
 
   private void applyChanges(Catalog.Changes changes) {
+    if (!founding.acceptCatalog()) {
+      onFatalError.accept(new IllegalStateException("the metadata log is that of another cluster named "
+          + config.clusterId() + "; to join it, start this node on an empty data directory"));
+      return;
+    }
     Catalog catalog = metadataLog.getCatalog();
     nodeDirectory.raiseClusterFormat(catalog.getFormatVersion());
     boolean hasNewAddress = false;

@@ -10,9 +10,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Starts and removes this node's replicas as the catalog says. Runs on the metadata log's event loop. */
 final class ReplicaReconciler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaReconciler.class);
+
   private final ReplicaManager replicas;
   private final Catalog catalog;
   private final EventLoop eventLoop;
@@ -57,8 +61,13 @@ final class ReplicaReconciler {
       return;
     }
     if (log.isEmpty()) {
-      if (catalog.isAbsent(logId) && localLogIds.remove(logId)) {
+      if (catalog.isDeleted(logId) && localLogIds.remove(logId)) {
         replicas.deleteReplica(logId);
+      } else if (logId != LogDescriptor.METADATA_LOG_ID) {
+        replicas.findLogName(logId)
+            .ifPresent(name -> LOGGER.warn("the catalog has no log {} with id {} and no record of"
+                + " its deletion, so this node keeps its replica; the log is listed again once it has a leader", name,
+                logId));
       }
     } else if (log.get().listHosts().contains(replicas.getConfig().nodeId())) {
       localLogIds.add(logId);

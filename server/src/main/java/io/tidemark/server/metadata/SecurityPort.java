@@ -29,7 +29,7 @@ record SecurityPort(MetadataService service, MetadataLog metadataLog, ReplicaMan
   @Override
   public CompletableFuture<Optional<String>> findLogName(long logId) {
     Catalog catalog = metadataLog.getCatalog();
-    return callOnEventLoop(() -> (logId <= catalog.getNextOffset()
+    return callOnEventLoop(() -> (LogDescriptor.getCreationVersion(logId) <= catalog.getNextOffset()
         ? CompletableFuture.completedFuture(catalog)
         : metadataLog.readCurrentCatalog(BARRIER_TIMEOUT))
         .thenApply(_ -> logId == LogDescriptor.METADATA_LOG_ID

@@ -110,7 +110,7 @@ final class BacklogReader {
     }
     List<RecordChunk> chunks = entries.stream()
         .filter(entry -> entry.header().type() == EntryType.DATA && entry.header().getEndOffset() > request.offset())
-        .map(entry -> RecordChunk.retainFrom(entry, request.offset())).toList();
+        .map(entry -> RecordChunk.retainFrom(entry, request.offset(), replica.getHistory())).toList();
     if (chunks.isEmpty()) {
       // The record exists but is damaged or not stored here, so another replica must serve it.
       subscription.fail(replica.createUnavailableFailure());

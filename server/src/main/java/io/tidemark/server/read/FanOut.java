@@ -4,6 +4,7 @@ import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.replica.Replica;
+import io.tidemark.core.replica.TermHistory;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -79,7 +80,7 @@ public final class FanOut {
     }
     budget.recordAppend(entry.getSize(), raft.getUnflushedBytes(), context.eventLoop().getNanoTime());
     if (!groups.isEmpty()) {
-      unpublished.add(RecordChunk.retainFrom(entry, 0));
+      unpublished.add(RecordChunk.retainFrom(entry, 0, replica.getHistory()));
       unpublishedBytes += entry.getSize();
     }
   }
@@ -185,10 +186,18 @@ public final class FanOut {
       subscription.fail(Failure.of(ErrorCode.OFFSET_OUT_OF_RANGE, "offset " + startOffset + " is outside log "
           + context.descriptor().name() + "; read from an offset between " + raft.getWatermarks().getFloor().offset()
           + " and " + endOffset));
+    } else if (startOffset > endOffset && request.historyId() != TermHistory.UNKNOWN) {
+      subscription.fail(Failure.of(ErrorCode.REPLICA_UNAVAILABLE, "node " + context.config().nodeId() + " has log "
+          + context.descriptor().name() + " only up to offset " + endOffset + ", not up to " + startOffset));
+    } else if (replica.getHistory().hasDiverged(startOffset, request.historyId())) {
+      subscription.fail(Failure.of(ErrorCode.HISTORY_DIVERGED, "the records of log " + context.descriptor().name()
+          + " below offset " + startOffset + " are not those that were read: the log was restored from an older copy."
+          + " Discard what was built from them, and read it again"));
     } else if (backlog.checkOffset(subscription, startOffset)) {
       subscriptionCount++;
       groups.computeIfAbsent(subscription.getEventLoop(), loop -> new SubscriberGroup(this, loop))
-          .addSubscription(subscription, startOffset, endOffset);
+          .addSubscription(subscription, new Response.Subscribed(startOffset, endOffset,
+              startOffset > endOffset ? TermHistory.UNKNOWN : replica.getHistory().findHistoryId(startOffset)));
     }
   }
 }

@@ -3,13 +3,16 @@ package io.tidemark.server.read;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.replica.DataEntries;
+import io.tidemark.core.replica.TermHistory;
 import java.util.List;
 
 /** The record batches of one entry from {@code firstOffset} on. The holder owns one reference to {@code batches}. */
-record RecordChunk(long firstOffset, long endOffset, ByteBuf batches) {
-  static RecordChunk retainFrom(Entry entry, long fromOffset) {
+record RecordChunk(long firstOffset, long endOffset, long historyId, ByteBuf batches) {
+  static RecordChunk retainFrom(Entry entry, long fromOffset, TermHistory history) {
     long firstOffset = Math.max(fromOffset, entry.header().firstOffset());
-    return new RecordChunk(firstOffset, entry.header().getEndOffset(), DataEntries.retainBatches(entry, firstOffset));
+    long endOffset = entry.header().getEndOffset();
+    return new RecordChunk(firstOffset, endOffset, history.findHistoryId(endOffset),
+        DataEntries.retainBatches(entry, firstOffset));
   }
 
   static void releaseAll(List<RecordChunk> chunks) {

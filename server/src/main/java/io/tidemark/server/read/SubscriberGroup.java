@@ -29,11 +29,11 @@ final class SubscriberGroup {
     return eventLoop;
   }
 
-  void addSubscription(Subscription subscription, long startOffset, long endOffset) {
+  void addSubscription(Subscription subscription, Response.Subscribed opening) {
     memberCount++;
     eventLoop.execute(() -> {
       subscriptions.add(subscription);
-      subscription.start(this, startOffset, endOffset);
+      subscription.start(this, opening);
     });
   }
 

@@ -72,15 +72,15 @@ public final class Subscription {
     return connection.getEventLoop();
   }
 
-  void start(SubscriberGroup owner, long startOffset, long endOffset) {
+  void start(SubscriberGroup owner, Response.Subscribed opening) {
     if (closed) {
       owner.removeSubscription(this);
       return;
     }
     group = owner;
-    nextOffset = startOffset;
-    visibleOffset = endOffset;
-    connection.send(requestId, new Response.Subscribed(startOffset, endOffset));
+    nextOffset = opening.startOffset();
+    visibleOffset = opening.endOffset();
+    connection.send(requestId, opening);
     readIfBehind();
   }
 
@@ -92,10 +92,11 @@ public final class Subscription {
     }
     List<ByteBuf> payload = new ArrayList<>(chunks.size());
     long messageBytes = 0;
+    long historyId = 0;
     for (RecordChunk chunk : chunks) {
       if (chunk.firstOffset() == nextOffset && creditBytes > 0) {
         if (messageBytes >= MAX_MESSAGE_BYTES) {
-          connection.send(requestId, header, payload);
+          connection.send(requestId, header.withHistoryId(historyId), payload);
           payload = new ArrayList<>();
           messageBytes = 0;
         }
@@ -103,10 +104,11 @@ public final class Subscription {
         messageBytes += chunk.batches().readableBytes();
         creditBytes -= chunk.batches().readableBytes();
         nextOffset = chunk.endOffset();
+        historyId = chunk.historyId();
       }
     }
     if (!payload.isEmpty()) {
-      connection.send(requestId, header, payload);
+      connection.send(requestId, header.withHistoryId(historyId), payload);
     }
     readIfBehind();
   }

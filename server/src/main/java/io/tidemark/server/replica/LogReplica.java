@@ -71,6 +71,11 @@ public final class LogReplica {
     eventLoop = shard.eventLoop();
   }
 
+  /** Returns what the replica was started with. May be called from any thread. */
+  public LogDescriptor getDescriptor() {
+    return descriptor;
+  }
+
   /** Returns the leader that the replica last knew, or 0. May be called from any thread. */
   public int getLeaderId() {
     return leaderId;

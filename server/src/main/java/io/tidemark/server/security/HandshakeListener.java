@@ -15,6 +15,7 @@ import io.tidemark.transport.ConnectionListener;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +29,15 @@ final class HandshakeListener implements ConnectionListener {
 
   private final NodeSecurity security;
   private final ConnectionListener target;
+  private final IntFunction<Handshake.Accepted> acceptance;
   private final ConnectionLimiter.Slot slot;
   private @Nullable ConnectionListener admitted;
   private boolean started;
   private boolean ended;
 
-  HandshakeListener(NodeSecurity security, Connection connection, ConnectionListener target) {
+  HandshakeListener(NodeSecurity security, Connection connection, ConnectionListener target,
+      IntFunction<Handshake.Accepted> acceptance) {
+    this.acceptance = acceptance;
     this.security = security;
     this.target = target;
     slot = security.getConnectionLimiter().openSlot(connection.getEventLoop(), connection::close);
@@ -84,7 +88,7 @@ final class HandshakeListener implements ConnectionListener {
           if (error != null) {
             refuseConnection(connection, Failures.unwrapFailure(error));
           } else if (admitConnection(connection, identity) && needsAnswer) {
-            connection.send(0, new Handshake.Accepted(version));
+            connection.send(0, acceptance.apply(version));
           }
         }));
   }

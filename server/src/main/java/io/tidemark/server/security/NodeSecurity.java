@@ -8,6 +8,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.Right;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.shard.ClusterIdentity;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.Credentials;
@@ -65,8 +66,9 @@ public final class NodeSecurity {
   }
 
   /** Returns the listener of a native connection, which passes to {@code target} only what its identity may send. */
-  public ConnectionListener guardConnection(Connection connection, ConnectionListener target) {
-    return new HandshakeListener(this, connection, target);
+  public ConnectionListener guardConnection(Connection connection, ConnectionListener target,
+      ClusterIdentity identity) {
+    return new HandshakeListener(this, connection, target, identity::acceptHandshake);
   }
 
   /**

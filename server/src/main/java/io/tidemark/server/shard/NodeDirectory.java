@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -20,10 +21,14 @@ public final class NodeDirectory {
   private final NodeConfig config;
   private final Map<Integer, Address> founderAddresses;
   private final Map<Integer, NodeInfo> nodesById = new ConcurrentSkipListMap<>();
+  /** By node, a listed address that it was seen to have left. The catalog may need that node to record the new one. */
+  private final Map<Integer, Address> formerAddresses = new ConcurrentHashMap<>();
+  private final ClusterIdentity identity;
   private final AtomicInteger clusterFormat = new AtomicInteger(FormatVersion.V1);
 
   public NodeDirectory(NodeConfig config) {
     this.config = config;
+    identity = new ClusterIdentity(config);
     founderAddresses = config.nodes().stream().collect(Collectors.toMap(NodeInfo::nodeId, NodeInfo::address));
     config.nodes().forEach(this::putNode);
     nodesById.put(config.nodeId(), config.getOwnNode());
@@ -36,6 +41,10 @@ public final class NodeDirectory {
 
   public void raiseClusterFormat(int formatVersion) {
     clusterFormat.accumulateAndGet(formatVersion, Math::max);
+  }
+
+  public ClusterIdentity getIdentity() {
+    return identity;
   }
 
   /** Returns what the node advertises. */
@@ -68,9 +77,19 @@ public final class NodeDirectory {
    * that a cluster whose addresses have all changed can still reach the metadata log.
    */
   public void putNode(NodeInfo node) {
-    if (node.nodeId() != config.nodeId()) {
+    if (node.nodeId() != config.nodeId() && !node.address().equals(formerAddresses.get(node.nodeId()))) {
+      formerAddresses.remove(node.nodeId());
       nodesById.put(node.nodeId(), node.withAddress(founderAddresses.getOrDefault(node.nodeId(), node.address())));
     }
+  }
+
+  /** Takes over the address at which a node has answered, until the catalog lists another than the present one. */
+  public void relocateNode(NodeInfo node) {
+    Optional<Address> listed = Optional.ofNullable(formerAddresses.remove(node.nodeId()))
+        .or(() -> findNode(node.nodeId()).map(NodeInfo::address));
+    putNode(node);
+    listed.filter(address -> !address.equals(node.address()))
+        .ifPresent(address -> formerAddresses.put(node.nodeId(), address));
   }
 
   /** Forgets a node that has left the cluster. */

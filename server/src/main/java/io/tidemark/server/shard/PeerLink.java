@@ -42,6 +42,7 @@ public final class PeerLink implements ConnectionListener {
   /** Asked before each attempt to connect, because a node may return with another address. */
   private final Supplier<Optional<Address>> addressLookup;
   private final PeerMessage.Hello hello;
+  private final ClusterIdentity identity;
 
   private @Nullable Connection connection;
   private boolean closed;
@@ -52,7 +53,9 @@ public final class PeerLink implements ConnectionListener {
   private long receiptDeadlineNanos;
   private long bytesSinceReceipt;
 
-  PeerLink(Network network, EventLoop eventLoop, Supplier<Optional<Address>> addressLookup, PeerMessage.Hello hello) {
+  PeerLink(Network network, EventLoop eventLoop, Supplier<Optional<Address>> addressLookup, PeerMessage.Hello hello,
+      ClusterIdentity identity) {
+    this.identity = identity;
     this.network = network;
     this.eventLoop = eventLoop;
     this.addressLookup = addressLookup;
@@ -70,7 +73,7 @@ public final class PeerLink implements ConnectionListener {
     if (connection == null && !closed && now - nextConnectNanos >= 0) {
       addressLookup.get().ifPresent(address -> {
         connection = network.connect(address, eventLoop, this);
-        connection.send(0, hello);
+        connection.send(0, hello.withClusterUuid(identity.getUuid()));
       });
       awaitingReceipt = false;
       lastReceiptNanos = now - RECEIPT_INTERVAL_NANOS;

@@ -3,7 +3,10 @@ package io.tidemark.server.shard;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.AsyncClient;
+import io.tidemark.client.internal.ClusterPin;
+import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
@@ -11,10 +14,13 @@ import io.tidemark.server.metrics.Meters;
 import io.tidemark.server.read.CatchUpBudget;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop with its outgoing connections. Used only on that loop. */
@@ -51,7 +57,7 @@ public final class Shard {
     ClientOptions options = ClientOptions.builder().rack(config.getOwnNode().rack())
         .actor(NODE_ACTOR_PREFIX + config.nodeId()).build();
     client = new AsyncClient(network, eventLoop, List.of(config.getOwnNode().address()), options, random.split(),
-        config::getDialAddress);
+        config::getDialAddress, new ClusterPin(config.clusterId(), nodeDirectory.getIdentity()::getUuid));
     peerMonitor = lane == 0 ? new PeerMonitor(this, config.electionTimeout()) : earlierShards.getFirst().peerMonitor;
     catchUpBudget = lane == 0
         ? new CatchUpBudget(config.catchUpBytesPerSecond(), eventLoop.getNanoTime())
@@ -66,6 +72,15 @@ public final class Shard {
   /** Returns a client for requests to any node, this one included. */
   public AsyncClient client() {
     return client;
+  }
+
+  /** Asks a node, given as it advertises itself, for its description; empty unless that very node answers. */
+  public CompletableFuture<Optional<Response.NodeDescription>> describeNode(NodeInfo node, Duration timeout) {
+    return client.callNode(node.withAddress(config.getDialAddress(node)), new NodeRequest.DescribeNode(), timeout)
+        .thenApply(response -> response instanceof Response.NodeDescription description
+            && description.clusterId().equals(config.clusterId()) && description.node().nodeId() == node.nodeId()
+                ? Optional.of(description)
+                : Optional.empty());
   }
 
   /** Returns the budget that all shards of the node share. */
@@ -111,7 +126,9 @@ public final class Shard {
     PeerLink link = links.get(nodeId);
     if (link == null && !closed && nodeDirectory.findNode(nodeId).isPresent()) {
       link = new PeerLink(network, eventLoop, () -> nodeDirectory.findDialedNode(nodeId).map(NodeInfo::address),
-          new PeerMessage.Hello(config.clusterId(), config.nodeId(), nodeId, lane));
+          new PeerMessage.Hello(config.clusterId(), config.nodeId(), nodeId, lane, "",
+              Optional.of(config.getOwnNode())),
+          nodeDirectory.getIdentity());
       links.put(nodeId, link);
     }
     return link;

@@ -154,7 +154,10 @@ class AuthenticationTest {
   void selectsHighestCommonVersionOrNamesBothRanges() throws Exception {
     String token = cluster.admin.getAccess().createToken("user", Optional.empty()).token();
     assertThat(exchangeFrame(new Handshake.Offer(1, 99, token, Optional.empty()), 0))
-        .isEqualTo(new Handshake.Accepted(Handshake.MAX_VERSION));
+        .isInstanceOfSatisfying(Handshake.Accepted.class, accepted -> {
+          assertThat(accepted.version()).isEqualTo(Handshake.MAX_VERSION);
+          assertThat(accepted.clusterId()).isEqualTo(SecureCluster.CLUSTER_ID);
+        });
     assertThat(exchangeFrame(new Handshake.Offer(98, 99, token, Optional.empty()), 0))
         .isInstanceOfSatisfying(Failure.class, failure -> {
           assertThat(failure.code()).isEqualTo(ErrorCode.UNSUPPORTED_VERSION);

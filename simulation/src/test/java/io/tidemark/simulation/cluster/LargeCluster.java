@@ -41,6 +41,7 @@ final class LargeCluster {
 
   final SimulatedClient client;
   private final World world;
+  private final int founderCount;
   private final int rackCount;
   private final Map<String, String> settings;
   private final List<SimulatedNode> nodes = new ArrayList<>();
@@ -53,6 +54,11 @@ final class LargeCluster {
   private long longestTaskNanos;
 
   LargeCluster(int nodeCount, int rackCount, Map<String, String> nodeSettings) {
+    this(FOUNDER_COUNT, nodeCount, rackCount, nodeSettings);
+  }
+
+  LargeCluster(int founderCount, int nodeCount, int rackCount, Map<String, String> nodeSettings) {
+    this.founderCount = founderCount;
     this.rackCount = rackCount;
     ClusterBuilder parameters = SimulatedCluster.builder();
     Scheduler scheduler = new Scheduler(1);
@@ -72,18 +78,56 @@ final class LargeCluster {
 
   SimulatedNode addNode() {
     int nodeId = nodes.size() + 1;
+    nodes.add(createNode(nodeId, "node-" + nodeId + ":7400"));
+    nodes.getLast().start();
+    return nodes.getLast();
+  }
+
+  /** Kills a node and puts a stopped one with a new disk in its place. That of a founder is formatted. */
+  SimulatedNode replaceNode(int nodeId, String address) {
+    getNode(nodeId).kill();
+    world.network().assignAddress(0, getNode(nodeId).getInfo().address());
+    nodes.set(nodeId - 1, createNode(nodeId, address));
+    return getNode(nodeId);
+  }
+
+  /** Cuts the links between a node and the other nodes. */
+  void isolateNode(int nodeId) {
+    for (SimulatedNode other : nodes) {
+      if (other.getNodeId() != nodeId) {
+        world.network().cutLink(nodeId, other.getNodeId());
+        world.network().cutLink(other.getNodeId(), nodeId);
+      }
+    }
+  }
+
+  void setClientConnected(SimulatedClient target, boolean isConnected) {
+    for (SimulatedNode node : nodes) {
+      if (isConnected) {
+        world.network().restoreLink(target.getHostId(), node.getNodeId());
+      } else {
+        world.network().cutLink(target.getHostId(), node.getNodeId());
+      }
+    }
+  }
+
+  /** Returns a client that knows one node at first. */
+  SimulatedClient createClient(int nodeId) {
+    return new SimulatedClient(world, CLIENT_HOST_ID + nodeId, List.of(getNode(nodeId).getInfo().address()),
+        ClientOptions.DEFAULTS);
+  }
+
+  private SimulatedNode createNode(int nodeId, String address) {
     Map<String, String> own = new TreeMap<>(settings);
     own.put("node-id", Integer.toString(nodeId));
-    if (nodeId <= FOUNDER_COUNT) {
-      own.put("nodes", IntStream.rangeClosed(1, FOUNDER_COUNT)
+    if (nodeId <= founderCount) {
+      own.put("nodes", IntStream.rangeClosed(1, founderCount)
           .mapToObj(id -> id + "@rack-" + id % rackCount + "@node-" + id + ":7400").collect(Collectors.joining(",")));
     } else {
       own.putAll(Map.of("seeds", "node-1:7400,node-2:7400,node-3:7400", "rack", "rack-" + nodeId % rackCount,
-          "address", "node-" + nodeId + ":7400"));
+          "address", address));
     }
-    nodes.add(new SimulatedNode(world, NodeConfig.parse(own)));
-    nodes.getLast().start();
-    return nodes.getLast();
+    return new SimulatedNode(world, NodeConfig.parse(own));
   }
 
   List<SimulatedNode> getNodes() {

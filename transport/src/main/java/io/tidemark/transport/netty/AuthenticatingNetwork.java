@@ -69,8 +69,8 @@ final class AuthenticatingNetwork implements Network {
   private record HandshakeListener(ConnectionListener delegate) implements ConnectionListener {
     @Override
     public void onMessage(Connection connection, long requestId, Message message, ByteBuf payload) {
-      if (message instanceof Handshake.Accepted) {
-        delegate.onConnected(connection);
+      if (message instanceof Handshake.Accepted accepted) {
+        delegate.onAccepted(connection, accepted);
       } else {
         delegate.onMessage(connection, requestId, message, payload);
       }

@@ -1,0 +1,75 @@
+package io.tidemark.server.controller;
+
+import io.tidemark.client.TidemarkException;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.message.ControllerRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeState;
+import io.tidemark.server.metadata.Catalog;
+import io.tidemark.server.metadata.CatalogRecord;
+import io.tidemark.server.metadata.NodeEntry;
+import io.tidemark.server.shard.ClusterIdentity;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Records what the nodes know and the catalog lacks: the cluster's UUID, and the logs that a restore has unlisted. */
+final class IdentityRecorder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IdentityRecorder.class);
+
+  private final ControllerContext context;
+  private final NodeRegistry nodes;
+  private boolean identifying;
+
+  IdentityRecorder(ControllerContext context, NodeRegistry nodes) {
+    this.context = context;
+    this.nodes = nodes;
+  }
+
+  /** A UUID that any member has is kept, because that member talks to no cluster with another. */
+  void onTick() {
+    if (identifying || context.catalog.getFormatVersion() < FormatVersion.V2
+        || !context.catalog.getClusterUuid().isEmpty()) {
+      return;
+    }
+    identifying = true;
+    String ownUuid = context.nodeDirectory.getIdentity().suggestUuid();
+    List<CompletableFuture<Optional<Response.NodeDescription>>> answers = ownUuid.isEmpty()
+        ? nodes.listMembers().stream()
+            .map(member -> context.shard.describeNode(member.node(), ControllerContext.CALL_TIMEOUT))
+            .toList()
+        : List.of();
+    CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new)).thenRun(() -> context.runGuarded(() -> {
+      String uuid = Stream.concat(Stream.of(ownUuid),
+          answers.stream().flatMap(answer -> answer.join().stream()).map(Response.NodeDescription::clusterUuid))
+          .filter(text -> !text.isEmpty()).findFirst()
+          .orElseGet(() -> ClusterIdentity.drawUuid(context.shard.random()));
+      context.appendRecord(new CatalogRecord.ClusterIdentified(uuid));
+    }));
+  }
+
+  CompletableFuture<?> adoptLog(ControllerRequest.AdoptLog request) {
+    Catalog catalog = context.catalog;
+    if (catalog.getFormatVersion() < FormatVersion.V2 || catalog.isDeleted(request.logId())
+        || !catalog.isBehind(request.logId(), request.membership())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (catalog.findByName(request.name()).filter(other -> other.getLogId() != request.logId()).isPresent()) {
+      throw TidemarkException.of(ErrorCode.LOG_EXISTS, "the log with id " + request.logId() + " on the nodes "
+          + request.membership().listMembers() + " stays unlisted until the other log named '" + request.name()
+          + "' is deleted");
+    }
+    request.members().stream().filter(node -> nodes.findEntry(node.nodeId()).isEmpty())
+        .forEach(node -> nodes.writeEntry(new NodeEntry(node, 0, NodeState.ACTIVE, 0), ""));
+    LOGGER.warn("the catalog is older than log {}, which it now lists on the nodes {}", request.name(),
+        request.membership().listMembers());
+    return context.appendRecord(new CatalogRecord.LogAdopted(new LogDescriptor(request.logId(), request.name(),
+        request.membership(), request.initialSettings(), request.initialBudgetBytes()),
+        catalog.findById(request.logId()).isPresent()));
+  }
+}

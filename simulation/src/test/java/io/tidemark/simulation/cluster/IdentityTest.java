@@ -1,0 +1,267 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.internal.Failures;
+import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.model.NodeState;
+import io.tidemark.server.metadata.MetadataLocator;
+import io.tidemark.simulation.disk.SimulatedFileSystem;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores, formatted disks and changed addresses, which are beyond the invariants of a single history. */
+class IdentityTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final Map<String, String> SETTINGS = Map.of("rebalance-delay", "off");
+  private static final List<Integer> FOUNDER_IDS = List.of(1, 2, 3, 4, 5);
+  private static final List<Integer> JOINED_IDS = List.of(6, 7, 8, 9, 10);
+
+  private final Map<Integer, SimulatedFileSystem.Image> backups = new TreeMap<>();
+  private LargeCluster cluster;
+
+  @Test
+  void adoptsLogThatRestoredCatalogLacks() {
+    startCluster(5, 10);
+    backUpNodes(FOUNDER_IDS);
+    Response.LogLocation log = createLog("payments");
+    moveLog(log, JOINED_IDS);
+    appendValue(log, "payment");
+
+    restoreBackups();
+    appendMetadataRecords(40);
+    JOINED_IDS.forEach(nodeId -> cluster.getNode(nodeId).kill());
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(JOINED_IDS).allMatch(nodeId -> cluster.getNode(nodeId).storesReplica(log.logId()));
+    assertThat(readValues(resolveLog("payments"))).containsExactly("payment");
+  }
+
+  @Test
+  void givesNoLogTheIdOfOneFromDiscardedHistory() {
+    startCluster(5, 5);
+    backUpNodes(FOUNDER_IDS);
+    restoreBackups();
+    Response.LogLocation discarded = createLog("payments");
+
+    restoreBackups();
+
+    assertThat(createLog("refunds").logId()).isNotEqualTo(discarded.logId());
+  }
+
+  @Test
+  void relocatesLogThatMovedAfterTheBackup() {
+    startCluster(5, 15);
+    Response.LogLocation log = createLog("payments");
+    moveLog(log, JOINED_IDS);
+    backUpNodes(FOUNDER_IDS);
+    appendMetadataRecords(40);
+    moveLog(log, List.of(11, 12, 13, 14, 15));
+    appendValue(log, "payment");
+
+    restoreBackups();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(resolveLog("payments").replicas()).extracting(NodeInfo::nodeId).containsExactly(11, 12, 13, 14, 15);
+    moveLog(log, JOINED_IDS);
+    assertThat(readValues(resolveLog("payments"))).containsExactly("payment");
+  }
+
+  @Test
+  void rereadsCatalogWhoseHistoryWasReplacedByLongerOne() {
+    startCluster(5, 6);
+    backUpNodes(FOUNDER_IDS);
+    createLog("discarded");
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNode(6).pause();
+
+    restoreBackups();
+    appendMetadataRecords(20);
+    cluster.getNode(6).resume();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    Response listed = awaitResult(
+        cluster.client.getAsyncClient().callNode(cluster.getNode(6).getInfo(), new NodeRequest.ListLogs(), TIMEOUT));
+    assertThat(((Response.LogList) listed).logs()).isEmpty();
+  }
+
+  @Test
+  void deletesReplicaWhoseDeletionIsOnlyInSnapshot() {
+    cluster = new LargeCluster(5, 3, Map.of("catalog-snapshot-records", "10"));
+    Response.LogLocation log = createLog("scratch");
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNode(5).kill();
+    awaitResult(deleteLog(log));
+    for (int round = 0; round < 4; round++) {
+      appendMetadataRecords(12);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    cluster.getNode(5).start();
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.getNode(5).storesReplica(log.logId())).isFalse();
+  }
+
+  @Test
+  void endsReaderWhoseRecordsWereDiscardedByRestore() {
+    startCluster(5, 5);
+    Response.LogLocation log = createLog("payments");
+    appendValue(log, "kept");
+    backUpNodes(FOUNDER_IDS);
+    appendValue(log, "discarded");
+    SimulatedClient reader = cluster.createClient(1);
+    CompletableFuture<?> following = reader.readRecords(log, SubscriptionSpec.followFrom(0));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.setClientConnected(reader, false);
+
+    restoreBackups();
+    appendValue(log, "replacement");
+    appendValue(log, "next");
+    cluster.setClientConnected(reader, true);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(following).isCompletedExceptionally();
+    assertThat(Failures.unwrapFailure(following.exceptionNow()).code()).hasToString("HISTORY_DIVERGED");
+  }
+
+  @Test
+  void reusesNoOffsetAfterThreeReplacedDisksAreFormatted() {
+    startCluster(5, 5);
+    Response.LogLocation log = createLog("payments");
+    appendValue(log, "first");
+    cluster.runFor(Duration.ofSeconds(1));
+    List.of(4, 5).forEach(nodeId -> cluster.getNode(nodeId).kill());
+    appendValue(log, "acknowledged");
+    List.of(1, 2, 3).forEach(nodeId -> cluster.replaceNode(nodeId, "node-" + nodeId + ":7400"));
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertThatThrownBy(() -> appendValue(log, "other")).isInstanceOf(CompletionException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversEmptiedFounderOfGrownClusterButNotFormattedOne(boolean isFormatted) {
+    startCluster(1, 5);
+    cluster.pollUntil("five voters", () -> resolveLog(MetadataLocator.METADATA_LOG_NAME).replicas().size() == 5
+        && ((Response.MoveList) cluster.callAnyNode(new NodeRequest.ListMoves())).moves().isEmpty());
+    Response.LogLocation log = createLog("payments");
+    appendValue(log, "payment");
+
+    if (isFormatted) {
+      cluster.replaceNode(1, "node-1:7400");
+    } else {
+      cluster.getNode(1).eraseDisk();
+    }
+    cluster.getNode(1).start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    // A formatted single founder is a new cluster, with which the others exchange nothing.
+    assertThat(cluster.getNode(1).isActive(log.logId())).isEqualTo(!isFormatted);
+    assertThat(List.of(2, 3, 4, 5)).allMatch(nodeId -> cluster.getNode(nodeId).isActive(log.logId()));
+  }
+
+  @Test
+  void findsMajorityOfVotersAtNewAddresses() {
+    startCluster(5, 8);
+    Response.LogLocation log = createLog("payments");
+    moveLog(log, List.of(4, 5, 6, 7, 8));
+    moveLog(resolveLog(MetadataLocator.METADATA_LOG_NAME), List.of(4, 5, 6, 7, 8));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    for (int nodeId : List.of(6, 7, 8)) {
+      SimulatedNode previous = cluster.getNode(nodeId);
+      cluster.replaceNode(nodeId, "moved-" + nodeId + ":7400").restoreDisk(previous.getFileSystem().copyImage());
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(appendValue(resolveLog("payments"), "payment")).isZero();
+  }
+
+  @Test
+  void resolvesRecreatedLogThroughIsolatedNode() {
+    startCluster(5, 5);
+    Response.LogLocation deleted = createLog("orders");
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.isolateNode(3);
+    cluster.runFor(Duration.ofSeconds(3));
+    awaitResult(deleteLog(deleted));
+    Response.LogLocation created = createLog("orders");
+
+    assertThat(awaitResult(cluster.createClient(3).getAsyncClient().resolveLog("orders", TIMEOUT)).logId())
+        .isEqualTo(created.logId());
+  }
+
+  private void startCluster(int founderCount, int nodeCount) {
+    cluster = new LargeCluster(founderCount, nodeCount, 3, SETTINGS);
+    cluster.pollUntil("all nodes are listed", () -> cluster.listNodes().nodes().size() == nodeCount);
+  }
+
+  private void backUpNodes(List<Integer> nodeIds) {
+    cluster.runFor(Duration.ofSeconds(1));
+    nodeIds.forEach(nodeId -> backups.put(nodeId, cluster.getNode(nodeId).getFileSystem().copyImage()));
+  }
+
+  private void restoreBackups() {
+    backups.forEach((nodeId, image) -> {
+      cluster.getNode(nodeId).losePower();
+      cluster.getNode(nodeId).restoreDisk(image);
+    });
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(5));
+  }
+
+  private void appendMetadataRecords(int count) {
+    for (int index = 0; index < count; index++) {
+      cluster.callAnyNode(new NodeRequest.SetNodeState(1, index % 2 == 0 ? NodeState.DRAINED : NodeState.ACTIVE, ""));
+    }
+  }
+
+  private Response.LogLocation createLog(String name) {
+    return awaitResult(cluster.client.getAsyncClient().createLog(name, Map.of("max-bytes", "8MiB"), TIMEOUT));
+  }
+
+  private CompletableFuture<Response> deleteLog(Response.LogLocation log) {
+    return cluster.client.getAsyncClient().callAnyNode(new NodeRequest.DeleteLog(log.logId(), ""), TIMEOUT);
+  }
+
+  private Response.LogLocation resolveLog(String name) {
+    return awaitResult(cluster.client.getAsyncClient().resolveLog(name, TIMEOUT));
+  }
+
+  private void moveLog(Response.LogLocation log, List<Integer> voters) {
+    cluster.callAnyNode(new NodeRequest.ChangeReplicas(log.logId(), voters, List.of(), List.of(), ""));
+    cluster.pollUntil("the end of the move",
+        () -> resolveLog(log.name()).replicas().stream().map(NodeInfo::nodeId).toList().equals(voters));
+  }
+
+  private long appendValue(Response.LogLocation log, String value) {
+    return awaitResult(cluster.client.getAsyncClient().openSession(log, "", TIMEOUT)
+        .thenCompose(session -> session.append(null, value.getBytes(StandardCharsets.UTF_8))));
+  }
+
+  private List<String> readValues(Response.LogLocation log) {
+    return awaitResult(cluster.client.readRecords(log, new SubscriptionSpec(0, false, false, 0, "", TIMEOUT))).stream()
+        .map(record -> new String(record.value(), StandardCharsets.UTF_8)).toList();
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    cluster.runUntil("a response", future::isDone);
+    return future.join();
+  }
+}
