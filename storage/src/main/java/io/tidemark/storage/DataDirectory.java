@@ -12,7 +12,9 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -24,6 +26,9 @@ import org.slf4j.LoggerFactory;
  * a replica must be closed before it is opened again or deleted.
  */
 public final class DataDirectory implements Closeable {
+  /** A disk with less free space counts as full. */
+  static final long MIN_FREE_BYTES = 1 << 20;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final FileFormat<Identity> IDENTITY_FORMAT =
       new FileFormat<>("TMID", Identity.class, FormatVersion.CURRENT);
@@ -46,6 +51,7 @@ public final class DataDirectory implements Closeable {
   private final ReplicaHistory history;
   private final Tombstones tombstones;
   private final WriteAheadLog wal;
+  private final Map<Long, Long> initialBytesByLogId = new HashMap<>();
   private final IndexCache indexCache = new IndexCache();
 
   private DataDirectory(StorageContext context, Path root, Identity identity, Closeable lock, boolean reuseSegments,
@@ -71,6 +77,9 @@ public final class DataDirectory implements Closeable {
     this.history = new ReplicaHistory(fileSystem, root.resolve("highest-log-id"));
     this.capacityBytes = fileSystem.getCapacityBytes(root);
     Set<String> replicaNames = Set.copyOf(fileSystem.listDirectory(logsPath));
+    for (long logId : listLogIds()) {
+      initialBytesByLogId.put(logId, FileOperations.measureBytes(fileSystem, getReplicaDirectory(logId).path()));
+    }
     this.wal = new WriteAheadLog(context, root.resolve("wal"), walOptions.limitToDisk(capacityBytes),
         logId -> replicaNames.contains(Long.toString(logId)));
   }
@@ -115,6 +124,16 @@ public final class DataDirectory implements Closeable {
   /** Returns the space that the directory occupied when it was opened, plus the free space at that time. */
   public long getCapacityBytes() {
     return capacityBytes;
+  }
+
+  /** Returns the size that the log's files had when the directory was opened. Does not block. */
+  public long getInitialBytes(long logId) {
+    return initialBytesByLogId.getOrDefault(logId, 0L);
+  }
+
+  /** Returns whether the file system has too little free space for a replica to continue. */
+  public boolean isDiskFull() throws IOException {
+    return context.fileSystem().getFreeBytes(logsPath) < MIN_FREE_BYTES;
   }
 
   /** Returns the descriptors of the stored replicas by ascending log id, without those that are unreadable. */

@@ -32,6 +32,9 @@ final class FileOperations {
     try (FileHandle handle = fileSystem.openFile(temporary, OpenOption.CREATE)) {
       handle.write(ByteBuffer.wrap(content), 0);
       handle.flush();
+    } catch (DiskFullException e) {
+      fileSystem.delete(temporary);
+      throw e;
     }
     renameDurably(fileSystem, temporary, file);
   }
@@ -95,6 +98,16 @@ final class FileOperations {
       renameDurably(fileSystem, directory, temporary);
       deleteRecursively(fileSystem, temporary);
     }
+  }
+
+  /** Returns the size of a file, or of all files below a directory. */
+  static long measureBytes(FileSystem fileSystem, Path path) throws IOException {
+    List<String> names = listChildren(fileSystem, path);
+    long totalBytes = names.isEmpty() ? Blocks.alignUp(fileSystem.getStatus(path).sizeBytes()) : 0;
+    for (String name : names) {
+      totalBytes += measureBytes(fileSystem, path.resolve(name));
+    }
+    return totalBytes;
   }
 
   static void deleteRecursively(FileSystem fileSystem, Path path) throws IOException {

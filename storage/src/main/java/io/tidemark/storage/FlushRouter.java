@@ -34,6 +34,7 @@ final class FlushRouter implements Closeable {
   private final SharedFlushPolicy policy;
   private final List<WriteOperation> unflushed = new ArrayList<>();
   private final DeferredEntries deferred;
+  private final ReplayReservation reservation;
   /** The first index of each unfinished write-back, oldest first. */
   private final Deque<Long> writeBackIndexes = new ArrayDeque<>();
   private final Deque<PendingFlush> pendingFlushes = new ArrayDeque<>();
@@ -42,9 +43,12 @@ final class FlushRouter implements Closeable {
   private boolean segmentOpen;
   /** Unfinished flushes that do more than extend that segment. No later entry may be durable before them. */
   private int barrierCount;
+  /** Whether the policy chose to share the latest flush of entries. */
+  private boolean prefersSharing;
 
-  FlushRouter(long logId, ReplicaDirectory directory, TaskScope scope, WriteQueue writeQueue, WriteAheadLog wal)
-      throws IOException {
+  FlushRouter(long logId, ReplicaDirectory directory, TaskScope scope, WriteQueue writeQueue, WriteAheadLog wal,
+      ReplayReservation reservation) throws IOException {
+    this.reservation = reservation;
     this.directory = directory;
     epoch = WalEpoch.readFile(directory);
     this.logId = logId;
@@ -83,6 +87,7 @@ final class FlushRouter implements Closeable {
     for (WriteOperation operation : unflushed) {
       if (operation instanceof WriteOperation.Append(Entry entry)) {
         sizeBytes += entry.getSize();
+        reservation.recordAppend(entry.header());
         isBarrier |= entry.header().startsSegment();
         segmentOpen = true;
       } else {
@@ -90,7 +95,12 @@ final class FlushRouter implements Closeable {
         segmentOpen = false;
       }
     }
-    boolean mayShare = policy.recordFlush(sizeBytes) && sizeBytes > 0 && !isBarrier && barrierCount == 0;
+    if (isBarrier) {
+      reservation.resetReservation();
+    }
+    boolean isChosen = policy.recordFlush(sizeBytes);
+    prefersSharing = sizeBytes > 0 ? isChosen : prefersSharing;
+    boolean mayShare = isChosen && sizeBytes > 0 && !isBarrier && barrierCount == 0 && reservation.coversEntries();
     if (!mayShare || !tryShareFlush(flush, sizeBytes)) {
       flushSegment(flush, isBarrier);
     }
@@ -180,6 +190,9 @@ final class FlushRouter implements Closeable {
     int chunkCount = chunks.size();
     chunks.forEach(chunk -> writeQueue.addOperation(new WriteOperation.WriteBack(chunk)));
     operations.forEach(writeQueue::addOperation);
+    if (prefersSharing && segmentOpen) {
+      reservation.planExtension().ifPresent(writeQueue::addOperation);
+    }
     writeQueue.flush(chunkCount == 0 ? onDurable : () -> {
       writeBackIndexes.removeFirst();
       wal.releaseChunks(logId, chunkCount);

@@ -10,7 +10,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -27,18 +30,25 @@ import org.jspecify.annotations.Nullable;
 final class LogDirectory {
   static final String GENERATION_SUFFIX = ".generation";
   static final String CHECKPOINT_SUFFIX = ".checkpoint";
+  /** An empty file in place of a checkpoint that was removed to free space; see {@link FullDiskRecovery}. */
+  static final String OMITTED_SUFFIX = ".omitted";
   static final String INDEX_SUFFIX = ".index";
   static final String START_SUFFIX = ".start";
   static final String SPARE_SUFFIX = ".spare";
 
   private static final FileFormat<StateCheckpoint> CHECKPOINT_FORMAT = new FileFormat<>("TMCP", StateCheckpoint.class);
   private static final int INDEX_DIGITS = 19;
+  /** A segment keeps unused space up to this fraction of the used space. The last 1% of a budget covers it. */
+  private static final int MAX_UNUSED_DIVISOR = 128;
 
   private final FileSystem fileSystem;
   private final Path replicaPath;
   private final long generation;
   private final Path path;
   private final List<Segment> segments = new ArrayList<>();
+  /** The size of each checkpoint file, by index. */
+  private final NavigableMap<Long, Long> checkpointSizes = new TreeMap<>();
+  private final TreeSet<Long> omittedIndexes = new TreeSet<>();
   private long startIndex;
 
   LogDirectory(FileSystem fileSystem, Path replicaPath, long generation, long startIndex) {
@@ -83,6 +93,7 @@ final class LogDirectory {
     }
     fileSystem.flushDirectory(temporary);
     FileOperations.renameDurably(fileSystem, temporary, path);
+    measureCheckpoint(checkpoint.tail().getIndex());
   }
 
   /** Removes a generation whose successor is durable. */
@@ -114,6 +125,55 @@ final class LogDirectory {
   void writeCheckpoint(StateCheckpoint checkpoint) throws IOException {
     if (checkpoint.tail().getIndex() > 0) {
       CHECKPOINT_FORMAT.writeFile(fileSystem, getPath(checkpoint.tail().getIndex(), CHECKPOINT_SUFFIX), checkpoint);
+      measureCheckpoint(checkpoint.tail().getIndex());
+    }
+  }
+
+  /** Records the size of the checkpoint's file. */
+  void measureCheckpoint(long index) throws IOException {
+    long sizeBytes = fileSystem.getStatus(getPath(index, CHECKPOINT_SUFFIX)).sizeBytes();
+    synchronized (this) {
+      checkpointSizes.put(index, sizeBytes);
+    }
+  }
+
+  /** Returns the size of the checkpoint's file, or 0 if it has none. */
+  synchronized long getCheckpointBytes(long index) {
+    return checkpointSizes.getOrDefault(index, 0L);
+  }
+
+  /** Returns the highest index up to {@code maxIndex} that has a checkpoint file, or else the start index. */
+  synchronized long findCheckpointIndex(long maxIndex) {
+    return Objects.requireNonNullElse(checkpointSizes.floorKey(maxIndex), startIndex);
+  }
+
+  synchronized void recordOmission(long index) {
+    checkpointSizes.remove(index);
+    omittedIndexes.add(index);
+  }
+
+  synchronized boolean isCheckpointOmitted(long index) {
+    return omittedIndexes.contains(index);
+  }
+
+  /** Frees the space of the segment's file after {@code end}, unless that is little or the file has another link. */
+  void trimSegment(Segment segment, LogTail end) throws IOException {
+    long usedBytes = Blocks.alignUp(segment.getFilePosition(end));
+    FileSystem.FileStatus status = fileSystem.getStatus(getPath(segment));
+    if (!status.isShared() && status.sizeBytes() - usedBytes > usedBytes / MAX_UNUSED_DIVISOR) {
+      try (FileHandle file = fileSystem.openFile(getPath(segment), OpenOption.WRITE)) {
+        file.truncate(usedBytes);
+      }
+    }
+  }
+
+  /** Trims the segments that start in {@code [firstIndex, endIndex)}, which are sealed. */
+  void trimSealedSegments(long firstIndex, long endIndex) throws IOException {
+    for (Segment segment : getSegments(firstIndex, endIndex)) {
+      Segment next = findSegmentFrom(segment.getStartIndex() + 1);
+      if (next != null) {
+        trimSegment(segment, next.getStart());
+      }
     }
   }
 
@@ -122,6 +182,11 @@ final class LogDirectory {
    * few of the removed entries, because a file system can persist a truncated block and the file's size separately.
    */
   void cutAfter(LogTail tail) throws IOException {
+    cutAfter(tail, true);
+  }
+
+  /** Without {@code truncatesFile}, the segment that contains {@code tail} keeps its bytes, and so its space. */
+  void cutAfter(LogTail tail, boolean truncatesFile) throws IOException {
     List<Segment> removed = removeSegmentsFrom(tail.getIndex());
     if (!removed.isEmpty() && removed.getFirst().getStartIndex() == tail.getIndex()) {
       fileSystem.delete(getPath(removed.removeFirst()));
@@ -129,7 +194,7 @@ final class LogDirectory {
     }
     Segment last = findSegment(tail.getIndex());
     SparseIndex index = last == null ? null : last.getUnsealedIndex();
-    if (last != null && index != null) {
+    if (truncatesFile && last != null && index != null) {
       index.truncateAfter(tail);
       try (FileHandle file = fileSystem.openFile(getPath(last), OpenOption.WRITE)) {
         file.truncate(Math.min(file.getSize(), last.getFilePosition(tail)));
@@ -191,6 +256,8 @@ final class LogDirectory {
   synchronized List<Segment> removeSegmentsBefore(long index) {
     List<Segment> removed = getSegments(0, index);
     segments.subList(0, removed.size()).clear();
+    checkpointSizes.headMap(index).clear();
+    omittedIndexes.headSet(index).clear();
     startIndex = index;
     return removed;
   }

@@ -9,26 +9,32 @@ import io.tidemark.storage.fs.FileSystem.OpenOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The maintenance queue's work on a log: checkpoints, sealing, index files, deletion and spare files. Requests that
  * arrive while the queue is busy share one task, so that a slow disk gets fewer flushes per segment; see journal/35.
  */
 final class LogMaintenance {
-  /** A sealed segment gives back its unused space if that exceeds this fraction of the used space. */
-  private static final int MAX_UNUSED_DIVISOR = 8;
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogMaintenance.class);
+  /** Bounds how long the trimming of recovered segments delays other requests. */
+  private static final int SEGMENTS_PER_TRIM_TASK = 16;
+
+  private record CheckpointRequest(LogDirectory directory, CapturedCheckpoint checkpoint, Runnable onDurable) {}
 
   /** Consecutive requests for one generation. */
   private static final class Batch {
     final LogDirectory directory;
-    final List<CapturedCheckpoint> checkpoints = new ArrayList<>();
-    final List<Runnable> checkpointCallbacks = new ArrayList<>();
+    final List<CheckpointRequest> checkpoints = new ArrayList<>();
     final List<Runnable> deletionCallbacks = new ArrayList<>();
     long startIndex;
     boolean spareRequested;
@@ -42,6 +48,9 @@ final class LogMaintenance {
   private final TaskScope scope;
   private final Executor queue;
   private final SparePool spares;
+  /** Those of the running batch, after any for which the disk had no space. Used only on the queue. */
+  private final Deque<CheckpointRequest> unwrittenCheckpoints = new ArrayDeque<>();
+  private volatile boolean hasPostponedCheckpoints;
   /** The batch whose task is the last in the queue and has not begun. */
   private @Nullable Batch openBatch;
 
@@ -60,9 +69,14 @@ final class LogMaintenance {
 
   /** Seals the segments before the checkpoint and stores it, unless the log now starts after it. */
   synchronized void saveCheckpoint(LogDirectory directory, CapturedCheckpoint checkpoint, Runnable onDurable) {
-    Batch batch = joinBatch(directory);
-    batch.checkpoints.add(checkpoint);
-    batch.checkpointCallbacks.add(onDurable);
+    joinBatch(directory).checkpoints.add(new CheckpointRequest(directory, checkpoint, onDurable));
+  }
+
+  /** Tries again to store the checkpoints for which the disk had no space. Every other request does so too. */
+  synchronized void retryCheckpoints(LogDirectory directory) {
+    if (hasPostponedCheckpoints) {
+      joinBatch(directory);
+    }
   }
 
   synchronized void deleteSegmentsBefore(LogDirectory directory, long startIndex, Runnable onDeleted) {
@@ -75,8 +89,26 @@ final class LogMaintenance {
     joinBatch(directory).spareRequested = true;
   }
 
-  void deleteGeneration(LogDirectory directory) {
-    scope.submitTask(this::executeInOrder, directory::deleteFiles);
+  void deleteGeneration(LogDirectory directory, Runnable onDeleted) {
+    scope.submitTask(this::executeInOrder, () -> {
+      directory.deleteFiles();
+      scope.postCallback(onDeleted);
+    });
+  }
+
+  void deleteFile(Path file) {
+    scope.submitTask(queue, () -> fileSystem.delete(file));
+  }
+
+  /** Frees the unused space that an earlier process left in the sealed segments that begin at {@code starts}. */
+  void trimSegments(LogDirectory directory, List<LogTail> starts) {
+    if (starts.size() > 1) {
+      int count = Math.min(SEGMENTS_PER_TRIM_TASK, starts.size() - 1);
+      scope.submitTask(queue, () -> {
+        directory.trimSealedSegments(starts.getFirst().getIndex(), starts.get(count).getIndex());
+        trimSegments(directory, starts.subList(count, starts.size()));
+      });
+    }
   }
 
   void deleteUnusedSpares() {
@@ -104,27 +136,56 @@ final class LogMaintenance {
         openBatch = null;
       }
     }
-    writeCheckpoints(batch, index -> index <= batch.startIndex);
-    deleteSegments(batch.directory, batch.startIndex);
+    LogDirectory directory = batch.directory;
+    unwrittenCheckpoints.addAll(batch.checkpoints);
+    writeCheckpointsUpToStart(batch);
+    deleteSegments(directory, batch.startIndex, true);
     batch.deletionCallbacks.forEach(scope::postCallback);
-    writeCheckpoints(batch, index -> index > batch.startIndex);
-    batch.checkpointCallbacks.forEach(scope::postCallback);
+    try {
+      writeCheckpoints(batch, Long.MAX_VALUE);
+    } catch (DiskFullException e) {
+      // Stopping the replica would also stop the deletions that make room.
+      LOGGER.warn("Postponing {} state checkpoints: {}", unwrittenCheckpoints.size(), e.getMessage());
+    }
+    hasPostponedCheckpoints = !unwrittenCheckpoints.isEmpty();
     if (batch.spareRequested) {
-      spares.ensureSpare(batch.directory);
+      spares.ensureSpare(directory);
     }
   }
 
-  private void writeCheckpoints(Batch batch, LongPredicate isSelectedIndex) throws IOException {
-    for (CapturedCheckpoint checkpoint : batch.checkpoints) {
-      long index = checkpoint.tail().getIndex();
-      if (isSelectedIndex.test(index) && index >= batch.directory.getStartIndex()) {
-        sealSegmentsBefore(batch.directory, checkpoint.tail());
-        batch.directory.writeCheckpoint(checkpoint.encodeState());
+  /** On a full disk, it makes room by deleting the segments before the checkpoints that are already written. */
+  private void writeCheckpointsUpToStart(Batch batch) throws IOException {
+    while (true) {
+      try {
+        writeCheckpoints(batch, batch.startIndex);
+        return;
+      } catch (DiskFullException e) {
+        long writtenIndex = batch.directory.findCheckpointIndex(batch.startIndex);
+        if (writtenIndex <= batch.directory.getStartIndex()) {
+          throw e;
+        }
+        deleteSegments(batch.directory, writtenIndex, false);
       }
     }
   }
 
-  private void deleteSegments(LogDirectory directory, long startIndex) throws IOException {
+  /** Writes the checkpoints up to {@code maxIndex} in order, and skips those that the log no longer needs. */
+  private void writeCheckpoints(Batch batch, long maxIndex) throws IOException {
+    for (Iterator<CheckpointRequest> requests = unwrittenCheckpoints.iterator(); requests.hasNext();) {
+      CheckpointRequest request = requests.next();
+      LogTail tail = request.checkpoint().tail();
+      if (tail.getIndex() <= maxIndex) {
+        if (request.directory() == batch.directory && tail.getIndex() >= batch.directory.getStartIndex()) {
+          sealSegmentsBefore(batch.directory, tail);
+          batch.directory.writeCheckpoint(request.checkpoint().encodeState());
+        }
+        requests.remove();
+        scope.postCallback(request.onDurable());
+      }
+    }
+  }
+
+  private void deleteSegments(LogDirectory directory, long startIndex, boolean mayReuseFiles) throws IOException {
     long oldStartIndex = directory.getStartIndex();
     if (startIndex <= oldStartIndex) {
       return;
@@ -141,6 +202,10 @@ final class LogMaintenance {
     for (Segment segment : removed) {
       fileSystem.delete(directory.getPath(segment.getStartIndex(), LogDirectory.CHECKPOINT_SUFFIX));
       fileSystem.delete(directory.getPath(segment.getStartIndex(), LogDirectory.INDEX_SUFFIX));
+      fileSystem.delete(directory.getPath(segment.getStartIndex(), LogDirectory.OMITTED_SUFFIX));
+      if (!mayReuseFiles) {
+        fileSystem.delete(directory.getPath(segment));
+      }
     }
     spares.disposeFiles(directory, removed.stream().map(directory::getPath).toList());
   }
@@ -158,18 +223,8 @@ final class LogMaintenance {
         writeIndex(directory, content.get());
       }
       segment.seal();
-      trimFile(directory.getPath(segment), Blocks.alignUp(segment.getFilePosition(end)));
+      directory.trimSegment(segment, end);
       end = segment.getStart();
-    }
-  }
-
-  private void trimFile(Path path, long usedBytes) throws IOException {
-    if (fileSystem.getStatus(path).linkCount() == 1) {
-      try (FileHandle file = fileSystem.openFile(path, OpenOption.WRITE)) {
-        if (file.getSize() - usedBytes > usedBytes / MAX_UNUSED_DIVISOR) {
-          file.truncate(usedBytes);
-        }
-      }
     }
   }
 

@@ -69,7 +69,8 @@ final class LogReader {
 
   /** Returns whether the checkpoint at {@code index} should have a file. */
   boolean isCheckpointWritten(long index) {
-    return index >= startIndex && index <= lastCheckpointIndex && !unwrittenCheckpoints.containsKey(index);
+    return index >= startIndex && index <= lastCheckpointIndex && !unwrittenCheckpoints.containsKey(index)
+        && !directory.isCheckpointOmitted(index);
   }
 
   void handleTruncation(long lastIndex) {

@@ -48,7 +48,10 @@ final class LogRecovery {
     return directory;
   }
 
-  /** Returns the log, or nothing if the generation has no usable checkpoint. */
+  /**
+   * Returns the log, or nothing if the generation has no usable checkpoint. The last segment keeps the space after the
+   * tail for {@link WalReplay}, which truncates it.
+   */
   Optional<RecoveredLog> recoverLog(HardState hardState) throws IOException {
     loadSegments();
     Optional<StateCheckpoint> checkpoint = findCheckpoint();
@@ -58,11 +61,13 @@ final class LogRecovery {
     LogTail checkpointTail = checkpoint.get().tail();
     deleteObsoleteFiles(checkpointTail.getIndex());
     addMissingSegments(checkpointTail.getIndex());
+    loadCheckpointFiles(checkpointTail.getIndex());
+    new FullDiskRecovery(fileSystem, directory).freeSpace(checkpointTail.getIndex());
     LogTail tail = verifyEntries(checkpointTail);
-    directory.cutAfter(tail);
+    directory.cutAfter(tail, false);
     List<LogTail> starts = Stream.concat(
         directory.getSegments(0, checkpointTail.getIndex()).stream().map(Segment::getStart), Stream.of(checkpointTail))
-        .toList();
+        .filter(start -> !directory.isCheckpointOmitted(start.getIndex())).toList();
     return Optional.of(new RecoveredLog(hardState, starts, checkpoint.get(), termStarts, memberships, tail));
   }
 
@@ -124,6 +129,19 @@ final class LogRecovery {
       }
     }
     fileSystem.flushDirectory(directory.getPath());
+  }
+
+  private void loadCheckpointFiles(long checkpointIndex) throws IOException {
+    for (long index : checkpointIndexes.subSet(directory.getStartIndex(), true, checkpointIndex, true)) {
+      directory.measureCheckpoint(index);
+    }
+    for (long index : LogDirectory.parseIndexes(names, LogDirectory.OMITTED_SUFFIX)) {
+      if (index > directory.getStartIndex() && index < checkpointIndex && !checkpointIndexes.contains(index)) {
+        directory.recordOmission(index);
+      } else {
+        fileSystem.delete(directory.getPath(index, LogDirectory.OMITTED_SUFFIX));
+      }
+    }
   }
 
   /** A checkpoint reveals the start of a lost segment, so that reads report it and repair can restore it. */

@@ -29,6 +29,7 @@ final class LogWriter implements Closeable {
   private final TaskScope scope;
   private final LogMaintenance maintenance;
   private final SparePool spares;
+  private final SegmentSpace space;
   private final MirroredFile<HardState> hardStateFile;
   private final RandomGenerator saltGenerator;
   private final List<Runnable> waitingCallbacks = new ArrayList<>();
@@ -40,11 +41,12 @@ final class LogWriter implements Closeable {
   private boolean spareRequested;
 
   LogWriter(StorageContext context, TaskScope scope, LogMaintenance maintenance, SparePool spares,
-      RecoveredReplica replica) {
+      SegmentSpace space, RecoveredReplica replica) {
     this.context = context;
     this.scope = scope;
     this.maintenance = maintenance;
     this.spares = spares;
+    this.space = space;
     this.hardStateFile = replica.hardStateFile();
     this.saltGenerator = new SplittableRandom(context.random().nextLong());
     this.directory = replica.directory();
@@ -72,15 +74,19 @@ final class LogWriter implements Closeable {
         case WriteOperation.Truncate(LogTail newTail) -> {
           finishSegment();
           directory.cutAfter(newTail);
+          space.setFileEndPosition(0);
           tail = newTail;
         }
-        case WriteOperation.Install(LogDirectory successor, StateCheckpoint checkpoint) -> {
+        case WriteOperation.Install(LogDirectory successor, StateCheckpoint checkpoint, Runnable onReplaced) -> {
           finishSegment();
           successor.createFiles(checkpoint);
-          maintenance.deleteGeneration(directory);
+          maintenance.deleteGeneration(directory, onReplaced);
+          space.setFileEndPosition(0);
           directory = successor;
           tail = checkpoint.tail();
         }
+        case WriteOperation.Reserve(long endPosition, Runnable onReserved) -> reserveSpace(endPosition, onReserved);
+        case WriteOperation.Trim _ -> trimLastSegment();
         case WriteOperation.Repair(List<Entry> entries) -> {
           // The appender's copy of its partial block may hold the damaged bytes.
           finishSegment();
@@ -125,7 +131,7 @@ final class LogWriter implements Closeable {
     Segment segment = new Segment(header.getTailBefore());
     segment.setSalt(saltGenerator.nextInt());
     segment.unseal();
-    Optional<Path> spare = spares.takeSpare(directory);
+    Optional<Path> spare = spares.takeSpare(directory, segment.getStart());
     if (spare.isPresent()) {
       context.fileSystem().rename(spare.get(), directory.getPath(segment));
     }
@@ -134,6 +140,23 @@ final class LogWriter implements Closeable {
     Invariants.checkInvariant(directory.addSegment(segment), "%s already has a segment at index %s",
         directory.getPath(), segment.getStartIndex());
     return new SegmentAppender(context, directory.getPath(segment), segment, 0);
+  }
+
+  private void reserveSpace(long endPosition, Runnable onReserved) throws IOException {
+    if (appender != null && appender
+        .tryAllocate(Blocks.alignUp(appender.getSegment().getFilePosition(tail) + endPosition - tail.bytePosition()))) {
+      space.setFileEndPosition(Math.max(endPosition, space.getFileEndPosition()));
+      waitingCallbacks.add(onReserved);
+    }
+  }
+
+  private void trimLastSegment() throws IOException {
+    flushGroup();
+    Segment last = directory.findSegment(tail.getIndex());
+    if (last != null) {
+      directory.trimSegment(last, tail);
+    }
+    space.setFileEndPosition(0);
   }
 
   private void finishSegment() throws IOException {

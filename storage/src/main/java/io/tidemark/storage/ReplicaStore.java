@@ -10,7 +10,9 @@ import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.log.RecoveredLog;
 import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.storage.fs.FileSystem;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -22,6 +24,7 @@ public final class ReplicaStore implements LogStorage {
   private final StorageContext context;
   private final RecoveredLog recoveredLog;
   private final TaskScope scope;
+  private final SegmentSpace space = new SegmentSpace();
   private final SparePool spares;
   private final LogMaintenance maintenance;
   private final FlushRouter flushRouter;
@@ -31,6 +34,7 @@ public final class ReplicaStore implements LogStorage {
   private LogTail queuedTail;
   private long undeletedBytePosition;
   private boolean startVerified;
+  private boolean trimming;
 
   ReplicaStore(ReplicaDirectory directory, RecoveredReplica replica, IndexCache indexCache, boolean reuseSegments,
       long logId, WriteAheadLog wal, Executor eventLoop, StorageListener listener) throws IOException {
@@ -43,12 +47,16 @@ public final class ReplicaStore implements LogStorage {
         .exists(files.getPath(recoveredLog.segmentStarts().getFirst().getIndex(), LogDirectory.START_SUFFIX));
     scope = new TaskScope(eventLoop, listener);
     Executor maintenanceQueue = new SerialExecutor(context.maintenanceExecutor());
-    spares = new SparePool(context.fileSystem(), reuseSegments);
+    spares = new SparePool(context.fileSystem(), reuseSegments, space);
     maintenance = new LogMaintenance(context.fileSystem(), scope, maintenanceQueue, spares);
     flushRouter = new FlushRouter(logId, directory, scope, new WriteQueue(scope, context.writeExecutor(),
-        new LogWriter(context, scope, maintenance, spares, replica), wal), wal);
+        new LogWriter(context, scope, maintenance, spares, space, replica), wal), wal,
+        new ReplayReservation(space, recoveredLog.checkpoint().tail().bytePosition()));
     reader = new LogReader(context, scope, listener, indexCache, maintenance, flushRouter, replica);
     blobStore = new FileBlobStore(context, scope, maintenance::executeInOrder, directory.getBlobPath());
+    space.setStartPosition(undeletedBytePosition);
+    space.setEndPosition(queuedTail.bytePosition());
+    maintenance.trimSegments(files, recoveredLog.segmentStarts());
   }
 
   /** Returns what the disk held when the replica was opened. */
@@ -87,18 +95,23 @@ public final class ReplicaStore implements LogStorage {
     checkInvariant(checkpoint.tail().getIndex() > reader.getLastCheckpointIndex(),
         "the installed checkpoint %s is not after checkpoint %s", checkpoint.tail(), reader.getLastCheckpointIndex());
     LogDirectory successor = reader.getDirectory().createSuccessor(checkpoint.tail().getIndex());
+    long basePosition = checkpoint.tail().bytePosition();
+    // The replaced files take their space until they are deleted, like segments before the checkpoint.
+    undeletedBytePosition = basePosition - (queuedTail.bytePosition() - undeletedBytePosition);
     queuedTail = checkpoint.tail();
-    undeletedBytePosition = queuedTail.bytePosition();
+    space.setStartPosition(basePosition);
     startVerified = true;
     reader.handleInstallation(successor);
-    flushRouter.addOperation(new WriteOperation.Install(successor, checkpoint));
+    flushRouter.addOperation(new WriteOperation.Install(successor, checkpoint, () -> recordDeletion(basePosition)));
     flushRouter
         .addOperation(new WriteOperation.Flush(reader.registerUnwrittenCheckpoint(CapturedCheckpoint.of(checkpoint))));
   }
 
   @Override
   public void flush(Runnable onDurable) {
+    space.setEndPosition(queuedTail.bytePosition());
     flushRouter.flush(onDurable);
+    releaseExcessSpace();
   }
 
   /** Moves the entries that only the write-ahead log holds to their segment, which frees their memory. */
@@ -117,8 +130,9 @@ public final class ReplicaStore implements LogStorage {
         start, reader.getLastCheckpointIndex());
     startVerified = true;
     reader.handleDeletion(start.getIndex());
+    space.setStartPosition(start.bytePosition());
     maintenance.deleteSegmentsBefore(reader.getDirectory(), start.getIndex(),
-        () -> undeletedBytePosition = Math.max(undeletedBytePosition, start.bytePosition()));
+        () -> recordDeletion(start.bytePosition()));
   }
 
   @Override
@@ -133,14 +147,34 @@ public final class ReplicaStore implements LogStorage {
 
   @Override
   public void setSegmentBytes(long segmentBytes) {
-    spares.setSegmentBytes(segmentBytes);
+    space.setSegmentBytes(segmentBytes);
   }
 
-  /** Deletes the spare segment files that the log has not needed since the previous call, except for one. */
+  @Override
+  public long getCheckpointBytes(long index) {
+    return reader.isCheckpointWritten(index) ? reader.getDirectory().getCheckpointBytes(index) : -1;
+  }
+
+  /** Keeps preallocated space only as far as it and the entries together stay within {@code limitBytes}. */
+  public void limitSpace(long limitBytes) {
+    space.setLimitBytes(limitBytes);
+    releaseExcessSpace();
+  }
+
+  /** Returns the size of the spare files and of the unused end of the last segment. */
+  public long getPreallocatedBytes() {
+    return spares.getTotalBytes() + space.getUnusedBytes();
+  }
+
+  /**
+   * Deletes the spare segment files that the log has not needed since the previous call, except for one, and retries
+   * the checkpoints that found the disk full.
+   */
   public void deleteUnusedSpares() {
     if (spares.hasSurplus()) {
       maintenance.deleteUnusedSpares();
     }
+    maintenance.retryCheckpoints(reader.getDirectory());
   }
 
   @Override
@@ -196,5 +230,20 @@ public final class ReplicaStore implements LogStorage {
    */
   public void close(Runnable onClosed) {
     scope.close(context.maintenanceExecutor(), List.of(flushRouter, blobStore), onClosed);
+  }
+
+  private void recordDeletion(long startPosition) {
+    undeletedBytePosition = Math.max(undeletedBytePosition, startPosition);
+  }
+
+  private void releaseExcessSpace() {
+    for (Optional<Path> spare = spares.takeExcessSpare(); spare.isPresent(); spare = spares.takeExcessSpare()) {
+      maintenance.deleteFile(spare.get());
+    }
+    if (!trimming && space.getRoomBytes() < 0 && space.getUnusedBytes() > FileSystem.BLOCK_BYTES) {
+      trimming = true;
+      flushRouter.addOperation(new WriteOperation.Trim());
+      flushRouter.flush(() -> trimming = false);
+    }
   }
 }

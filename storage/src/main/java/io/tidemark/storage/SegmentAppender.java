@@ -1,6 +1,7 @@
 package io.tidemark.storage;
 
 import io.tidemark.core.log.Entry;
+import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.fs.FileSystem.OpenOption;
 import java.io.Closeable;
@@ -19,6 +20,7 @@ final class SegmentAppender implements Closeable {
   private final FileHandle file;
   private final BlockWriter blocks;
   private final List<ByteBuffer> unwrittenParts = new ArrayList<>();
+  private boolean flushRequired;
 
   /** Continues the file at {@code position}; at 0, it begins with the segment's header. */
   SegmentAppender(StorageContext context, Path path, Segment segment, long position) throws IOException {
@@ -48,11 +50,29 @@ final class SegmentAppender implements Closeable {
     index.addEntry(entry.header());
   }
 
+  /** Extends the file to {@code sizeBytes}, durably after {@link #flush}. Returns false if the disk has no room. */
+  boolean tryAllocate(long sizeBytes) throws IOException {
+    long oldSizeBytes = file.getSize();
+    try {
+      file.allocate(sizeBytes);
+      flushRequired = true;
+      return true;
+    } catch (DiskFullException _) {
+      // The file system may have allocated a part.
+      file.truncate(oldSizeBytes);
+      return false;
+    }
+  }
+
   /** Writes the buffered entries and makes them durable. */
   void flush() throws IOException {
     if (!unwrittenParts.isEmpty()) {
       blocks.appendBytes(unwrittenParts);
       unwrittenParts.clear();
+      flushRequired = true;
+    }
+    if (flushRequired) {
+      flushRequired = false;
       file.flush();
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import io.tidemark.core.log.LogTail;
 import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.fs.FileSystem;
@@ -21,12 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class SparePool {
   private static final int MIN_SPARE_LIMIT = 2;
   private static final int MAX_SPARE_LIMIT = 8;
-  /** A segment ends at the first entry boundary beyond its nominal size, so a spare is larger by this fraction. */
-  private static final int SLACK_DIVISOR = 64;
+  private record Spare(Path path, long sizeBytes) {}
 
   private final FileSystem fileSystem;
   private final boolean reuseSegments;
-  private final Deque<Path> spares = new ArrayDeque<>();
+  private final SegmentSpace space;
+  private final Deque<Spare> spares = new ArrayDeque<>();
   private boolean rolledSinceDeletion;
   /**
    * Grows whenever a file must be allocated although one was deleted before. A log that is cut continually then stops
@@ -37,36 +38,51 @@ final class SparePool {
   private int deletedFileCount;
   /** The lowest number of spares since the last call of {@link #deleteUnusedSpares}. */
   private int minSpareCount;
-  private volatile long segmentBytes;
+
   /** Used only on the maintenance queue. */
   private long nextSpareNumber;
 
-  SparePool(FileSystem fileSystem, boolean reuseSegments) {
+  SparePool(FileSystem fileSystem, boolean reuseSegments, SegmentSpace space) {
     this.fileSystem = fileSystem;
+    this.space = space;
     this.reuseSegments = reuseSegments;
   }
 
-  void setSegmentBytes(long segmentBytes) {
-    this.segmentBytes = segmentBytes;
+  synchronized long getTotalBytes() {
+    long totalBytes = 0;
+    for (Spare spare : spares) {
+      totalBytes += spare.sizeBytes();
+    }
+    return totalBytes;
+  }
+
+  /** Returns a spare that exceeds the space limit, if there is one. The caller deletes its file. */
+  synchronized Optional<Path> takeExcessSpare() {
+    if (spares.isEmpty() || getTotalBytes() <= space.getRoomBytes()) {
+      return Optional.empty();
+    }
+    minSpareCount = Math.min(minSpareCount, spares.size() - 1);
+    return Optional.of(spares.removeLast().path());
   }
 
   /** Returns whether a segment of this size is close enough to its end to justify the space of a spare. */
   boolean isNearlyFull(long usedBytes) {
-    return segmentBytes > 0 && usedBytes >= segmentBytes - segmentBytes / 4;
+    return space.getSegmentBytes() > 0 && usedBytes >= space.getSegmentBytes() - space.getSegmentBytes() / 4;
   }
 
-  /** Returns a file for the next segment of {@code directory}, if one is ready. */
-  synchronized Optional<Path> takeSpare(LogDirectory directory) {
+  /** Returns a file for the segment of {@code directory} that follows {@code start}, if one is ready. */
+  synchronized Optional<Path> takeSpare(LogDirectory directory, LogTail start) {
     rolledSinceDeletion = true;
     dropForeignSpares(directory);
-    Optional<Path> spare = Optional.ofNullable(spares.poll());
+    Optional<Spare> spare = Optional.ofNullable(spares.poll());
+    space.setFileEndPosition(start.bytePosition() + spare.map(Spare::sizeBytes).orElse(0L) - Segment.HEADER_BYTES);
     minSpareCount = Math.min(minSpareCount, spares.size());
-    return spare;
+    return spare.map(Spare::path);
   }
 
-  /** Allocates a new spare if none is ready. */
+  /** Allocates a new spare if none is ready and the space limit allows it. */
   void ensureSpare(LogDirectory directory) throws IOException {
-    if (countSpares(directory) == 0) {
+    if (countSpares(directory) == 0 && hasRoom(1)) {
       if (deletedFileCount > 0) {
         deletedFileCount--;
         spareLimit = Math.min(spareLimit + 1, MAX_SPARE_LIMIT);
@@ -77,10 +93,11 @@ final class SparePool {
 
   /** Deletes segment files that are before the durable start index; an actively rolling log keeps some as spares. */
   void disposeFiles(LogDirectory directory, List<Path> files) throws IOException {
-    boolean reusing = (takeRolledFlag() || spareLimit > MIN_SPARE_LIMIT) && reuseSegments && segmentBytes > 0;
-    List<Path> prepared = new ArrayList<>();
+    boolean reusing =
+        (takeRolledFlag() || spareLimit > MIN_SPARE_LIMIT) && reuseSegments && space.getSegmentBytes() > 0;
+    List<Spare> prepared = new ArrayList<>();
     for (Path file : files) {
-      if (reusing && countSpares(directory) + prepared.size() < spareLimit
+      if (reusing && countSpares(directory) + prepared.size() < spareLimit && hasRoom(prepared.size() + 1)
           && fileSystem.getStatus(file).linkCount() == 1) {
         prepareSpare(directory, file).ifPresent(prepared::add);
       } else {
@@ -108,21 +125,22 @@ final class SparePool {
   private synchronized List<Path> removeUnusedSpares() {
     List<Path> unused = new ArrayList<>();
     while (unused.size() < minSpareCount - 1) {
-      unused.add(spares.removeLast());
+      unused.add(spares.removeLast().path());
     }
     minSpareCount = spares.size();
     return unused;
   }
 
   /** Returns a file of the right size, whose directory entry is not yet durable; nothing if the disk is full. */
-  private Optional<Path> prepareSpare(LogDirectory directory, @Nullable Path reusedFile) throws IOException {
+  private Optional<Spare> prepareSpare(LogDirectory directory, @Nullable Path reusedFile) throws IOException {
     Path spare = directory.getPath(nextSpareNumber++, LogDirectory.SPARE_SUFFIX);
     try {
       if (reusedFile != null) {
         fileSystem.rename(reusedFile, spare);
       }
-      resizeFile(spare, Blocks.alignUp(segmentBytes + segmentBytes / SLACK_DIVISOR));
-      return Optional.of(spare);
+      long sizeBytes = getSpareBytes();
+      resizeFile(spare, sizeBytes);
+      return Optional.of(new Spare(spare, sizeBytes));
     } catch (DiskFullException e) {
       // A spare is optional: the writer can create the segment itself.
       fileSystem.delete(spare);
@@ -130,17 +148,25 @@ final class SparePool {
     }
   }
 
+  private long getSpareBytes() {
+    return Blocks.alignUp(Segment.HEADER_BYTES + space.getSegmentBytes());
+  }
+
+  private boolean hasRoom(int spareCount) {
+    return getTotalBytes() + spareCount * getSpareBytes() <= space.getRoomBytes();
+  }
+
   /** The size needs no flush of its own: the flush of the first entries covers it. */
   private void resizeFile(Path spare, long size) throws IOException {
     try (FileHandle file = fileSystem.openFile(spare, OpenOption.CREATE)) {
-      if (file.getSize() > 2 * size) {
+      if (file.getSize() > size) {
         file.truncate(size);
       }
       file.allocate(size);
     }
   }
 
-  private void publishSpares(LogDirectory directory, List<Path> prepared) throws IOException {
+  private void publishSpares(LogDirectory directory, List<Spare> prepared) throws IOException {
     if (!prepared.isEmpty()) {
       fileSystem.flushDirectory(directory.getPath());
       synchronized (this) {
@@ -150,7 +176,7 @@ final class SparePool {
   }
 
   private synchronized int countSpares(LogDirectory directory) {
-    return (int) spares.stream().filter(spare -> spare.startsWith(directory.getPath())).count();
+    return (int) spares.stream().filter(spare -> spare.path().startsWith(directory.getPath())).count();
   }
 
   private synchronized boolean takeRolledFlag() {
@@ -161,6 +187,6 @@ final class SparePool {
 
   /** The spares of a replaced generation are deleted with it. */
   private void dropForeignSpares(LogDirectory directory) {
-    spares.removeIf(spare -> !spare.startsWith(directory.getPath()));
+    spares.removeIf(spare -> !spare.path().startsWith(directory.getPath()));
   }
 }

@@ -21,15 +21,15 @@ final class WalReplay {
     List<Entry> later = removeReplacedEntries(wal.listEntries(descriptor.logId(), epoch)).stream()
         .filter(entry -> entry.getIndex() > tail.getIndex()).toList();
     Segment last = replica.directory().findSegment(tail.getIndex() + 1);
-    int count = 0;
     // No logged entry starts a segment, so only damage leaves one without an unsealed segment.
     if (last != null && last.getUnsealedIndex() != null) {
-      count = countContinuation(tail, later);
+      int count = countContinuation(tail, later);
       if (count > 0) {
         appendEntries(directory.context(), replica.directory().getPath(last), last, later.subList(0, count));
         replica = directory.recoverFiles(descriptor);
       }
     }
+    replica.directory().cutAfter(replica.log().tail());
     // The files may hold entries of an earlier replica of a lost log, entries after a write that did not finish, or
     // released entries that recovery has cut. None may continue, or hide, the entries that replace them.
     if (replica.log().hardState().lost()

@@ -20,7 +20,14 @@ sealed interface WriteOperation {
 
   record SaveWalEpoch(ReplicaDirectory directory, WalEpoch epoch) implements WriteOperation {}
 
-  record Install(LogDirectory successor, StateCheckpoint checkpoint) implements WriteOperation {}
+  /** {@code onReplaced} runs once the files of the previous generation are deleted. */
+  record Install(LogDirectory successor, StateCheckpoint checkpoint, Runnable onReplaced) implements WriteOperation {}
+
+  /** Durably allocates the open segment up to a byte position. {@code onReserved} runs only if that succeeds. */
+  record Reserve(long endPosition, Runnable onReserved) implements WriteOperation {}
+
+  /** Frees the unused space of the last segment. */
+  record Trim() implements WriteOperation {}
 
   record Repair(List<Entry> entries) implements WriteOperation {}
 

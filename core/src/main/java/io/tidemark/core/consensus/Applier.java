@@ -25,6 +25,8 @@ final class Applier {
   private boolean reading;
   /** An entry at or after the one that last moved the floor. */
   private long floorEntryIndex;
+  /** A committed floor whose entry this replica may not have received yet. */
+  private long leaderFloorOffset = -1;
 
   Applier(ConsensusContext context, StateMachine stateMachine, StateCheckpoint checkpoint) {
     this.context = context;
@@ -40,6 +42,11 @@ final class Applier {
     watermarks.advanceVisible(new VisiblePoint(checkpoint.tail()));
     watermarks.advanceFloor(stateMachine.getFloor());
     floorEntryIndex = checkpoint.tail().getIndex();
+  }
+
+  /** Allows deletions below a floor ahead of the applied one. As after an install, no reads are served until then. */
+  void learnFloor(long offset) {
+    leaderFloorOffset = Math.max(leaderFloorOffset, offset);
   }
 
   void applyCommittedEntries() {
@@ -67,6 +74,7 @@ final class Applier {
    * entries that the checkpoint precedes, the floor entry that allowed the deletion, and the term that committed them.
    */
   void reclaimSegments() {
+    log.getSegments().measureCheckpoints(log.getStorage()::getCheckpointBytes);
     if (!log.isTermDurable()) {
       return;
     }
@@ -76,25 +84,31 @@ final class Applier {
     }
     SegmentTable segments = log.getSegments();
     int lastSavedSegment = segments.getStarts().size() - 1 - unsavedCheckpoints.size();
-    int obsoleteCount = Math.min(segments.findSegment(watermarks.getFloor().offset()), lastSavedSegment);
-    if (obsoleteCount > 0 && durableIndex >= floorEntryIndex) {
+    long floorOffset =
+        Math.max(leaderFloorOffset, durableIndex >= floorEntryIndex ? watermarks.getFloor().offset() : -1);
+    int obsoleteCount = Math.min(segments.findSegment(floorOffset), lastSavedSegment);
+    if (obsoleteCount > 0) {
       segments.removeFirst(obsoleteCount);
       log.getStorage().deleteSegmentsBefore(segments.getFirstStart());
       context.host().reportEvent(ReplicaEvent.SEGMENTS_DELETED, obsoleteCount + " segments below offset "
-          + segments.getFirstStart().getEndOffset() + ", with the floor at " + watermarks.getFloor().offset());
+          + segments.getFirstStart().getEndOffset() + ", with the floor at " + floorOffset);
     }
   }
 
   /**
    * Returns whether records that end at {@code endBytePosition} must wait until this replica has deleted segments. The
    * leader admits records against the floor, but the disk has room for them only once the files below it are gone. The
-   * wait always ends, because it lasts only while this replica has work to do that needs no further entry.
+   * wait always ends, because it lasts only while this replica has work to do that needs no further entry. A replica
+   * that is catching up also waits, for a bounded time, while the other logs of its node make room.
    *
    * @param commitIndex the leader's commit index; an entry up to it that is held but not applied may move the floor
    */
   boolean mustReclaimBefore(long endBytePosition, long commitIndex) {
+    if (commitIndex > log.getTail().getIndex() && context.host().mustDelayCatchUp(endBytePosition)) {
+      return true;
+    }
     long undeletedPosition = log.getStorage().getUndeletedBytePosition();
-    if (!stateMachine.exceedsBudget(endBytePosition - undeletedPosition)) {
+    if (!stateMachine.exceedsBudget(log.getSegments(), endBytePosition - undeletedPosition)) {
       return false;
     }
     SegmentTable segments = log.getSegments();

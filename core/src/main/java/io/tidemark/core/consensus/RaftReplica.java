@@ -75,6 +75,11 @@ public final class RaftReplica {
     return mustWait;
   }
 
+  /** Lets the replica delete its segments below a committed floor that it has not applied yet. */
+  public void learnFloor(long offset) {
+    applier.learnFloor(offset);
+  }
+
   public LogTail getTail() {
     return log.getTail();
   }

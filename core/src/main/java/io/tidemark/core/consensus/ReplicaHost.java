@@ -39,6 +39,11 @@ public interface ReplicaHost {
   /** Reports a disk read for a follower. {@code onResume} runs in a later task, once the next one may start. */
   void paceCatchUp(long readBytes, Runnable onResume);
 
+  /** Returns whether the node has no room yet for committed records that end at {@code endBytePosition}. */
+  default boolean mustDelayCatchUp(long endBytePosition) {
+    return false;
+  }
+
   /** Returns whether this replica holds every stored snapshot that its applied state retains. */
   boolean holdsRequiredSnapshots();
 

@@ -1,6 +1,7 @@
 package io.tidemark.core.consensus;
 
 import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.watermark.Floor;
 import java.util.function.Supplier;
 
@@ -20,5 +21,5 @@ public interface StateMachine {
   Floor getFloor();
 
   /** Returns whether entries of this total size leave less than the reserve of the log's budget. */
-  boolean exceedsBudget(long entryBytes);
+  boolean exceedsBudget(SegmentTable segments, long entryBytes);
 }

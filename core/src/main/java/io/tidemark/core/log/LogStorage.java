@@ -45,6 +45,9 @@ public interface LogStorage {
   /** Returns the byte position of the first entry whose file {@link #deleteSegmentsBefore} has not yet removed. */
   long getUndeletedBytePosition();
 
+  /** Returns the size of the file of the checkpoint at {@code index}: 0 if it is missing, -1 until it is written. */
+  long getCheckpointBytes(long index);
+
   /** Returns false if files before the first stored segment may be missing without {@link #deleteSegmentsBefore}. */
   boolean isStartVerified();
 

@@ -3,13 +3,20 @@ package io.tidemark.core.log;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The starts of a replica's stored, committed segments. Segments start at the same entries on every replica, but
  * replicas delete them at different times, so applying an entry must not depend on this table.
  */
 public final class SegmentTable {
+  /** A segment's header and index, and the unused parts of the last blocks of its three files. */
+  private static final long FIXED_OVERHEAD_BYTES = 12 << 10;
+
   private final List<LogTail> starts;
+  /** For each of the first segments, whose checkpoints are written, the overhead of all before it; then their total. */
+  private final List<Long> overheadSums = new ArrayList<>(List.of(0L));
+  private long latestOverheadBytes = FIXED_OVERHEAD_BYTES;
 
   public SegmentTable(List<LogTail> starts) {
     this.starts = new ArrayList<>(starts);
@@ -43,16 +50,46 @@ public final class SegmentTable {
     return low;
   }
 
+  /**
+   * Returns the space that the segments from {@code segmentIndex} on take beyond their entries, which is mostly their
+   * state checkpoints. Those that are not written yet, and the next one, count like the latest.
+   */
+  public long getOverheadBytes(int segmentIndex) {
+    int measuredCount = overheadSums.size() - 1;
+    return overheadSums.getLast() - overheadSums.get(Math.min(segmentIndex, measuredCount))
+        + (starts.size() - Math.max(segmentIndex, measuredCount) + 1) * latestOverheadBytes;
+  }
+
+  /** Returns the overhead of the last segment whose checkpoint is written. */
+  public long getLatestOverheadBytes() {
+    return latestOverheadBytes;
+  }
+
+  /** Takes the sizes of newly written checkpoints from a function like {@link LogStorage#getCheckpointBytes}. */
+  public void measureCheckpoints(LongUnaryOperator getCheckpointBytes) {
+    while (overheadSums.size() <= starts.size()) {
+      long checkpointBytes = getCheckpointBytes.applyAsLong(starts.get(overheadSums.size() - 1).getIndex());
+      if (checkpointBytes < 0) {
+        return;
+      }
+      if (checkpointBytes > 0) {
+        latestOverheadBytes = FIXED_OVERHEAD_BYTES + checkpointBytes;
+      }
+      overheadSums.add(overheadSums.getLast() + latestOverheadBytes);
+    }
+  }
+
   public void addStart(LogTail start) {
     starts.add(start);
   }
 
   public void removeFirst(int count) {
     starts.subList(0, count).clear();
+    overheadSums.subList(0, Math.min(count, overheadSums.size() - 1)).clear();
   }
 
   public void resetTo(LogTail start) {
-    starts.clear();
+    removeFirst(starts.size());
     starts.add(start);
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.core.consensus.StateMachine;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.core.session.SessionTable;
 import io.tidemark.core.watermark.Floor;
@@ -65,8 +66,8 @@ final class LogState implements StateMachine {
   }
 
   @Override
-  public boolean exceedsBudget(long entryBytes) {
-    return retention.exceedsBudget(entryBytes);
+  public boolean exceedsBudget(SegmentTable segments, long entryBytes) {
+    return retention.exceedsBudget(segments, entryBytes);
   }
 
   @Override

@@ -36,6 +36,7 @@ public final class Replica {
 
   private @Nullable Sequencer sequencer;
   private long announcedSegmentBytes;
+  private String diskProblem = "";
   /** The target of the transfer that ended this replica's last leadership, or 0, and the term in which that ended. */
   private int successorId;
   private long successorTerm;
@@ -94,8 +95,9 @@ public final class Replica {
         current.appendQueuedProposals(host.isCoalescing(), host.getClusterFormat());
       }
     });
-    if (announcedSegmentBytes != getRetention().getSegmentBytes()) {
-      announcedSegmentBytes = getRetention().getSegmentBytes();
+    long segmentBytes = getRetention().chooseSegmentBytes(raft.getSegments());
+    if (announcedSegmentBytes != segmentBytes) {
+      announcedSegmentBytes = segmentBytes;
       storage.setSegmentBytes(announcedSegmentBytes);
     }
   }
@@ -114,13 +116,19 @@ public final class Replica {
         + descriptor.name() + " now" + (wait.isEmpty() ? "" : ": " + wait));
   }
 
+  /** Makes the status {@code FAILED} for this reason, or ends that if it is empty. The replica works on as it can. */
+  public void setDiskProblem(String reason) {
+    diskProblem = reason;
+  }
+
   public ReplicaStatus getStatus() {
     Watermarks watermarks = raft.getWatermarks();
     LogTail first = raft.getSegments().getFirstStart();
-    return new ReplicaStatus(config.nodeId(), config.nonce(), raft.getState(), raft.getTerm(), raft.getLeaderId(),
+    return new ReplicaStatus(config.nodeId(), config.nonce(),
+        diskProblem.isEmpty() ? raft.getState() : ReplicaStatus.State.FAILED, raft.getTerm(), raft.getLeaderId(),
         watermarks.getDurable().position().endOffset(), watermarks.getCommit().position().endOffset(),
         watermarks.getVisible().getOffset(), watermarks.getFloor().offset(), first.getEndOffset(),
-        raft.getTail().bytePosition() - first.bytePosition(), describeWait(),
+        raft.getTail().bytePosition() - first.bytePosition(), diskProblem.isEmpty() ? describeWait() : diskProblem,
         raft.getMembershipStatus());
   }
 

@@ -247,7 +247,7 @@ final class Sequencer {
   private EntryHeader appendEntry(EntryType type, int recordCount, ByteBuf frame) {
     long position = leader.getTail().bytePosition();
     boolean startsSegment = position + frame.writerIndex() - segmentStartPosition > state.getRetention()
-        .getSegmentBytes();
+        .chooseSegmentBytes(raft.getSegments());
     if (startsSegment) {
       segmentStartPosition = position;
     }

@@ -15,7 +15,12 @@ public record Budget(long totalBytes, LogSettings settings) {
   /** Returns the size of the entries above which the log is cut. It leaves room for {@code blobBytes}. */
   public long getRetainBytes(long blobBytes) {
     long configuredBytes = settings.retainBytes() > 0 ? settings.retainBytes() : getPercentage(60);
-    return Math.max(0, Math.min(configuredBytes, getPercentage(85) - blobBytes));
+    return Math.min(configuredBytes, getMaxRetainBytes(blobBytes));
+  }
+
+  /** Returns the use by segments, with their overhead, above which the log is cut whatever retain-bytes is. */
+  long getMaxRetainBytes(long blobBytes) {
+    return Math.max(0, getPercentage(85) - blobBytes);
   }
 
   /** Returns the use at which evictable consumers are evicted. */

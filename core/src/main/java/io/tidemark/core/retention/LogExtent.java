@@ -38,6 +38,21 @@ public record LogExtent(SegmentTable segments, LogTail end) {
     return starts.get(Math.min(index >= 0 ? index : -index - 1, starts.size() - 1)).getEndOffset();
   }
 
+  /** Like {@link #findSegmentOffsetFrom}, but the overhead that the kept segments are charged must also fit. */
+  long findChargedOffsetFrom(long bytePosition) {
+    int low = 0;
+    int high = segments.getStarts().size() - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (SegmentOverhead.getChargedPosition(segments, middle) >= bytePosition) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return segments.getStarts().get(low).getEndOffset();
+  }
+
   /** Returns the approximate size of the log from {@code offset} to the end. */
   public long estimateBytesFrom(long offset) {
     return end.bytePosition() - interpolate(offset, LogTail::bytePosition);

@@ -115,7 +115,8 @@ final class RetentionData {
 
   /** Returns the use of the budget by a log that ends at {@code endBytePosition} and is cut at {@code offset}. */
   long getUsedBytes(SegmentTable segments, long offset, long endBytePosition) {
-    return endBytePosition - segments.getStarts().get(segments.findSegment(offset)).bytePosition() + getBlobBytes();
+    return endBytePosition - SegmentOverhead.getChargedPosition(segments, segments.findSegment(offset))
+        + getBlobBytes();
   }
 
   /** Returns the lowest limit on the floor, or {@link Long#MAX_VALUE}. The caller bounds it by the visible offset. */

@@ -69,7 +69,8 @@ public final class RetentionPlanner {
 
   private Optional<LeaderCommand> planCut() {
     long retainBytes = data.budget.getRetainBytes(data.getBlobBytes());
-    long targetOffset = extent.findSegmentOffsetFrom(demandBytePosition - retainBytes);
+    long targetOffset = Math.max(extent.findSegmentOffsetFrom(demandBytePosition - retainBytes),
+        extent.findChargedOffsetFrom(demandBytePosition - data.budget.getMaxRetainBytes(data.getBlobBytes())));
     if (targetOffset <= data.floorOffset) {
       return Optional.empty();
     }
@@ -146,7 +147,7 @@ public final class RetentionPlanner {
 
   /** Returns the lowest segment start at which a floor brings the log below the eviction threshold. */
   private long findReliefOffset() {
-    return extent.findSegmentOffsetFrom(demandBytePosition + data.getBlobBytes() - data.budget.getEvictionBytes() + 1);
+    return extent.findChargedOffsetFrom(demandBytePosition + data.getBlobBytes() - data.budget.getEvictionBytes() + 1);
   }
 
   private long computeLimitAfterEviction(long targetOffset) {

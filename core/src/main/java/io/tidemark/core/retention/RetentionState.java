@@ -137,6 +137,16 @@ public final class RetentionState {
     return data.budget.getSegmentBytes();
   }
 
+  /** Returns the size of new segments after {@code segments}, which is larger if their state checkpoints are. */
+  public long chooseSegmentBytes(SegmentTable segments) {
+    return SegmentOverhead.chooseSegmentBytes(segments, data.budget);
+  }
+
+  /** Returns the size that the entries of {@code segments} can reach before the refusal threshold. */
+  public long getEntryLimitBytes(SegmentTable segments) {
+    return data.budget.getRefusalBytes() - data.getBlobBytes() - SegmentOverhead.getChargedBytes(segments, 0);
+  }
+
   public boolean isDeleted() {
     return data.deleted;
   }
@@ -224,9 +234,9 @@ public final class RetentionState {
         : new Admission(data, segments, endBytePosition).checkCommand(command);
   }
 
-  /** Returns whether entries of this total size, with the log's blobs, exceed the refusal threshold. */
-  public boolean exceedsBudget(long entryBytes) {
-    return !data.isMetadataLog() && entryBytes + data.getBlobBytes() > data.budget.getRefusalBytes();
+  /** Returns whether entries of this total size in {@code segments} exceed the refusal threshold. */
+  public boolean exceedsBudget(SegmentTable segments, long entryBytes) {
+    return !data.isMetadataLog() && entryBytes > getEntryLimitBytes(segments);
   }
 
   /** Returns the highest position that {@link #checkAppend} has rejected since the previous call, or 0. */

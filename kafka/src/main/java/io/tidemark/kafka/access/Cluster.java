@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+
 /** The node's own access to the cluster, with the node's rights. Thread-safe; its futures give failures as values. */
 public final class Cluster {
   public static final String METADATA_LOG_NAME = "tidemark.metadata";
@@ -108,7 +109,8 @@ public final class Cluster {
     Futures.mapAll(listDialedNodes(candidates), candidate -> client
         .callNode(candidate, new LogRequest.DescribeReplica(location.logId()), PROBE_TIMEOUT)
         .thenApply(response -> response instanceof Response.ReplicaReport(ReplicaStatus status, _, _)
-            && status.state() == ReplicaStatus.State.ACTIVE && status.leaderId() != 0
+            && (status.state() == ReplicaStatus.State.ACTIVE || status.state() == ReplicaStatus.State.FAILED)
+            && status.leaderId() != 0
             && result.complete(Optional.of(status))))
         .whenComplete((_, _) -> result.complete(Optional.empty()));
     return result;

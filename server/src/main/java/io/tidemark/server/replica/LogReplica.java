@@ -19,6 +19,7 @@ import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metrics.ReplicaSample;
 import io.tidemark.server.read.Subscription;
+import io.tidemark.server.retention.NodeSpace;
 import io.tidemark.server.shard.Shard;
 import io.tidemark.storage.DataDirectory;
 import io.tidemark.storage.ReplicaStore;
@@ -51,6 +52,8 @@ public final class LogReplica {
   private final Shard shard;
   private final EventLoop eventLoop;
   private final LogDescriptor descriptor;
+  private final NodeSpace.Account spaceAccount;
+  private final FullDiskStatus fullDisk;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
   private @Nullable ReplicaRun run;
@@ -62,13 +65,16 @@ public final class LogReplica {
   private volatile int leaderId;
 
   LogReplica(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory, Shard shard,
-      LogDescriptor descriptor) {
+      LogDescriptor descriptor, NodeSpace.Account spaceAccount) {
     this.config = config;
     this.environment = environment;
     this.dataDirectory = dataDirectory;
     this.shard = shard;
     this.descriptor = descriptor;
     eventLoop = shard.eventLoop();
+    this.spaceAccount = spaceAccount;
+    stopped.thenRun(() -> spaceAccount.setUsedBytes(0));
+    fullDisk = new FullDiskStatus(dataDirectory, eventLoop, environment.storage().maintenanceExecutor());
   }
 
   /** Returns what the replica was started with. May be called from any thread. */
@@ -192,6 +198,10 @@ public final class LogReplica {
         : CompletableFuture.completedFuture(false));
   }
 
+  NodeSpace.Account getSpaceAccount() {
+    return spaceAccount;
+  }
+
   void setLeaderId(int nodeId) {
     leaderId = nodeId;
   }
@@ -217,6 +227,8 @@ public final class LogReplica {
    */
   void onStorageFailure(IOException cause) {
     if (cause instanceof DiskFullException) {
+      fullDisk.recordFailure(describeFullDisk(cause),
+          run == null ? 0 : run.getReplica().getRaft().getTail().getIndex());
       restart(describeFullDisk(cause));
     } else {
       environment.onFatalError().accept(cause);
@@ -276,6 +288,7 @@ public final class LogReplica {
         events.execute(() -> startRun(store, witnessStore, events, founding));
       } catch (DiskFullException e) {
         eventLoop.execute(() -> {
+          fullDisk.recordFailure(describeFullDisk(e), 0);
           reportFailure(describeFullDisk(e));
           onFilesReleased();
         });
@@ -294,6 +307,7 @@ public final class LogReplica {
     run = new ReplicaRun(this, new ReplicaRun.Setup(config, environment, shard, descriptor, store),
         witnessStore, founding);
     events.setRepairService(run.getRepairService());
+    fullDisk.watchRun(run);
     run.start();
   }
 

@@ -4,6 +4,7 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.retention.NodeSpace;
 import io.tidemark.server.shard.LoopLayout;
 import io.tidemark.server.shard.NodeDirectory;
 import io.tidemark.server.shard.PeerMonitor;
@@ -37,6 +38,7 @@ public final class ReplicaManager {
   private final DataDirectory dataDirectory;
   private final List<Shard> shards;
   private final LoopLayout layout;
+  private final NodeSpace space;
   private final Map<Long, LogReplica> replicas = new ConcurrentHashMap<>();
   private final Map<Shard, Map<Long, LogReplica>> replicasByShard = new HashMap<>();
   private final Map<Long, String> logNames = new ConcurrentHashMap<>();
@@ -50,6 +52,8 @@ public final class ReplicaManager {
     this.dataDirectory = dataDirectory;
     this.shards = shards;
     layout = new LoopLayout(shards.size());
+    space =
+        new NodeSpace(config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes());
     shards.forEach(shard -> replicasByShard.put(shard, new ConcurrentHashMap<>()));
   }
 
@@ -105,7 +109,8 @@ public final class ReplicaManager {
   public synchronized void startReplica(LogDescriptor descriptor, boolean founding) {
     if (!stopped && !replicas.containsKey(descriptor.logId()) && !deletedLogIds.contains(descriptor.logId())
         && !dataDirectory.isRetired(descriptor)) {
-      LogReplica replica = new LogReplica(config, environment, dataDirectory, getShard(descriptor.logId()), descriptor);
+      LogReplica replica = new LogReplica(config, environment, dataDirectory, getShard(descriptor.logId()), descriptor,
+          space.openAccount(dataDirectory.getInitialBytes(descriptor.logId())));
       logNames.put(descriptor.logId(), descriptor.name());
       replicas.put(descriptor.logId(), replica);
       Objects.requireNonNull(replicasByShard.get(getShard(descriptor.logId()))).put(descriptor.logId(), replica);

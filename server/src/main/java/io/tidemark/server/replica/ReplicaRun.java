@@ -18,6 +18,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.read.FanOut;
 import io.tidemark.server.read.Subscription;
 import io.tidemark.server.retention.RetentionService;
+import io.tidemark.server.retention.SpaceService;
 import io.tidemark.server.shard.CoalescingPolicy;
 import io.tidemark.server.shard.RackRelay;
 import io.tidemark.server.shard.Shard;
@@ -49,6 +50,7 @@ final class ReplicaRun implements ReplicaHost {
   private final EventLoop eventLoop;
   private final Replica replica;
   private final RepairService repairService;
+  private final SpaceService space;
   private final List<ReplicaService> services;
   private final LeaderSampler sampler;
   private final FanOut fanOut;
@@ -85,9 +87,10 @@ final class ReplicaRun implements ReplicaHost {
         new ReplicaContext(config, descriptor, setup.shard().nodeDirectory(), replica, setup.store(), eventLoop,
             task -> eventLoop.execute(() -> runGuarded(task)), getAllocator(), setup.shard().client());
     repairService = new RepairService(context, owner::restart);
-    RetentionService retention = new RetentionService(context);
+    space = new SpaceService(context, owner.getSpaceAccount());
+    RetentionService retention = new RetentionService(context, space);
     sampler = new LeaderSampler(descriptor.logId(), replica.getRaft(), retention, setup.shard().peerMonitor());
-    services = List.of(retention, repairService, new GapService(context, owner::discardFiles),
+    services = List.of(space, retention, repairService, new GapService(context, owner::discardFiles),
         new TrustService(context), new StatusService(context), new OutageReporter(context));
     fanOut = new FanOut(context, setup.shard().catchUpBudget());
     requests = new ReplicaRequests(context, services);
@@ -225,6 +228,11 @@ final class ReplicaRun implements ReplicaHost {
   public void paceCatchUp(long readBytes, Runnable onResume) {
     eventLoop.schedule(setup.shard().catchUpBudget().chargeRead(readBytes, eventLoop.getNanoTime()),
         () -> runGuarded(onResume));
+  }
+
+  @Override
+  public boolean mustDelayCatchUp(long endBytePosition) {
+    return space.mustDelayCatchUp(endBytePosition);
   }
 
   @Override

@@ -28,6 +28,7 @@ final class BlobReconciler {
 
   private final ReplicaAccess replica;
   private final SnapshotReceiver receiver;
+  private final SpaceService space;
   /** Required blobs that are absent or damaged, in the order in which they will be fetched. */
   private final Set<String> fetchQueue = new LinkedHashSet<>();
   private final Set<String> damagedNames = new TreeSet<>();
@@ -37,7 +38,8 @@ final class BlobReconciler {
   private long nextFetchNanos;
   private boolean fetching;
 
-  BlobReconciler(ReplicaAccess replica, SnapshotReceiver receiver) {
+  BlobReconciler(ReplicaAccess replica, SnapshotReceiver receiver, SpaceService space) {
+    this.space = space;
     this.replica = replica;
     this.receiver = receiver;
     nextReconcileNanos = replica.getNanoTime();
@@ -118,7 +120,8 @@ final class BlobReconciler {
 
   private void startFetch() {
     fetchQueue.removeIf(name -> replica.getBlobStore().containsBlob(name) && !damagedNames.contains(name));
-    if (fetching || fetchQueue.isEmpty() || replica.getNanoTime() - nextFetchNanos < 0) {
+    if (fetching || fetchQueue.isEmpty() || replica.getNanoTime() - nextFetchNanos < 0
+        || space.mustDelayFetch()) {
       return;
     }
     fetchQueue.stream().filter(name -> !isArriving(name)).findFirst().ifPresent(name -> {

@@ -28,13 +28,13 @@ public final class RetentionService implements ReplicaService {
   private final DecisionQueries decisions;
   private long spareCheckNanos;
 
-  public RetentionService(ReplicaContext context) {
+  public RetentionService(ReplicaContext context, SpaceService space) {
     replica = new ReplicaAccess(context);
     TransferPacer pacer = new TransferPacer(replica, appendRate);
     planner = new PlannerDriver(replica);
     receiver = new SnapshotReceiver(replica);
     uploads = new UploadCoordinator(replica, receiver, pacer);
-    reconciler = new BlobReconciler(replica, receiver);
+    reconciler = new BlobReconciler(replica, receiver, space);
     scrubber = new BlobScrubber(replica, reconciler);
     blobReads = new BlobReads(replica, reconciler, pacer);
     decisions = new DecisionQueries(replica, reconciler);

@@ -109,6 +109,11 @@ public final class SimulatedFileSystem implements FileSystem {
     return root.getUsedBytes();
   }
 
+  /** Returns the space that the files would take on a file system that allocates whole blocks. */
+  public long getAllocatedBytes() {
+    return listFiles().stream().mapToLong(file -> Math.ceilDiv(getFileSize(file), BLOCK_BYTES) * BLOCK_BYTES).sum();
+  }
+
   /** Inverts a random bit of the byte at {@code position}, which is within the file. */
   public void flipBit(Path file, long position) {
     Objects.checkIndex(position, getFileSize(file));

@@ -9,6 +9,7 @@ import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.storage.fs.FileSystem;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,9 @@ class WriteAheadLogTest {
   @Test
   void recoversEntriesThatWereNotWrittenBack() throws IOException {
     List<Entry> entries = fixture.appendSegments(LogTail.START, 1, ENTRY_COUNT, PAYLOAD_BYTES);
-    assertThat(fixture.disk.getFileSize(fixture.listFiles(".segment").getFirst())).isEqualTo(FileSystem.BLOCK_BYTES);
+    ByteBuffer segment = fixture.disk.readDurable(fixture.listFiles(".segment").getFirst()).orElseThrow();
+    assertThat(segment.position(FileSystem.BLOCK_BYTES)).as("the segment after its first block")
+        .isEqualTo(ByteBuffer.allocate(segment.remaining()));
 
     fixture.restartHost();
 

@@ -9,6 +9,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.simulation.cluster.SimulatedNode;
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,10 @@ class FullDiskTest extends Scenario {
     runUntil("the failure of the replica", () -> getStatus(node).state() == ReplicaStatus.State.FAILED);
     assertThat(getStatus(node).waitingFor()).contains("the disk is full");
 
+    for (int round = 0; round < 300; round++) {
+      cluster.runFor(Duration.ofMillis(10));
+      assertThat(getStatus(node).state()).isEqualTo(ReplicaStatus.State.FAILED);
+    }
     node.kill();
     node.start();
     producer.appendFor(OBSERVATION_TIME);
