@@ -16,6 +16,7 @@ public abstract class ClientCommand extends BaseCommand {
         + "DIRECTORY or --bootstrap HOST:PORT, or set TIDEMARK_CLUSTER or TIDEMARK_BOOTSTRAP"));
     Duration timeout = getTimeout(DEFAULT_TIMEOUT);
     ClientOptions.Builder builder = ClientOptions.builder().requestTimeout(timeout).appendTimeout(timeout);
+    readVariable("TIDEMARK_CLUSTER_ID").ifPresent(builder::clusterId);
     Preloader.awaitCompletion();
     Credentials credentials = loadCredentials();
     credentials.tls().ifPresent(builder::tls);

@@ -7,5 +7,6 @@ import io.netty.buffer.ByteBuf;
  *
  * @param fromOffset the first record to deliver; the payload may begin earlier
  * @param toOffset the offset that follows the last record to deliver; the payload may end later
+ * @param historyId that of the payload's last record
  */
-record Chunk(ByteBuf batches, long fromOffset, long toOffset) {}
+record Chunk(ByteBuf batches, long fromOffset, long toOffset, long historyId) {}

@@ -25,6 +25,8 @@ final class ChunkQueue implements SubscriptionListener {
   private volatile long endOffset;
   private @Nullable TidemarkException failure;
   private boolean completed;
+  /** Owned by the event loop. */
+  private long historyId;
 
   ChunkQueue(ByteBufAllocator allocator) {
     this.allocator = allocator;
@@ -39,9 +41,14 @@ final class ChunkQueue implements SubscriptionListener {
   }
 
   @Override
+  public void onHistory(long id) {
+    historyId = id;
+  }
+
+  @Override
   public void onOpened(long startOffset, long logEndOffset) {
     endOffset = logEndOffset;
-    opened.complete(new Response.Subscribed(startOffset, logEndOffset));
+    opened.complete(new Response.Subscribed(startOffset, logEndOffset, historyId));
   }
 
   @Override
@@ -51,7 +58,7 @@ final class ChunkQueue implements SubscriptionListener {
       ByteBuf owned = size >= MIN_RETAINED_BYTES
           ? batches.retainedSlice()
           : allocator.ioBuffer(size).writeBytes(batches, batches.readerIndex(), size);
-      chunks.addLast(new Chunk(owned, fromOffset, toOffset));
+      chunks.addLast(new Chunk(owned, fromOffset, toOffset, historyId));
       endOffset = Math.max(endOffset, visibleOffset);
       notifyAll();
     }

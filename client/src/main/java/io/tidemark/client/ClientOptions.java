@@ -131,7 +131,7 @@ public final class ClientOptions {
 
     private Builder() {}
 
-    /** Sets the {@code cluster-id} of the only nodes to talk to. Default: empty, for that of the first to answer. */
+    /** Sets the {@code cluster-id} of the only nodes to talk to. Default: empty, for that of the bootstrap nodes. */
     public Builder clusterId(String value) {
       clusterId = value.isEmpty() ? value : Names.requireValidName("cluster id", value);
       return this;

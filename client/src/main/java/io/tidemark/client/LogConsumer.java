@@ -74,6 +74,11 @@ public final class LogConsumer implements AutoCloseable {
     return reader.getNextOffset();
   }
 
+  /** See {@link LogReader#getHistory()}. */
+  public String getHistory() {
+    return reader.getHistory();
+  }
+
   /** See {@link LogReader#getEndOffset()}. */
   public long getEndOffset() {
     return reader.getEndOffset();

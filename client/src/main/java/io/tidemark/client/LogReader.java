@@ -5,6 +5,7 @@ import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Response;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +21,16 @@ public final class LogReader implements AutoCloseable {
   private final long stopOffset;
   private final Consumer<LogReader> onClose;
   private volatile long nextOffset;
+  private volatile History history;
   private @Nullable RecordBatch currentBatch;
   private boolean closed;
 
-  private LogReader(BlockingClient client, ChunkQueue queue, AsyncSubscription subscription, long startOffset,
+  private LogReader(BlockingClient client, ChunkQueue queue, AsyncSubscription subscription, History history,
+      long startOffset,
       long stopOffset, Consumer<LogReader> onClose) {
     this.client = client;
     this.queue = queue;
+    this.history = history;
     this.subscription = subscription;
     this.stopOffset = stopOffset;
     this.onClose = onClose;
@@ -39,7 +43,8 @@ public final class LogReader implements AutoCloseable {
     AsyncSubscription subscription = client.async.subscribe(location, spec, queue);
     try {
       Response.Subscribed opened = client.await(queue.getOpened());
-      return new LogReader(client, queue, subscription, opened.startOffset(),
+      return new LogReader(client, queue, subscription, new History(location.logId(), opened.historyId()),
+          opened.startOffset(),
           spec.follow() ? Long.MAX_VALUE : opened.endOffset(), onClose);
     } catch (RuntimeException e) {
       subscription.close();
@@ -59,17 +64,21 @@ public final class LogReader implements AutoCloseable {
       client.checkMayBlock();
     }
     replaceCurrentBatch(null);
-    RecordBatch batch;
+    List<Chunk> chunks;
     try {
-      batch = new RecordBatch(queue.pollChunks(TimeUnit.NANOSECONDS.convert(timeout)), nextOffset);
+      chunks = queue.pollChunks(TimeUnit.NANOSECONDS.convert(timeout));
     } catch (InterruptedException e) {
       throw BlockingClient.restoreInterrupt(e);
     }
+    RecordBatch batch = new RecordBatch(chunks, nextOffset);
     if (!replaceCurrentBatch(batch)) {
       batch.release();
       throw TidemarkException.of(ErrorCode.CLOSED, "the reader is closed");
     }
     subscription.returnCredit(batch.getSizeBytes());
+    if (!chunks.isEmpty()) {
+      history = new History(history.logId(), chunks.get(chunks.size() - 1).historyId());
+    }
     nextOffset = batch.nextOffset();
     return batch;
   }
@@ -77,6 +86,15 @@ public final class LogReader implements AutoCloseable {
   /** Returns the offset of the first record that {@link #poll} has not returned. */
   public long getNextOffset() {
     return nextOffset;
+  }
+
+  /**
+   * Returns a short text that identifies the log and the records below {@link #getNextOffset()}. An offset alone means
+   * other records once the log is restored or created again, so store both, and resume with {@link
+   * ReadOptions#history}.
+   */
+  public String getHistory() {
+    return history.toString();
   }
 
   /** Returns the highest end of the log that a replica has reported to this reader. */

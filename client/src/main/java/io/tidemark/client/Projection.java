@@ -25,4 +25,18 @@ public interface Projection {
   default long getDurableOffset() {
     return 0;
   }
+
+  /**
+   * Gives the {@linkplain LogReader#getHistory() history} of the records or the snapshot that follow. A projection with
+   * storage of its own stores it before them, or in the same transaction.
+   */
+  default void setHistory(String history) {}
+
+  /**
+   * Returns the last history that was stored with {@link #getDurableOffset()}, or an empty string. Without one, the
+   * runner cannot tell that the log was restored from a backup while the projection was stopped.
+   */
+  default String getDurableHistory() {
+    return "";
+  }
 }

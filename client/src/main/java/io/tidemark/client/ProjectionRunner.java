@@ -33,6 +33,7 @@ public final class ProjectionRunner {
   private final ProjectionOptions options;
   private final Projection projection;
   private final ProjectionSnapshots snapshots;
+  private final ProjectionHistory history;
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   /** The projection reflects exactly the records below this offset. */
   private volatile long nextOffset;
@@ -50,13 +51,14 @@ public final class ProjectionRunner {
     this.options = options;
     this.projection = projection;
     admin = client.getAdmin();
+    history = new ProjectionHistory(client, options, projection);
     snapshots = new ProjectionSnapshots(client.getSnapshots(), options, projection);
     nextOffset = projection.getDurableOffset();
   }
 
   /**
    * Follows the log on the calling thread until {@link #stop()}. Fails with the code CONSUMER_FENCED if another
-   * instance takes over.
+   * instance takes over, and with HISTORY_DIVERGED if the log does not have the records that were applied.
    *
    * @throws BelowFloorException if records that the projection needs are deleted, and no snapshot of its kind covers
    *         them
@@ -88,7 +90,11 @@ public final class ProjectionRunner {
           + "reset it to its durable offset, and create a new runner");
     }
     // Another instance may have advanced shared storage since this runner was created or last ran.
-    nextOffset = hasRun ? Math.max(nextOffset, projection.getDurableOffset()) : projection.getDurableOffset();
+    long durableOffset = projection.getDurableOffset();
+    if (!hasRun || durableOffset > nextOffset) {
+      nextOffset = durableOffset;
+      history.loadDurableHistory();
+    }
     hasRun = true;
     ProjectionConsumer registration = new ProjectionConsumer(client, options);
     try {
@@ -131,7 +137,11 @@ public final class ProjectionRunner {
       if (snapshot.isPresent() && snapshotOffset > nextOffset) {
         LOGGER.info("Projection {} restores snapshot {} at offset {}", options.consumerName(),
             snapshot.get().snapshotId(), snapshotOffset);
-        snapshots.restore(snapshot.get(), () -> applying = true);
+        String snapshotHistory = history.findHistory(snapshotOffset);
+        snapshots.restore(snapshot.get(), () -> {
+          applying = true;
+          history.setHistory(snapshotHistory);
+        });
         applying = false;
         nextOffset = snapshotOffset;
       }
@@ -145,7 +155,8 @@ public final class ProjectionRunner {
   private void consumeRecords(LogConsumer consumer) {
     long checkpointNanos = System.nanoTime();
     while (stopSignal.getCount() > 0 && !consumer.isAtEnd()) {
-      applyRecords(consumer.poll(POLL_TIMEOUT));
+      RecordBatch batch = consumer.poll(POLL_TIMEOUT);
+      applyRecords(batch, consumer.getHistory());
       boolean isSnapshotDue = hasElapsed(snapshotNanos, options.snapshotInterval());
       if (isSnapshotDue) {
         publishPeriodicSnapshot();
@@ -161,10 +172,11 @@ public final class ProjectionRunner {
     moveCheckpoint(consumer);
   }
 
-  private void applyRecords(RecordBatch batch) {
+  private void applyRecords(RecordBatch batch, String batchHistory) {
     for (LogRecord record : batch) {
       if (record.offset() == nextOffset) {
         applying = true;
+        history.setHistory(batchHistory);
         projection.applyRecord(record);
         applying = false;
         nextOffset = record.offset() + 1;
@@ -216,6 +228,7 @@ public final class ProjectionRunner {
           + " was deleted and created again; start the projection with an empty state");
     }
     logId = OptionalLong.of(currentId);
+    history.verifyHistory(nextOffset);
   }
 
   private static boolean hasElapsed(long startNanos, Duration duration) {

@@ -21,45 +21,47 @@ public final class ReadOptions {
   private final boolean follow;
   private final boolean local;
   private final int nodeId;
+  private final @Nullable History history;
 
   private ReadOptions(long fromOffset, @Nullable Instant fromTime, String consumerName, boolean follow, boolean local,
-      int nodeId) {
+      int nodeId, @Nullable History history) {
     this.fromOffset = fromOffset;
     this.fromTime = fromTime;
     this.consumerName = consumerName;
     this.follow = follow;
     this.local = local;
     this.nodeId = nodeId;
+    this.history = history;
   }
 
   /** Starts at {@code offset}. */
   public static ReadOptions fromOffset(long offset) {
-    return new ReadOptions(Arguments.requireOffset(offset), null, "", false, false, 0);
+    return new ReadOptions(Arguments.requireOffset(offset), null, "", false, false, 0, null);
   }
 
   /** Starts at the oldest record that has not been deleted. */
   public static ReadOptions fromFloor() {
-    return new ReadOptions(LogRequest.FROM_FLOOR, null, "", false, false, 0);
+    return new ReadOptions(LogRequest.FROM_FLOOR, null, "", false, false, 0, null);
   }
 
   /** Starts after the last record. */
   public static ReadOptions fromEnd() {
-    return new ReadOptions(LogRequest.FROM_END, null, "", false, false, 0);
+    return new ReadOptions(LogRequest.FROM_END, null, "", false, false, 0, null);
   }
 
   /** Starts at the first record that was appended at or after {@code time}, by the leader's clock. */
   public static ReadOptions fromTime(Instant time) {
-    return new ReadOptions(0, time, "", false, false, 0);
+    return new ReadOptions(0, time, "", false, false, 0, null);
   }
 
   /** Starts at a consumer's checkpoint. With {@link TidemarkClient#openReader}, the consumer is not fenced or moved. */
   public static ReadOptions fromCheckpoint(String consumerName) {
-    return new ReadOptions(0, null, Arguments.requireConsumerName(consumerName), false, false, 0);
+    return new ReadOptions(0, null, Arguments.requireConsumerName(consumerName), false, false, 0, null);
   }
 
   /** Returns options that wait for new records at the end of the log, through outages of any length. */
   public ReadOptions follow(boolean value) {
-    return new ReadOptions(fromOffset, fromTime, consumerName, value, local, nodeId);
+    return new ReadOptions(fromOffset, fromTime, consumerName, value, local, nodeId, history);
   }
 
   /**
@@ -67,12 +69,22 @@ public final class ReadOptions {
    * records that were already acknowledged. Starting at a time or a checkpoint does need a majority.
    */
   public ReadOptions local(boolean value) {
-    return new ReadOptions(fromOffset, fromTime, consumerName, follow, value, nodeId);
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, value, nodeId, history);
   }
 
   /** Returns options that read only from the replica on this node, or with 0 from any. */
   public ReadOptions node(int value) {
-    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, value);
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, value, history);
+  }
+
+  /**
+   * Returns options that fail with the code HISTORY_DIVERGED unless the records below the start are those that an
+   * earlier reader has read.
+   *
+   * @param value that reader's {@link LogReader#getHistory()} at the start offset or beyond it
+   */
+  public ReadOptions history(String value) {
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, nodeId, History.parse(value));
   }
 
   String getConsumerName() {
@@ -82,8 +94,9 @@ public final class ReadOptions {
     return consumerName;
   }
 
-  SubscriptionSpec createSpec(long startOffset, Duration timeout) {
-    return new SubscriptionSpec(startOffset, follow, local, nodeId, consumerName, timeout);
+  SubscriptionSpec createSpec(Response.LogLocation location, long startOffset, Duration timeout) {
+    SubscriptionSpec spec = new SubscriptionSpec(startOffset, follow, local, nodeId, consumerName, timeout);
+    return history == null ? spec : history.restrictSpec(spec, location);
   }
 
   SubscriptionSpec createSpec(BlockingClient client, Response.LogLocation location) {
@@ -98,6 +111,6 @@ public final class ReadOptions {
               + " has no consumer " + Names.quote(consumerName) + "; register it first"))
           .checkpointOffset();
     }
-    return createSpec(startOffset, client.timeout);
+    return createSpec(location, startOffset, client.timeout);
   }
 }

@@ -123,7 +123,8 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Reads from the checkpoint as the instance that holds the epoch of {@code consumer}, and fences nobody. */
   LogConsumer resumeConsumer(Response.LogLocation location, ConsumerInfo consumer, ReadOptions options) {
-    LogReader reader = createReader(location, options.createSpec(consumer.checkpointOffset(), client.timeout));
+    LogReader reader =
+        createReader(location, options.createSpec(location, consumer.checkpointOffset(), client.timeout));
     return new LogConsumer(client, consumer, reader, new CheckpointWriter(client.async, location, consumer));
   }
 

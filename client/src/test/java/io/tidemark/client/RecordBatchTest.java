@@ -16,7 +16,9 @@ import org.junit.jupiter.api.Test;
 class RecordBatchTest {
   private final ByteBuf firstBuffer = Unpooled.wrappedBuffer(TestBatches.encodeBatch(0, 5));
   private final RecordBatch batch = new RecordBatch(
-      List.of(new Chunk(firstBuffer, 3, 5), new Chunk(Unpooled.wrappedBuffer(TestBatches.encodeBatch(5, 9)), 5, 7)), 3);
+      List.of(new Chunk(firstBuffer, 3, 5, 0),
+          new Chunk(Unpooled.wrappedBuffer(TestBatches.encodeBatch(5, 9)), 5, 7, 0)),
+      3);
 
   @Test
   void copiesOnlyTheRecordsOfItsRangeAndTheCopiesOutliveIt() {

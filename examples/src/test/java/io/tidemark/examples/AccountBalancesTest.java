@@ -28,6 +28,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(TestCluster.Resolver.class)
 class AccountBalancesTest {
@@ -150,11 +152,42 @@ class AccountBalancesTest {
   void standbyStartsAtTheDurableOffsetAsOfItsRun() {
     appendTransfers(10);
     ProjectionRunner standby = createRunner();
+    cluster.admin.registerConsumer(logName, ConsumerRegistration.fromEnd("balances"));
     projection.durableOffset = 10;
 
     standby.runToEnd();
 
     assertThat(projection.balances.getBalances()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedProjectionRefusesLogThatWasCreatedAgain(boolean storesHistory) {
+    appendTransfers(10);
+    createRunner().runToEnd();
+    projection.durableOffset = 10;
+    projection.history = storesHistory ? projection.history : "";
+    createRunner().runToEnd();
+    cluster.admin.unregisterConsumer(logName, "balances");
+    cluster.admin.deleteLog(logName);
+    cluster.admin.createLog(logName);
+    appendTransfers(20);
+    if (storesHistory) {
+      cluster.admin.registerConsumer(logName, ConsumerRegistration.fromEnd("balances"));
+    }
+
+    assertDiverged();
+  }
+
+  @Test
+  void restartedProjectionRefusesOtherHistoryOfItsLog() {
+    appendTransfers(10);
+    createRunner().runToEnd();
+    projection.durableOffset = 10;
+    projection.history = projection.history.replaceFirst("-.*", "-" + "1".repeat(16));
+    appendTransfers(10);
+
+    assertDiverged();
   }
 
   @Test
@@ -222,11 +255,30 @@ class AccountBalancesTest {
     }
   }
 
+  private void assertDiverged() {
+    projection.beforeRecord = () -> {
+      throw new AssertionError("a record of another history was applied");
+    };
+    assertThatThrownBy(createRunner()::runToEnd).isInstanceOfSatisfying(TidemarkException.class,
+        exception -> assertThat(exception.getCode()).isEqualTo(ErrorCode.HISTORY_DIVERGED));
+  }
+
   private static final class ObservedBalances implements Projection {
     final AccountBalances balances = new AccountBalances();
     final List<Long> restoredOffsets = new ArrayList<>();
     Runnable beforeRecord = () -> {};
     long durableOffset;
+    String history = "";
+
+    @Override
+    public void setHistory(String newHistory) {
+      history = newHistory;
+    }
+
+    @Override
+    public String getDurableHistory() {
+      return history;
+    }
 
     @Override
     public void applyRecord(LogRecord record) {

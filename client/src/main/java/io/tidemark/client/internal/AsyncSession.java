@@ -95,7 +95,8 @@ public final class AsyncSession {
     CompletableFuture<Response> flushed = flush();
     return flushed.exceptionally(ignored -> Response.DONE).thenCompose(unused -> {
       client.getEventLoop().execute(sender::abort);
-      return client.commitCommand(location, new Command.CloseSession(opened.sessionId()), CLOSE_TIMEOUT)
+      return client
+          .commitCommand(location, new Command.CloseSession(opened.sessionId(), opened.sessionToken()), CLOSE_TIMEOUT)
           .exceptionally(ignored -> Response.DONE);
     }).thenCompose(unused -> flushed);
   }

@@ -92,11 +92,6 @@ public final class AsyncSubscription {
     quietNanos = quietTime.toNanos();
   }
 
-  /** Returns the id of the history of the records delivered so far, or 0. Call it from the listener. */
-  public long getHistoryId() {
-    return historyId;
-  }
-
   /** Ends the subscription without calling the listener. From another thread, it takes effect in a later task. */
   public void close() {
     context.loop.dispatch(this::end);
@@ -195,6 +190,7 @@ public final class AsyncSubscription {
       historyId = historyId == 0 ? subscribed.historyId() : historyId;
       stopOffset = spec.follow() ? Long.MAX_VALUE : subscribed.endOffset();
       timeoutAlarm.cancel();
+      listener.onHistory(historyId);
       listener.onOpened(nextOffset, subscribed.endOffset());
     }
     awaitingBacklog = nextOffset < subscribed.endOffset();
@@ -221,6 +217,7 @@ public final class AsyncSubscription {
     long fromOffset = nextOffset;
     nextOffset = Math.min(endOffset, stopOffset);
     historyId = records.historyId();
+    listener.onHistory(historyId);
     listener.onRecords(payload, fromOffset, nextOffset, records.visibleOffset());
     completeIfAtStop();
   }

@@ -37,6 +37,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private final ClientContext context;
   private final Response.LogLocation location;
   private final long sessionId;
+  private final long sessionToken;
   private final LogRoute route;
   private final AppendBuffer buffer;
   private final Deque<PendingBatch> window = new ArrayDeque<>();
@@ -54,6 +55,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     this.context = context;
     this.location = location;
     sessionId = opened.sessionId();
+    sessionToken = opened.sessionToken();
     lastNumber = opened.lastNumber();
     route = context.getRoute(location);
     backoff = new Backoff(context.random);
@@ -150,8 +152,9 @@ final class BatchSender implements Operation, LogRoute.Watcher {
 
   private void sendBatch(PendingBatch batch, NodeInfo leader) {
     batch.sendNanos = context.loop.getNanoTime();
-    batch.attempt = context.connections.send(leader.address(), batch.createRequest(location.logId(), sessionId),
-        batch.retainPayload(), (response, unused) -> handleResponse(batch, leader, response));
+    batch.attempt =
+        context.connections.send(leader.address(), batch.createRequest(location.logId(), sessionId, sessionToken),
+            batch.retainPayload(), (response, unused) -> handleResponse(batch, leader, response));
   }
 
   private void handleResponse(PendingBatch batch, NodeInfo node, Response response) {

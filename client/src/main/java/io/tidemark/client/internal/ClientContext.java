@@ -47,9 +47,10 @@ final class ClientContext {
     this.options = options;
     this.random = random;
     allocator = network.getAllocator();
-    connections = new ConnectionPool(network, loop, cluster);
+
     this.bootstrap = Set.copyOf(bootstrap);
     contacts = copyShuffled(bootstrap);
+    connections = new ConnectionPool(network, loop, cluster, contacts);
   }
 
   /** Starts an operation in a later task, or returns false if the client is closed. Callable from any thread. */

@@ -24,6 +24,24 @@ public final class ClusterPin {
     this.nodeUuid = nodeUuid;
   }
 
+  /** Returns whether the cluster's name is known. */
+  boolean isPinned() {
+    return !clusterId.isEmpty();
+  }
+
+  /** Returns false if the two nodes state different names or different UUIDs. */
+  static boolean mayShareCluster(Handshake.Accepted first, Handshake.Accepted second) {
+    if (first.clusterId().isEmpty() || second.clusterId().isEmpty()) {
+      return !hasUuid(first) && !hasUuid(second);
+    }
+    return first.clusterId().equals(second.clusterId())
+        && (!hasUuid(first) || !hasUuid(second) || first.clusterUuid().equals(second.clusterUuid()));
+  }
+
+  private static boolean hasUuid(Handshake.Accepted node) {
+    return !node.clusterUuid().isEmpty() && !node.clusterUuid().equals(Handshake.Accepted.UNFOUNDED);
+  }
+
   /** Returns why the node that has answered is not one of this cluster, if it is not. */
   Optional<String> checkNode(Handshake.Accepted node) {
     String expectedUuid = nodeUuid == null ? clusterUuid : nodeUuid.get();

@@ -3,15 +3,19 @@ package io.tidemark.client.internal;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +29,7 @@ final class ConnectionPool {
   private final Network network;
   private final EventLoop loop;
   private final ClusterPin cluster;
+  private final List<Address> bootstrap;
   private final Map<Address, NodeConnection> requestConnections = new LinkedHashMap<>();
   /** Separate, so that an acknowledgement never waits behind megabytes of records or snapshot chunks. */
   private final Map<Address, NodeConnection> bulkConnections = new LinkedHashMap<>();
@@ -32,9 +37,11 @@ final class ConnectionPool {
   private final Alarm idleCheck;
   /** By node, why it refused the last handshake. */
   private final Map<Address, Failure> refusals = new HashMap<>();
+  private @Nullable BootstrapCheck bootstrapCheck;
   private long frameCount;
 
-  ConnectionPool(Network network, EventLoop loop, ClusterPin cluster) {
+  ConnectionPool(Network network, EventLoop loop, ClusterPin cluster, List<Address> bootstrap) {
+    this.bootstrap = List.copyOf(bootstrap);
     this.cluster = cluster;
     this.network = network;
     this.loop = loop;
@@ -61,8 +68,19 @@ final class ConnectionPool {
     return connection.startExchange(nodeId, request, payload, handler);
   }
 
-  ClusterPin getCluster() {
-    return cluster;
+  /** Completes with the reason why the node that has accepted a connection must get no request, if there is one. */
+  CompletableFuture<Optional<String>> checkNode(Address address, Handshake.Accepted accepted) {
+    // Under TLS, the authority has vouched for the node.
+    if (cluster.isPinned() || network.getCredentials().tls().isPresent()) {
+      return CompletableFuture.completedFuture(cluster.checkNode(accepted));
+    }
+    if (bootstrapCheck == null || bootstrapCheck.getResult().getNow(Optional.of(accepted)).isEmpty()) {
+      bootstrapCheck = new BootstrapCheck(network, loop, accepted, bootstrap.stream()
+          .filter(other -> !other.equals(address)).sorted(Comparator.comparing(this::isSuspected)).toList());
+    }
+    return bootstrapCheck.getResult().thenApply(confirmed -> confirmed.isEmpty()
+        ? Optional.of("the bootstrap addresses belong to different clusters; correct them")
+        : cluster.checkNode(confirmed.get()).or(() -> cluster.checkNode(accepted)));
   }
 
   /** Returns the number of frames received from all nodes. */
@@ -114,6 +132,9 @@ final class ConnectionPool {
 
   void close() {
     idleCheck.cancel();
+    if (bootstrapCheck != null) {
+      bootstrapCheck.cancel();
+    }
     Stream.concat(requestConnections.values().stream(), bulkConnections.values().stream()).toList()
         .forEach(connection -> connection.close("the client was closed"));
   }

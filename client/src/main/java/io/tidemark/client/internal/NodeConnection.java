@@ -128,7 +128,12 @@ final class NodeConnection implements ConnectionListener {
   @Override
   public void onAccepted(Connection accepting, Handshake.Accepted accepted) {
     nodeId = accepted.nodeId();
-    pool.getCluster().checkNode(accepted).ifPresentOrElse(this::close, () -> onConnected(accepting));
+    recordActivity();
+    pool.checkNode(address, accepted).thenAccept(mismatch -> {
+      if (!closed) {
+        mismatch.ifPresentOrElse(this::close, () -> onConnected(accepting));
+      }
+    });
   }
 
   @Override

@@ -79,8 +79,8 @@ final class PendingBatch {
     RecordBatches.compressBatch(builder.finishBatch(), 0, compression);
   }
 
-  LogRequest.Append createRequest(long logId, long sessionId) {
-    return new LogRequest.Append(logId, sessionId, sequence, firstNumber, lastNumber);
+  LogRequest.Append createRequest(long logId, long sessionId, long sessionToken) {
+    return new LogRequest.Append(logId, sessionId, sequence, firstNumber, lastNumber, sessionToken);
   }
 
   List<ByteBuf> retainPayload() {

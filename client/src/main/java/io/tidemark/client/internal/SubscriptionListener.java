@@ -5,6 +5,9 @@ import io.tidemark.client.TidemarkException;
 
 /** Receives the events of a subscription, on the client's event loop. */
 public interface SubscriptionListener {
+  /** Precedes the other calls, with the id of the history up to the start or to the last of the next records, or 0. */
+  default void onHistory(long historyId) {}
+
   /** Called once, first. {@code endOffset} is the end of the log at that time. */
   default void onOpened(long startOffset, long endOffset) {}
 

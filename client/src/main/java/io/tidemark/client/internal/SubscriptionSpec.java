@@ -13,7 +13,7 @@ import java.time.Duration;
  * @param consumerName the consumer on whose behalf to read, or empty
  * @param timeout how long to look for a replica before failing, or zero for no limit; a subscription that follows the
  *        log has no limit once it has opened
- * @param historyId 0, or the {@link AsyncSubscription#getHistoryId} with which the records below {@code fromOffset}
+ * @param historyId 0, or the {@link SubscriptionListener#onHistory id} with which the records below {@code fromOffset}
  *        were read
  */
 public record SubscriptionSpec(long fromOffset, boolean follow, boolean local, int nodeId, String consumerName,

@@ -11,6 +11,7 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
@@ -26,8 +27,10 @@ import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +56,7 @@ final class ScriptedCluster implements Network {
   private final Set<Integer> killedNodes = new HashSet<>();
   private final Set<Integer> pausedNodes = new HashSet<>();
   private final Set<Integer> refusingNodes = new HashSet<>();
+  private final Map<Integer, Handshake.Accepted> handshakes = new HashMap<>();
   private final List<AsyncClient> clients = new ArrayList<>();
   private int leaderId = 1;
   private long term = 1;
@@ -98,6 +102,11 @@ final class ScriptedCluster implements Network {
   void setRefusingNodes(Integer... nodeIds) {
     refusingNodes.clear();
     refusingNodes.addAll(List.of(nodeIds));
+  }
+
+  /** Sets who answers new connections to the address of a node. */
+  void setHandshake(int nodeId, Handshake.Accepted accepted) {
+    handshakes.put(nodeId, accepted);
   }
 
   void pauseNode(int nodeId) {
@@ -149,6 +158,8 @@ final class ScriptedCluster implements Network {
     links.add(link);
     if (refusingNodes.contains(link.nodeId)) {
       link.deliver(0, Failure.of(ErrorCode.UNAUTHENTICATED, "the certificate has expired"), new byte[0]);
+    } else if (handshakes.containsKey(link.nodeId) && !killedNodes.contains(link.nodeId)) {
+      loop.execute(() -> listener.onAccepted(link, handshakes.get(link.nodeId)));
     } else {
       loop.execute(killedNodes.contains(link.nodeId) ? link::close : () -> listener.onConnected(link));
     }

@@ -228,6 +228,11 @@ final class Sequencer {
   private void appendControl(Proposal.Control control, SessionTable sessions) {
     appendOpenBatches();
     LogRequest.Control request = control.request();
+    if (request != null && request.command() instanceof Command.CloseSession(long sessionId, long sessionToken)
+        && sessions.isOtherSession(sessionId, sessionToken)) {
+      refuse(control, Response.DONE);
+      return;
+    }
     if (request != null && !state.remembersToken(request.token())) {
       Optional<Failure> refusal = state.getRetention().checkCommand(raft.getSegments(), leader.getTail().bytePosition(),
           request.command());

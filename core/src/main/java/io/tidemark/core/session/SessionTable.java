@@ -19,9 +19,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sessions of a log. A session's id is the index of the entry that opened it, so an id is never reused and an
- * unknown one is refused. The current session of each name is kept forever. Anonymous and replaced sessions expire by
- * count, least recently used first, and never by time. Negative ids belong to {@link ProducerTable}.
+ * The sessions of a log. A session's id is the index of the entry that opened it, so only a restore reuses an id, and
+ * an unknown one is refused. The current session of each name is kept forever. Anonymous and replaced sessions expire
+ * by count, least recently used first, and never by time. Negative ids belong to {@link ProducerTable}.
  */
 public final class SessionTable {
   static final int MAX_EXPIRABLE_SESSIONS = 4096;
@@ -70,6 +70,10 @@ public final class SessionTable {
           + " keeps the " + MAX_EXPIRABLE_SESSIONS + " most recently used anonymous sessions. Open a new session;"
           + " a named one never expires");
     }
+    if (isOtherSession(append.sessionId(), append.sessionToken())) {
+      return Failure.of(ErrorCode.SESSION_EXPIRED, "session " + append.sessionId() + " was opened in a history that a"
+          + " restore of the log has discarded; open a new session");
+    }
     return session.checkBatch(append);
   }
 
@@ -79,6 +83,12 @@ public final class SessionTable {
     if (session != null) {
       session.recordNumbers(lastNumber, baseOffset, recordCount);
     }
+  }
+
+  /** Returns whether the id belongs to another session than the one that was opened with a nonzero token. */
+  public boolean isOtherSession(long sessionId, long sessionToken) {
+    Session session = sessionsById.get(sessionId);
+    return sessionToken != 0 && session != null && session.getToken() != sessionToken;
   }
 
   /** Records a batch that passed {@link #checkBatch}. */
@@ -110,7 +120,7 @@ public final class SessionTable {
       expireSessions();
     }
     return new Response.SessionOpened(session.getSessionId(), session.getLastNumber(), maxRecordBytes,
-        session.getNumbers());
+        session.getNumbers(), session.getToken());
   }
 
   private Response closeSession(long sessionId) {

@@ -26,9 +26,16 @@ public sealed interface LogRequest extends Message {
    * @param sequence numbers the session's batches consecutively from 0
    * @param firstNumber the lowest caller-supplied number in the batch; above every number that the session has stored
    * @param lastNumber the highest caller-supplied number in the batch
+   * @param sessionToken that of {@link Response.SessionOpened}, or 0. After a restore, another session may have the id
    */
   @WireTag(20)
-  record Append(long logId, long sessionId, long sequence, long firstNumber, long lastNumber) implements LogRequest {}
+  record Append(long logId, long sessionId, long sequence, long firstNumber, long lastNumber,
+      long sessionToken) implements LogRequest {
+    /** Names the session by its id alone. */
+    public Append(long logId, long sessionId, long sequence, long firstNumber, long lastNumber) {
+      this(logId, sessionId, sequence, firstNumber, lastNumber, 0);
+    }
+  }
 
   /**
    * Like {@link Append}, for a batch whose own header names a Kafka producer and its sequence.

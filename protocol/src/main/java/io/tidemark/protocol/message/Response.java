@@ -77,10 +77,15 @@ public sealed interface Response extends Message
   @WireTag(105)
   record Appended(long baseOffset) implements Response {}
 
-  /** {@code lastNumber} is the highest number committed under the name, or {@link LogRequest#NO_NUMBER}. */
+  /**
+   * An open session.
+   *
+   * @param lastNumber the highest number committed under the name, or {@link LogRequest#NO_NUMBER}
+   * @param sessionToken a random number that tells the session from one with the same id in another history
+   */
   @WireTag(106)
   record SessionOpened(long sessionId, long lastNumber, int maxRecordBytes,
-      NumberHistory numbers) implements Response {}
+      NumberHistory numbers, long sessionToken) implements Response {}
 
   /**
    * The start of a subscription.

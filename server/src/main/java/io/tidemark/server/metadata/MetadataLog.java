@@ -153,6 +153,11 @@ public final class MetadataLog implements SubscriptionListener {
   }
 
   @Override
+  public void onHistory(long id) {
+    historyId = id;
+  }
+
+  @Override
   public void onOpened(long startOffset, long endOffset) {
     openingEndOffset = Math.min(openingEndOffset, endOffset);
     publishChanges();
@@ -169,8 +174,7 @@ public final class MetadataLog implements SubscriptionListener {
         catalog.applyRecord(record);
       }
     }
-    historyId = Objects.requireNonNull(subscription).getHistoryId();
-    subscription.returnCredit(batches.readableBytes());
+    Objects.requireNonNull(subscription).returnCredit(batches.readableBytes());
     publishChanges();
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.message.NodeRequest;
@@ -136,6 +137,29 @@ class IdentityTest {
 
     assertThat(following).isCompletedExceptionally();
     assertThat(Failures.unwrapFailure(following.exceptionNow()).code()).hasToString("HISTORY_DIVERGED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesSessionWhoseIdWasIssuedAgainAfterRestore(boolean isClosed) {
+    startCluster(5, 5);
+    Response.LogLocation log = createLog("payments");
+    appendValue(log, "kept");
+    backUpNodes(FOUNDER_IDS);
+    restoreBackups();
+    AsyncSession discarded = awaitResult(cluster.client.getAsyncClient().openSession(log, "running", TIMEOUT));
+    restoreBackups();
+    AsyncSession current = awaitResult(cluster.client.getAsyncClient().openSession(log, "restarted", TIMEOUT));
+    assertThat(current.getSessionId()).isEqualTo(discarded.getSessionId());
+
+    if (isClosed) {
+      awaitResult(discarded.close());
+    } else {
+      assertThatThrownBy(() -> awaitResult(discarded.append(null, new byte[1]))).hasMessageContaining("restore");
+    }
+    awaitResult(current.append(null, "stored".getBytes(StandardCharsets.UTF_8)));
+
+    assertThat(readValues(log)).containsExactly("kept", "stored");
   }
 
   @Test

@@ -1,0 +1,79 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+
+/** Keeps a projection from continuing in a log whose records are not those that it has applied. */
+final class ProjectionHistory {
+  private final TidemarkClient client;
+  private final ProjectionOptions options;
+  private final Projection projection;
+  /** That of the applied records, or empty if it is unknown. */
+  private String history = "";
+
+  ProjectionHistory(TidemarkClient client, ProjectionOptions options, Projection projection) {
+    this.client = client;
+    this.options = options;
+    this.projection = projection;
+  }
+
+  /** Call it when the runner continues from the projection's own storage. */
+  void loadDurableHistory() {
+    history = projection.getDurableHistory();
+  }
+
+  /** Call it before the projection takes records or a snapshot of that history. */
+  void setHistory(String newHistory) {
+    if (!newHistory.equals(history)) {
+      history = newHistory;
+      projection.setHistory(newHistory);
+    }
+  }
+
+  /** Returns the history of the log's records below {@code offset}. */
+  String findHistory(long offset) {
+    return readHistory(ReadOptions.fromOffset(offset));
+  }
+
+  /** Throws with the code HISTORY_DIVERGED if the log's records below {@code nextOffset} are not the applied ones. */
+  void verifyHistory(long nextOffset) {
+    if (nextOffset == 0) {
+      return;
+    }
+    if (history.isEmpty()) {
+      requireRegistration(nextOffset);
+    }
+    ReadOptions start = ReadOptions.fromOffset(nextOffset);
+    try {
+      readHistory(history.isEmpty() ? start : start.history(history));
+    } catch (TidemarkException e) {
+      if (e.getCode() == ErrorCode.OFFSET_OUT_OF_RANGE) {
+        throw TidemarkException.of(ErrorCode.HISTORY_DIVERGED, "log " + Names.quote(options.logName()) + " ends before"
+            + " the projection's offset " + nextOffset + ", so it was restored or created again; start the projection"
+            + " with an empty state");
+      }
+      // Below the floor, a snapshot replaces the state, or the consumer reports that none can.
+      if (e.getCode() != ErrorCode.BELOW_FLOOR) {
+        throw e;
+      }
+    }
+  }
+
+  /** A projection applies nothing before it has registered, and a log with consumers cannot be deleted. */
+  private void requireRegistration(long nextOffset) {
+    String name = options.consumerName();
+    if (client.getAdmin().listConsumers(options.logName()).stream()
+        .noneMatch(consumer -> consumer.name().equals(name))) {
+      throw TidemarkException.of(ErrorCode.HISTORY_DIVERGED, "the projection is at offset " + nextOffset + ", but log "
+          + Names.quote(options.logName()) + " has no consumer " + Names.quote(name) + ", so the log may have been"
+          + " created again. Start the projection with an empty state; or, if its state is from this log, run"
+          + " 'tidemark consumer register " + options.logName() + " " + name + " --from " + nextOffset + "'");
+    }
+  }
+
+  private String readHistory(ReadOptions start) {
+    try (LogReader reader = client.openReader(options.logName(), start)) {
+      return reader.getHistory();
+    }
+  }
+}
