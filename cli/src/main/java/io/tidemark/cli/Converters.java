@@ -43,6 +43,14 @@ public final class Converters {
     }
   }
 
+  /** The name of a log. */
+  public static final class LogNameConverter implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) {
+      return parseArgument(text, name -> Names.requireValidLogName("name", name));
+    }
+  }
+
   /** The reason that a decision record gives. */
   public static final class ReasonConverter implements ITypeConverter<String> {
     @Override

@@ -6,7 +6,7 @@ import picocli.CommandLine.Parameters;
 
 /** A command whose first parameter is the name of a log. */
 public abstract class LogCommand extends ClientCommand {
-  @Parameters(index = "0", paramLabel = "LOG", converter = Converters.NameConverter.class,
+  @Parameters(index = "0", paramLabel = "LOG", converter = Converters.LogNameConverter.class,
       description = "The log's name.")
   protected String logName;
 

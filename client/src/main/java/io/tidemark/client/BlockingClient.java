@@ -39,12 +39,12 @@ final class BlockingClient {
 
   /** Names are resolved anew for each operation, since a log may have been deleted and created again. */
   Response.LogLocation resolveLog(String logName) {
-    return await(async.resolveLog(Names.requireValidName("log name", logName), timeout));
+    return await(async.resolveLog(Names.requireValidLogName("log name", logName), timeout));
   }
 
   /** For a change of the catalog, which would succeed without effect on a log that was deleted since. */
   Response.LogLocation resolveConfirmedLog(String logName) {
-    return await(async.resolveConfirmedLog(Names.requireValidName("log name", logName), timeout));
+    return await(async.resolveConfirmedLog(Names.requireValidLogName("log name", logName), timeout));
   }
 
   <T extends Response> T callAnyNode(Message request, Class<T> type) {

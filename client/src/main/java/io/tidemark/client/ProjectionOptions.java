@@ -15,7 +15,7 @@ public record ProjectionOptions(String logName, String consumerName, String snap
     String owner, Duration snapshotInterval) {
   /** Validates the values. */
   public ProjectionOptions {
-    Names.requireValidName("log name", logName);
+    Names.requireValidLogName("log name", logName);
     Arguments.requireConsumerName(consumerName);
     Arguments.requireSnapshotKind(snapshotKind);
     Names.requireValidText("owner", owner);

@@ -72,7 +72,7 @@ public final class TidemarkAdmin {
    * any of them may exist.
    */
   public List<Response.LogLocation> createLogs(List<String> logNames, Map<String, String> settings) {
-    logNames.forEach(name -> Names.requireValidName("log name", name));
+    logNames.forEach(name -> Names.requireValidLogName("log name", name));
     return client.awaitAll(logNames, MAX_CONCURRENT_CREATIONS,
         name -> client.async.createLog(name, new TreeMap<>(settings), client.timeout));
   }

@@ -118,8 +118,10 @@ final class Authenticator {
       boolean isAdmitted = admitIdentity(found, error);
       if (!isAdmitted) {
         security.recordRefusal("Kafka " + socket, failure);
-        // Clients do not retry after a refusal, so a node that cannot decide yet only disconnects.
-        if (failure.code().isRetriable()) {
+        // Clients do not retry after a refusal, so a node that cannot decide or admit yet only disconnects.
+        if (KafkaError.fromResponse(failure, KafkaError.REQUEST_TIMED_OUT,
+            KafkaError.SASL_AUTHENTICATION_FAILED) == KafkaError.REQUEST_TIMED_OUT
+            || failure.code() == ErrorCode.LIMIT_EXCEEDED) {
           socket.close();
         }
         socket.getEventLoop().schedule(CLOSE_DELAY_NANOS, socket::close);

@@ -3,6 +3,7 @@ package io.tidemark.kafka;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.ConnectionExecutor;
+import io.tidemark.kafka.data.ProduceHandler;
 import io.tidemark.kafka.wire.ApiKey;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Orders the requests of one client. Produce requests overlap, so that a client's batches share commit rounds; any
- * other request is answered before the next one starts. Responses leave in the order of the requests.
+ * other request is answered before the next one starts. Responses leave in the order of the requests. Requests
+ * with acks=0 have no response, and are completed even if their client has closed the connection.
  */
 final class KafkaConnection implements RawFrameListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaConnection.class);
@@ -33,7 +35,8 @@ final class KafkaConnection implements RawFrameListener {
   /** Reading goes on below this many waiting frames, so that a disconnection is noticed during a long poll. */
   private static final int MAX_WAITING_FRAMES = 2;
 
-  private record OpenRequest(Request request, CompletableFuture<Reply> reply, boolean isExclusive) {}
+  private record OpenRequest(Request request, CompletableFuture<Reply> reply, boolean isExclusive,
+      boolean hasAcksZero) {}
 
   private final KafkaListener listener;
   private final Connection socket;
@@ -46,6 +49,8 @@ final class KafkaConnection implements RawFrameListener {
   private boolean advancing;
   private boolean reading = true;
   private boolean closing;
+  /** Set from the closing of the socket until the last request with acks=0 has completed. */
+  private @Nullable String closeReason;
 
   KafkaConnection(KafkaListener listener, Connection socket) {
     this.listener = listener;
@@ -68,6 +73,19 @@ final class KafkaConnection implements RawFrameListener {
 
   @Override
   public void onClosed(Connection connection, String reason) {
+    closeReason = reason;
+    waitingFrames.removeIf(frame -> {
+      boolean isDiscarded = !ProduceHandler.hasAcksZero(frame);
+      if (isDiscarded) {
+        frame.release();
+      }
+      return isDiscarded;
+    });
+    advanceRequests();
+  }
+
+  private void finishClosing(String reason) {
+    closeReason = null;
     closing = true;
     waitingFrames.forEach(ByteBuf::release);
     waitingFrames.clear();
@@ -104,6 +122,10 @@ final class KafkaConnection implements RawFrameListener {
     } finally {
       advancing = false;
     }
+    if (closeReason != null
+        && (isClosing() || waitingFrames.isEmpty() && openRequests.stream().noneMatch(OpenRequest::hasAcksZero))) {
+      finishClosing(closeReason);
+    }
     boolean hasRoom = waitingFrames.size() < MAX_WAITING_FRAMES;
     if (reading != hasRoom) {
       reading = hasRoom;
@@ -111,8 +133,12 @@ final class KafkaConnection implements RawFrameListener {
     }
   }
 
+  private boolean isClosing() {
+    return closing || dispatcher != null && dispatcher.isClosed();
+  }
+
   private boolean canStartRequest() {
-    return !closing && (dispatcher == null || !dispatcher.isClosed()) && openRequests.size() < MAX_OPEN_REQUESTS
+    return !isClosing() && openRequests.size() < MAX_OPEN_REQUESTS
         && (openRequests.isEmpty() || !openRequests.getLast().isExclusive());
   }
 
@@ -125,6 +151,7 @@ final class KafkaConnection implements RawFrameListener {
       authenticator.handleBareToken(frame);
       return;
     }
+    boolean hasAcksZero = ProduceHandler.hasAcksZero(frame);
     Request request = new Request(frame);
     CompletableFuture<Reply> reply = switch (request.getKey()) {
       case API_VERSIONS -> CompletableFuture.completedFuture(output -> ApiKey.writeVersions(request, output));
@@ -132,7 +159,8 @@ final class KafkaConnection implements RawFrameListener {
       case SASL_AUTHENTICATE -> authenticator.handleAuthenticate(request);
       default -> dispatchRequest(request);
     };
-    openRequests.add(new OpenRequest(request, reply, dispatcher == null || !dispatcher.allowsPipelining(request)));
+    openRequests.add(new OpenRequest(request, reply, dispatcher == null || !dispatcher.allowsPipelining(request),
+        hasAcksZero));
     reply.whenComplete((_, _) -> loop.execute(this::advanceRequests));
   }
 
@@ -151,8 +179,10 @@ final class KafkaConnection implements RawFrameListener {
   private void sendResponses() {
     while (!openRequests.isEmpty() && openRequests.getFirst().reply().isDone()) {
       OpenRequest open = openRequests.removeFirst();
-      socket.sendBytes(
-          ResponseWriter.encodeResponse(open.request(), open.reply().join(), listener.cluster().getAllocator()));
+      Reply reply = open.reply().join();
+      if (!reply.equals(Reply.NONE)) {
+        socket.sendBytes(ResponseWriter.encodeResponse(open.request(), reply, listener.cluster().getAllocator()));
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import io.tidemark.protocol.model.Address;
 import io.tidemark.server.Node;
 import io.tidemark.server.config.NodeConfig;
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +25,7 @@ public record KafkaListener(Cluster cluster, Refusals refusals, ProducerIds prod
     }
     Cluster cluster = new Cluster(config, node);
     Refusals refusals = new Refusals(node.getSampler());
-    var listener = new KafkaListener(cluster, refusals, new ProducerIds(cluster),
+    var listener = new KafkaListener(cluster, refusals, new ProducerIds(config.nodeId(), InstantSource.system()),
         new GroupCoordinator(cluster, refusals));
     node.getNetwork().listen(address.get(), socket -> new KafkaConnection(listener, socket));
     LOGGER.info("node {} serves the Kafka protocol on {}", config.nodeId(), address.get());

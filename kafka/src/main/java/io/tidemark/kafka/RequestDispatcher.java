@@ -30,11 +30,12 @@ final class RequestDispatcher {
   RequestDispatcher(KafkaListener listener, Caller caller) {
     this.listener = listener;
     this.caller = caller;
-    produce = new ProduceHandler(caller, listener.refusals());
+    produce = new ProduceHandler(caller, listener.refusals(), listener.producerIds());
     fetch = new FetchHandler(listener.cluster(), caller, listener.refusals());
     membership = new MembershipHandler(listener.cluster(), listener.coordinator(), caller);
-    offsets = new OffsetHandler(listener.coordinator(), caller, listener.refusals(), new ObservedEpochs());
-    groupLists = new GroupListHandler(listener.cluster(), listener.coordinator(), caller);
+    ObservedEpochs observedEpochs = new ObservedEpochs();
+    offsets = new OffsetHandler(listener.coordinator(), caller, listener.refusals(), observedEpochs);
+    groupLists = new GroupListHandler(listener.cluster(), listener.coordinator(), caller, observedEpochs);
   }
 
   /** Reads the request's body, or throws {@link MalformedDataException}. The future may complete on any thread. */

@@ -3,6 +3,7 @@ package io.tidemark.kafka;
 import static io.tidemark.kafka.Requests.EARLIEST;
 import static io.tidemark.kafka.Requests.allocateProducerId;
 import static io.tidemark.kafka.Requests.createBatch;
+import static io.tidemark.kafka.Requests.createBatchAt;
 import static io.tidemark.kafka.Requests.createFetch;
 import static io.tidemark.kafka.Requests.fetchRecords;
 import static io.tidemark.kafka.Requests.findOffset;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
@@ -138,6 +140,32 @@ class FetchTest {
       offsets.addAll(listOffsetsOf(partition));
     }
     assertThat(offsets).isEqualTo(LongStream.range(0, 210).boxed().toList());
+  }
+
+  @Test
+  void reportsTheCurrentHighWatermarkWhileTheReadAheadIsFull() {
+    long producerId = allocateProducerId(client);
+    FetchRequestData request = createFetch(log, 10, 0);
+    request.topics().getFirst().partitions().getFirst().setPartitionMaxBytes(1);
+    client.call(request);
+    for (int sequence = 0; sequence < 5; sequence++) {
+      produceBatch(client, log, createBatch(producerId, 0, sequence, "x".repeat(20_000)));
+    }
+    assertThat(getPartition(client.<FetchResponseData>call(request)).highWatermark()).isEqualTo(15);
+  }
+
+  @Test
+  void findsTheFirstRecordWhoseOwnTimestampIsRecentEnough() {
+    log = cluster.createLog(0);
+    long producerId = allocateProducerId(client);
+    long futureMillis = 9_000_000_000_000L;
+    produceBatch(client, log, MemoryRecords.withIdempotentRecords(Compression.gzip().build(), producerId, (short) 0, 0,
+        new SimpleRecord(100, new byte[1]), new SimpleRecord(300, new byte[1]), new SimpleRecord(200, new byte[1])));
+    produceBatch(client, log, createBatchAt(futureMillis, producerId, 0, 3, "a"));
+
+    assertThat(Stream.of(0L, 101L, 200L, 301L, futureMillis + 1).map(time -> findOffset(client, log, time)))
+        .extracting(it -> List.of(it.offset(), it.timestamp())).containsExactly(List.of(0L, 100L), List.of(1L, 300L),
+            List.of(1L, 300L), List.of(3L, futureMillis), List.of(-1L, -1L));
   }
 
   @Test

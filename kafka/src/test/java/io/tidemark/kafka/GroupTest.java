@@ -17,10 +17,19 @@ import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.server.metrics.KafkaRefusal;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -76,6 +85,87 @@ class GroupTest {
   }
 
   @Test
+  void refusesAMembersFirstCommitIfACutFollowedItsJoin() {
+    JoinGroupResponseData member = joinGroup(client, group, log);
+    cluster.trimLog(log, 5);
+
+    assertThat(commitOffset(client, group, member, log, 10)).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(sendHeartbeat(client, group, member)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(joinGroup(client, group, log).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());
+    assertThat(cluster.getAdmin().listConsumers(log)).isEmpty();
+  }
+
+  @Test
+  void startsAGroupAtZeroOnALogThatDoesNotExistYet() {
+    var committed = fetchCommitted(client, group, "absent");
+    assertThat(committed.errorCode()).isZero();
+    assertThat(committed.committedOffset()).isZero();
+  }
+
+  @Test
+  void refusesANonMembersCommitOnANewConnectionUntilAReaderHasSeenTheRewind() throws IOException {
+    assertThat(commitOffset(client, group, null, log, 8)).isEqualTo(Errors.NONE);
+    cluster.getAdmin().rewindConsumer(log, group, 1);
+    reconnectAsTool();
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(1);
+    reconnect();
+    assertThat(commitOffset(client, group, null, log, 9)).isEqualTo(Errors.POLICY_VIOLATION);
+
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(1);
+    for (long offset : List.of(6L, 3L, 4L)) {
+      reconnect();
+      assertThat(commitOffset(client, group, null, log, offset)).isEqualTo(Errors.NONE);
+    }
+  }
+
+  @Test
+  void acceptsEveryResetOfAToolAndFencesTheReaderAfterEach() throws IOException {
+    assertThat(commitOffset(client, group, null, log, 8)).isEqualTo(Errors.NONE);
+    for (long offset : List.of(3L, 3L, 5L)) {
+      reconnectAsTool();
+      assertThat(commitOffset(client, group, null, log, offset)).isEqualTo(Errors.NONE);
+      reconnect();
+      assertThat(commitOffset(client, group, null, log, 9)).isEqualTo(Errors.POLICY_VIOLATION);
+    }
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(5);
+  }
+
+  @Test
+  void fencesANonMemberThatHasNotCommittedYetAfterAnOperatorsCheckpoint() {
+    cluster.getAdmin().registerConsumer(log, ConsumerRegistration.fromOffset(group, 0));
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isZero();
+    cluster.getAdmin().checkpointConsumer(log, group, 8);
+
+    assertThat(commitOffset(client, group, null, log, 9)).isEqualTo(Errors.POLICY_VIOLATION);
+  }
+
+  @Test
+  void letsANonMemberCommitAlternatelyOnTwoConnections() throws IOException {
+    cluster.getAdmin().registerConsumer(log, ConsumerRegistration.fromOffset(group, 0));
+    long registeredEpoch = cluster.getAdmin().listConsumers(log).getFirst().epoch();
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isZero();
+    try (WireClient other = cluster.connectTo(1)) {
+      for (long offset = 1; offset <= 4; offset++) {
+        assertThat(commitOffset(offset % 2 == 0 ? client : other, group, null, log, offset)).isEqualTo(Errors.NONE);
+      }
+    }
+    assertThat(cluster.getAdmin().listConsumers(log).getFirst().epoch()).as("the epoch, which fences a native instance")
+        .isGreaterThan(registeredEpoch);
+  }
+
+  @Test
+  void makesANewMemberThatClaimsPartitionsGiveThemUp() {
+    JoinGroupRequestData request = createJoin(group, "", log);
+    request.protocols().iterator().next().setMetadata(Utils.toArray(ConsumerProtocol.serializeSubscription(
+        new ConsumerPartitionAssignor.Subscription(List.of(log), null, List.of(new TopicPartition(log, 0))))));
+    JoinGroupResponseData refusal = client.call(request);
+    assertThat(refusal.errorCode()).isEqualTo(Errors.MEMBER_ID_REQUIRED.code());
+
+    JoinGroupResponseData member = client.call(createJoin(group, refusal.memberId(), log));
+    assertThat(member.members()).extracting(it -> it.memberId()).containsExactly(member.memberId());
+  }
+
+  @Test
   void stopsAnEvictedGroupAndKeepsItsCheckpoint() {
     JoinGroupResponseData member = joinGroup(client, group, log);
     commitOffset(client, group, member, log, 2);
@@ -87,6 +177,7 @@ class GroupTest {
     assertThat(joinGroup(client, group, log).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());
     assertThat(commitOffset(client, group, null, log, 7)).isEqualTo(Errors.POLICY_VIOLATION);
     assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(2);
+    assertThat(fetchCommitted(client, group, log).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());
 
     cluster.getAdmin().registerConsumer(log, ConsumerRegistration.fromOffset(group, 5));
     assertThat(joinGroup(client, group, log).errorCode()).isZero();
@@ -192,8 +283,46 @@ class GroupTest {
 
   @Test
   void namesTheRuleForAnInvalidGroupId() {
-    FindCoordinatorResponseData response = client.call(new FindCoordinatorRequestData().setKey("a b"));
+    FindCoordinatorResponseData response = client.call(new FindCoordinatorRequestData().setKey(""));
     assertThat(response.errorCode()).isEqualTo(Errors.INVALID_GROUP_ID.code());
-    assertThat(response.errorMessage()).contains("'a b' is invalid");
+    assertThat(response.errorMessage()).contains("'' is invalid");
+  }
+
+  @Test
+  void givesEachGroupIdThatIsNoConsumerNameAConsumerOfItsOwn() {
+    List<String> groupIds = List.of("billing::worker", "a b", "a_20b", "_internal", "größe");
+    List<String> longIds = List.of("#".repeat(300), "#".repeat(301));
+    for (String groupId : Stream.concat(groupIds.stream(), longIds.stream()).toList()) {
+      assertThat(client.<FindCoordinatorResponseData>call(new FindCoordinatorRequestData().setKey(groupId)).errorCode())
+          .isZero();
+      assertThat(fetchCommitted(client, groupId, log).committedOffset()).isZero();
+      assertThat(commitOffset(client, groupId, joinGroup(client, groupId, log), log, 3)).isEqualTo(Errors.NONE);
+      assertThat(fetchCommitted(client, groupId, log).committedOffset()).isEqualTo(3);
+    }
+    assertThat(client.<ListGroupsResponseData>call(new ListGroupsRequestData()).groups()).extracting(it -> it.groupId())
+        .containsAll(groupIds);
+  }
+
+  @Test
+  void admitsAMemberWhoseTopicCanNameNoLog() {
+    assertThat(joinGroup(client, group, "-absent").errorCode()).isZero();
+  }
+
+  @Test
+  void readsALogWhoseNameBeginsWithAnUnderscore() {
+    cluster.getAdmin().createLog("_schemas", Map.of("max-bytes", "1MiB"));
+    cluster.appendRecords("_schemas", 1);
+    assertThat(commitOffset(client, group, joinGroup(client, group, "_schemas"), "_schemas", 1)).isEqualTo(Errors.NONE);
+  }
+
+  private void reconnect() throws IOException {
+    client.close();
+    client = cluster.connectTo(1);
+  }
+
+  /** kafka-consumer-groups describes a group before it reads or resets its offsets. */
+  private void reconnectAsTool() throws IOException {
+    reconnect();
+    client.call(new DescribeGroupsRequestData().setGroups(List.of(group)));
   }
 }

@@ -2,15 +2,20 @@ package io.tidemark.kafka;
 
 import static io.tidemark.kafka.Requests.allocateProducerId;
 import static io.tidemark.kafka.Requests.createBatch;
+import static io.tidemark.kafka.Requests.createBatchAt;
 import static io.tidemark.kafka.Requests.createProduce;
 import static io.tidemark.kafka.Requests.getPartition;
 import static io.tidemark.kafka.Requests.produceBatch;
 import static io.tidemark.kafka.TestCluster.repeatUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.LogReader;
+import io.tidemark.client.ReadOptions;
 import io.tidemark.server.metrics.KafkaRefusal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +43,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 @ExtendWith(SharedCluster.class)
 class ProduceTest {
+  private static final int MAX_PRODUCER_COUNT = 4096;
+
   private TestCluster cluster;
   private String log;
   private WireClient client;
@@ -94,24 +101,63 @@ class ProduceTest {
   }
 
   @Test
-  void fencesEveryEpochOfAProducerThatBumpsItsEpoch() {
-    expectError(createBatch(producerId, 0, 0, "a"), Errors.NONE, null);
-    expectError(createBatch(producerId, 1, 0, "a"), Errors.PRODUCER_FENCED, "Create a new producer");
-    expectError(createBatch(producerId, 0, 1, "b"), Errors.PRODUCER_FENCED, "Create a new producer");
-    assertThat(cluster.getEndOffset(log)).isEqualTo(1);
+  void fencesANewEpochThatMayRepeatStoredRecords() throws IOException {
+    expectError(createBatchAt(10, producerId, 0, 0, "a", "b"), Errors.NONE, null);
+    reconnect();
+    expectError(createBatchAt(10, producerId, 1, 0, "a", "b"), Errors.PRODUCER_FENCED, "Create a new producer");
+    expectError(createBatchAt(10, producerId, 2, 0, "b", "c"), Errors.PRODUCER_FENCED, "Create a new producer");
+    assertThat(cluster.getEndOffset(log)).isEqualTo(2);
+  }
+
+  @Test
+  void acceptsANewEpochWithNewerRecordsAndFencesThePreviousOne() throws IOException {
+    expectError(createBatchAt(10, producerId, 0, 0, "a"), Errors.NONE, null);
+    reconnect();
+    expectError(createBatchAt(12, producerId, 1, 1, "c"), Errors.NOT_ENOUGH_REPLICAS, "must continue at sequence 0");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(produceBatch(client, log, createBatchAt(11, producerId, 1, 0, "b")).baseOffset()).isEqualTo(1);
+    }
+    expectError(createBatchAt(11, producerId, 0, 1, "b"), Errors.PRODUCER_FENCED, "epoch");
+    assertThat(cluster.getEndOffset(log)).isEqualTo(2);
+  }
+
+  @Test
+  void acceptsANewEpochOnTheConnectionThatAcknowledgedAllBatches() {
+    expectError(createBatchAt(10, producerId, 0, 0, "a"), Errors.NONE, null);
+    expectError(createBatchAt(10, producerId, 0, 1, "x".repeat(2 << 20)), Errors.MESSAGE_TOO_LARGE, null);
+    expectError(createBatchAt(10, producerId, 1, 0, "a"), Errors.NONE, null);
+    assertThat(cluster.getEndOffset(log)).isEqualTo(2);
+
+    log = cluster.createLog(0);
+    expectError(createBatchAt(10, producerId, 1, 0, "a"), Errors.NONE, null);
+  }
+
+  @Test
+  void answersARetryThatIsOlderThanTheWindowAsADuplicate() {
+    IntStream.range(0, 7).forEach(sequence -> produceBatch(client, log, createBatch(producerId, 0, sequence, "a")));
+    expectError(createBatch(producerId, 0, 1, "a"), Errors.DUPLICATE_SEQUENCE_NUMBER, null);
+    expectError(createBatch(producerId, 0, 1, "a", "a"), Errors.INVALID_RECORD, null);
+    assertThat(cluster.getEndOffset(log)).isEqualTo(7);
+  }
+
+  @Test
+  void letsAnExpiredProducerContinueWithNewerRecordsInANewEpoch() {
+    expectError(createBatchAt(10, producerId, 0, 0, "a"), Errors.NONE, null);
+    expireProducers();
+    expectError(createBatchAt(10, producerId, 1, 0, "a"), Errors.PRODUCER_FENCED, "has expired");
+    expectError(createBatchAt(11, producerId, 0, 1, "b"), Errors.UNKNOWN_PRODUCER_ID, "has expired");
+    expectError(createBatchAt(11, producerId, 1, 0, "b"), Errors.NONE, null);
+    assertThat(cluster.getEndOffset(log)).isEqualTo(2 + MAX_PRODUCER_COUNT);
   }
 
   @Test
   void fencesAnExpiredProducerInsteadOfStoringItsRetry() {
-    expectError(createBatch(producerId, 0, 0, "a"), Errors.NONE, null);
-    int otherCount = 4096;
-    for (int start = 0; start < otherCount; start += 256) {
-      LongStream.range(start, start + 256)
-          .forEach(index -> client.send(createProduce(log, createBatch((1L << 50) + index, 0, 0, "other"))));
-      IntStream.range(0, 256).forEach(_ -> client.receive());
-    }
-    expectError(createBatch(producerId, 0, 0, "a"), Errors.PRODUCER_FENCED, "has expired");
-    assertThat(cluster.getEndOffset(log)).isEqualTo(1 + otherCount);
+    expectError(createBatchAt(10, producerId, 0, 0, "a"), Errors.NONE, null);
+    expireProducers();
+    expectError(createBatchAt(10, producerId, 0, 0, "a"), Errors.PRODUCER_FENCED, "has expired");
+    // kafkajs gives a retry new timestamps, and fails on this error.
+    expectError(createBatchAt(11, producerId, 0, 0, "a"), Errors.UNKNOWN_PRODUCER_ID, "has expired");
+    assertThat(cluster.getEndOffset(log)).isEqualTo(1 + MAX_PRODUCER_COUNT);
   }
 
   @Test
@@ -128,9 +174,27 @@ class ProduceTest {
   }
 
   @Test
-  void closesTheConnectionAndCountsAcksZero() throws IOException {
+  void storesTheBatchesOfAcksZeroInOrderAlsoAfterTheClientHasClosed() throws IOException {
+    List<String> values = IntStream.range(0, 300).mapToObj(index -> "value-" + index).toList();
+    values.forEach(value -> client.sendWithoutResponse(createProduce(log, createBatch(-1, -1, -1, value))));
+    client.shutdownOutput();
+    assertThat(client.readUntilClosed()).isEmpty();
+    repeatUntil(() -> cluster.getEndOffset(log), endOffset -> endOffset >= values.size());
+
+    List<String> storedValues = new ArrayList<>();
+    try (LogReader reader = cluster.getClient().openReader(log, ReadOptions.fromOffset(0))) {
+      TestCluster.waitUntil(() -> {
+        reader.poll(Duration.ofMillis(10)).forEach(record -> storedValues.add(Utils.utf8(record.value())));
+        return storedValues.size() >= values.size();
+      });
+    }
+    assertThat(storedValues).isEqualTo(values);
+  }
+
+  @Test
+  void closesTheConnectionAndCountsARefusalOfAcksZero() throws IOException {
     long previousCount = cluster.countRefusals(KafkaRefusal.ACKS_ZERO);
-    client.send(createProduce(log, createBatch(producerId, 0, 0, "a")).setAcks((short) 0));
+    client.sendWithoutResponse(createProduce(log, createBatch(-1, -1, -1, "x".repeat(2 << 20))));
     assertThat(client.isClosedByServer()).isTrue();
     assertThat(cluster.countRefusals(KafkaRefusal.ACKS_ZERO)).isEqualTo(previousCount + 1);
     assertThat(cluster.getEndOffset(log)).isZero();
@@ -205,6 +269,19 @@ class ProduceTest {
     cluster.getAdmin().updateSettings(log, Map.of("max-bytes", "8MiB"));
     assertThat(repeatUntil(() -> produceBatch(client, log, createBatch(producerId, 0, sequence.get(), value)),
         response -> response.errorCode() != Errors.NOT_ENOUGH_REPLICAS.code()).baseOffset()).isEqualTo(sequence.get());
+  }
+
+  private void expireProducers() {
+    for (int start = 0; start < MAX_PRODUCER_COUNT; start += 256) {
+      LongStream.range(start, start + 256)
+          .forEach(index -> client.send(createProduce(log, createBatch((1L << 50) + index, 0, 0, "other"))));
+      IntStream.range(0, 256).forEach(_ -> client.receive());
+    }
+  }
+
+  private void reconnect() throws IOException {
+    client.close();
+    client = cluster.connectTo(1);
   }
 
   private void expectError(MemoryRecords batch, Errors expected, @Nullable String expectedText) {

@@ -39,6 +39,10 @@ final class Requests {
 
   static MemoryRecords createBatch(long producerId, int epoch, int sequence, String... values) {
     long timestamp = System.nanoTime() >>> 8; // Differs between a batch and its retry, as in kafkajs.
+    return createBatchAt(timestamp, producerId, epoch, sequence, values);
+  }
+
+  static MemoryRecords createBatchAt(long timestamp, long producerId, int epoch, int sequence, String... values) {
     return MemoryRecords.withIdempotentRecords(Compression.NONE, producerId, (short) epoch, sequence, Arrays
         .stream(values).map(value -> new SimpleRecord(timestamp, Utils.utf8(value))).toArray(SimpleRecord[]::new));
   }

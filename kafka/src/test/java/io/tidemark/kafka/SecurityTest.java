@@ -42,6 +42,7 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
@@ -132,6 +133,19 @@ class SecurityTest {
       assertThat(List.of(described.groups().getFirst().errorCode(), joinedWithoutTopics.errorCode(),
           fetchCommitted(outsider, "private", log).errorCode(), sendHeartbeat(outsider, "private", member).code()))
           .containsOnly(Errors.GROUP_AUTHORIZATION_FAILED.code());
+    }
+  }
+
+  @Test
+  void keepsAUserWithoutTheRightOutOfAGroupThatReadsNoLogYet() throws IOException {
+    grantRight("reader", Right.READ, log);
+    grantRight("member", Right.CHECKPOINT, "future-*");
+    JoinGroupRequestData withoutTopics = createJoin("unused", "", log).setProtocolType("other");
+    try (WireClient reader = connectWith(authority.issueUserCertificate("reader", VALIDITY));
+        WireClient member = connectWith(authority.issueUserCertificate("member", VALIDITY))) {
+      assertThat(reader.<JoinGroupResponseData>call(withoutTopics).errorCode())
+          .isEqualTo(Errors.GROUP_AUTHORIZATION_FAILED.code());
+      assertThat(member.<JoinGroupResponseData>call(withoutTopics).errorCode()).isZero();
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import javax.net.ssl.SSLException;
 import org.apache.kafka.common.message.ApiMessageType;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -49,6 +50,17 @@ final class WireClient implements AutoCloseable {
     } catch (Exception e) {
       throw new AssertionError("cannot connect", e);
     }
+  }
+
+  /** Half-closes the connection, as a client does that exits after its last request. */
+  void shutdownOutput() throws IOException {
+    socket.shutdownOutput();
+  }
+
+  /** Sends a Produce request with acks=0, which has no response. */
+  void sendWithoutResponse(ProduceRequestData request) {
+    send(request.setAcks((short) 0));
+    openRequests.removeLast();
   }
 
   <T extends ApiMessage> T call(ApiMessage request) {

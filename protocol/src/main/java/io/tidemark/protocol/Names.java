@@ -5,23 +5,41 @@ import java.util.regex.Pattern;
 /** Validates the names and texts that users supply. */
 public final class Names {
   private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
+  private static final Pattern VALID_LOG_NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]*");
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\u2028\\u2029]");
   private static final int MAX_QUOTED_LENGTH = 256;
 
   private Names() {}
 
   /**
-   * Returns {@code name} if it is valid for a log, session, consumer, rack or snapshot kind.
+   * Returns {@code name} if it is valid for a session, consumer, rack or snapshot kind.
    *
-   * @param role what the name is for, such as "log name"
+   * @param role what the name is for, such as "consumer name"
    * @throws IllegalArgumentException otherwise
    */
   public static String requireValidName(String role, String name) {
-    if (name.length() > Limits.MAX_NAME_LENGTH || !VALID_NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException(role + " " + quote(name) + " is invalid: use 1 to " + Limits.MAX_NAME_LENGTH
-          + " ASCII letters, digits, '.', '_' or '-', starting with a letter or digit");
+    if (!isValidName(name)) {
+      throw createNameException(role, name, "");
     }
     return name;
+  }
+
+  /** Like {@link #requireValidName}. A log's name may also begin with '_', as the topics of many Kafka tools do. */
+  public static String requireValidLogName(String role, String name) {
+    if (!isValidLogName(name)) {
+      throw createNameException(role, name, ", or with '_'");
+    }
+    return name;
+  }
+
+  /** Returns whether {@link #requireValidName} accepts {@code name}. */
+  public static boolean isValidName(String name) {
+    return name.length() <= Limits.MAX_NAME_LENGTH && VALID_NAME.matcher(name).matches();
+  }
+
+  /** Returns whether {@link #requireValidLogName} accepts {@code name}. */
+  public static boolean isValidLogName(String name) {
+    return name.length() <= Limits.MAX_NAME_LENGTH && VALID_LOG_NAME.matcher(name).matches();
   }
 
   /**
@@ -41,5 +59,10 @@ public final class Names {
   public static String quote(String text) {
     String prefix = text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
     return "'" + CONTROL_CHARACTER.matcher(prefix).replaceAll("?") + "'";
+  }
+
+  private static IllegalArgumentException createNameException(String role, String name, String otherStart) {
+    return new IllegalArgumentException(role + " " + quote(name) + " is invalid: use 1 to " + Limits.MAX_NAME_LENGTH
+        + " ASCII letters, digits, '.', '_' or '-', starting with a letter or digit" + otherStart);
   }
 }

@@ -60,9 +60,9 @@ final class ClientConnection implements ConnectionListener {
         } else if (request instanceof LogRequest.Append append) {
           moveToIngestLoop(connection, append.logId());
           submitAppend(replica, append, payload, responder);
-        } else if (request instanceof LogRequest.Produce(long logId)) {
-          moveToIngestLoop(connection, logId);
-          ProducerBatches.submitBatch(replica, logId, payload, responder);
+        } else if (request instanceof LogRequest.Produce produce) {
+          moveToIngestLoop(connection, produce.logId());
+          ProducerBatches.submitBatch(replica, produce, payload, responder);
         } else if (request instanceof LogRequest.Subscribe subscribe) {
           openSubscription(replica, connection, requestId, subscribe);
         } else {

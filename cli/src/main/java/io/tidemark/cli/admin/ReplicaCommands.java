@@ -22,7 +22,7 @@ final class ReplicaCommands {
 
   /** Starts a move, waits for its end, and checks that it was not cancelled. */
   abstract static class MoveCommand extends WaitingCommand {
-    @Parameters(index = "0", paramLabel = "LOG", converter = Converters.NameConverter.class,
+    @Parameters(index = "0", paramLabel = "LOG", converter = Converters.LogNameConverter.class,
         description = "The log's name.")
     String logName;
 

@@ -32,7 +32,7 @@ final class RetentionExplainCommand extends ClientCommand {
   private static final int MAX_PRINTED_HOLDERS = 10;
   private static final int MAX_RELEASED_HOLDERS = 3;
 
-  @Parameters(arity = "0..1", paramLabel = "LOG", converter = Converters.NameConverter.class,
+  @Parameters(arity = "0..1", paramLabel = "LOG", converter = Converters.LogNameConverter.class,
       description = "The log's name.")
   private @Nullable String logName;
 

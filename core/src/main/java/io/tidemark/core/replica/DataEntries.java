@@ -5,6 +5,7 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.session.SessionTable;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.record.ProducerHeader;
 import io.tidemark.protocol.record.RecordBatches;
 import java.util.List;
 
@@ -55,7 +56,7 @@ public final class DataEntries {
       sessions.recordNumbers(frame.getLong(row), frame.getLong(row + 2 * Long.BYTES),
           RecordBatches.getBaseOffset(frame, start), RecordBatches.getRecordCount(frame, start));
       sessions.recordBatch(frame.getLong(row), frame.getLong(row + Long.BYTES), frame.getLong(row + 2 * Long.BYTES),
-          RecordBatches.getBaseOffset(frame, start));
+          RecordBatches.getBaseOffset(frame, start), ProducerHeader.readHeader(frame, start));
       row += ROW_BYTES;
     }
   }

@@ -10,10 +10,12 @@ import io.tidemark.core.retention.RetentionState;
 import io.tidemark.core.session.ProducerTable;
 import io.tidemark.core.session.SessionTable;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.record.ProducerHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -163,7 +165,12 @@ final class Sequencer {
           "session " + append.sessionId() + " is newer than this leader's log; another node may lead by now"));
       return;
     }
-    Response answer = sessions.checkBatch(append);
+    ProducerHeader header = ProducerHeader.readHeader(batch.bytes(), batch.bytes().readerIndex());
+    // A node that reads only format 1 does not store producer epochs.
+    Response answer = append.sessionId() < 0 && header.producerId() >= 0 && header.epoch() > 0
+        && state.getRetention().getFormatVersion() < FormatVersion.V2
+            ? ProducerTable.createEpochFailure(header.producerId())
+            : sessions.checkBatch(append, header);
     if (answer == null) {
       answer = checkLimits(batch);
     }
@@ -181,7 +188,7 @@ final class Sequencer {
       appendOpenBatches();
     }
     long baseOffset = leader.getTail().getEndOffset() + openRecordCount;
-    sessions.recordBatch(append.sessionId(), append.sequence(), append.lastNumber(), baseOffset);
+    sessions.recordBatch(append.sessionId(), append.sequence(), append.lastNumber(), baseOffset, header);
     openBatches.add(batch);
     openBatchBytes += batch.getSize();
     openRecordCount += batch.getRecordCount();

@@ -2,6 +2,7 @@ package io.tidemark.core.retention;
 
 import io.tidemark.core.log.SegmentTable;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
@@ -28,6 +29,10 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   }
 
   Optional<Failure> checkCommand(Command command) {
+    if (command instanceof Command.ReopenConsumer && data.formatVersion < FormatVersion.V2) {
+      return Optional.of(Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
+          "log '" + data.getLogName() + "' cannot reopen a consumer until it has format 2"));
+    }
     long pinnedBytes = data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition);
     if (command instanceof Command.BeginSnapshot begin) {
       SnapshotCatalog snapshots = data.snapshots;
@@ -54,6 +59,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
       case Command.Checkpoint checkpoint -> findHolder(checkpoint.name())
           .filter(holder -> checkpoint.offset() > holder.getCheckpointOffset()).isPresent();
       case Command.OpenConsumer open -> findHolder(open.name()).isPresent();
+      case Command.ReopenConsumer reopen -> findHolder(reopen.name()).isPresent();
       case Command.SessionCommand _,Command.RegisterConsumer _,Command.RewindConsumer _ -> false;
       default -> true;
     };

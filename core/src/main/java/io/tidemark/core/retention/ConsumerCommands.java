@@ -10,6 +10,7 @@ import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.EpochUse;
 import java.util.Optional;
 
 /** Applies the commands that change consumers. Each method validates before its first change. */
@@ -48,14 +49,13 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
       }
       addDecision(consumer, "options changed from " + describeOptions(consumer) + " to " + describeOptions(updated));
     }
-    return storeConsumer(takeOver(updated.withEpoch(entry.index()), Ownership.Holder.INSTANCE));
+    return storeConsumer(takeOver(updated.withEpoch(entry.index()), Ownership.Holder.INSTANCE, EpochUse.EXCLUSIVE));
   }
 
   Response moveCheckpoint(Command.Checkpoint command) {
     ConsumerRecord consumer = requireRegistered(data, command.name());
-    if (command.epoch() != Command.Checkpoint.ANY_EPOCH && command.epoch() != consumer.epoch()) {
-      throw new RefusedException(ErrorCode.CONSUMER_FENCED, describeConsumer(data, consumer.name()) + " has epoch "
-          + consumer.epoch() + ", not " + command.epoch() + ": it was opened elsewhere or rewound; stop this instance");
+    if (command.epoch() != Command.Checkpoint.ANY_EPOCH) {
+      requireEpoch(consumer, command.epoch());
     }
     long previousOffset = consumer.getCheckpointOffset();
     if (tracksOwnership() && command.epoch() == Command.Checkpoint.ANY_EPOCH && command.readEpoch() != 0
@@ -81,14 +81,35 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
   }
 
   Response rewindConsumer(Command.RewindConsumer command) {
+    return storeConsumer(takeOver(moveBack(requireRegistered(data, command.name()), command.offset()),
+        Ownership.Holder.READER, EpochUse.AWAITING_READER));
+  }
+
+  Response reopenConsumer(Command.ReopenConsumer command) {
     ConsumerRecord consumer = requireRegistered(data, command.name());
-    ConsumerRecord.Progress start = resolveStart(command.offset(), consumer.snapshotKind());
+    requireEpoch(consumer, command.epoch());
+    boolean keepsOffset = command.offset() == consumer.getCheckpointOffset();
+    boolean keepsReaders = command.isShared() && keepsOffset && !consumer.getOwnership().epochUse().awaitsReader();
+    return storeConsumer(
+        takeOver(keepsOffset ? consumer.withEpoch(entry.index()) : moveBack(consumer, command.offset()),
+            Ownership.Holder.INSTANCE, new EpochUse(false, command.isShared(), keepsReaders ? consumer.epoch() : 0)));
+  }
+
+  private void requireEpoch(ConsumerRecord consumer, long epoch) {
+    if (epoch != consumer.epoch()) {
+      throw new RefusedException(ErrorCode.CONSUMER_FENCED, describeConsumer(data, consumer.name()) + " has epoch "
+          + consumer.epoch() + ", not " + epoch + ": it was opened elsewhere or rewound; stop this instance");
+    }
+  }
+
+  private ConsumerRecord moveBack(ConsumerRecord consumer, long offset) {
+    ConsumerRecord.Progress start = resolveStart(offset, consumer.snapshotKind());
     if (start.offset() > consumer.getCheckpointOffset()) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "offset " + start.offset() + " is above the checkpoint "
           + consumer.getCheckpointOffset() + " of " + describeConsumer(data, consumer.name())
           + "; commit a checkpoint to move it forward");
     }
-    return storeConsumer(takeOver(consumer.withRewind(start, entry.index()), Ownership.Holder.READER));
+    return consumer.withRewind(start, entry.index());
   }
 
   Response evictConsumer(Command.EvictConsumer command) {
@@ -181,9 +202,9 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     return data.formatVersion >= FormatVersion.V2;
   }
 
-  private ConsumerRecord takeOver(ConsumerRecord consumer, Ownership.Holder holder) {
+  private ConsumerRecord takeOver(ConsumerRecord consumer, Ownership.Holder holder, EpochUse epochUse) {
     return tracksOwnership()
-        ? consumer.withOwnership(new Ownership(holder, entry.index(), entry.firstOffset()))
+        ? consumer.withOwnership(new Ownership(holder, entry.index(), entry.firstOffset(), epochUse))
         : consumer;
   }
 
@@ -197,7 +218,8 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
       return consumer.withOwnership(ownership.withHolder(Ownership.Holder.INSTANCE));
     }
     Ownership.Holder sender = command.readEpoch() == 0 ? Ownership.Holder.NONE : Ownership.Holder.READER;
-    ConsumerRecord updated = consumer.withOwnership(ownership.withHolder(sender));
+    ConsumerRecord updated = consumer.withOwnership(ownership.withHolder(sender)
+        .withEpochUse(sender == Ownership.Holder.NONE ? EpochUse.AWAITING_READER : EpochUse.EXCLUSIVE));
     if (ownership.holder() == Ownership.Holder.NONE || ownership.holder() == sender) {
       return updated;
     }

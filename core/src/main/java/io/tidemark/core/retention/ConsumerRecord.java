@@ -3,6 +3,7 @@ package io.tidemark.core.retention;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.EpochUse;
 import java.util.Optional;
 
 /**
@@ -27,7 +28,7 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
   }
 
   Ownership getOwnership() {
-    return ownership.orElse(new Ownership(Ownership.Holder.NONE, epoch, 0));
+    return ownership.orElse(new Ownership(Ownership.Holder.NONE, epoch, 0, EpochUse.EXCLUSIVE));
   }
 
   ConsumerRecord withOwnership(Ownership newOwnership) {

@@ -12,6 +12,7 @@ import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.EpochUse;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.LinkedHashSet;
@@ -76,6 +77,7 @@ public final class RetentionState {
       case Command.OpenConsumer open -> consumers.openConsumer(open);
       case Command.Checkpoint checkpoint -> consumers.moveCheckpoint(checkpoint);
       case Command.RewindConsumer rewind -> consumers.rewindConsumer(rewind);
+      case Command.ReopenConsumer reopen -> consumers.reopenConsumer(reopen);
       case Command.EvictConsumer evict -> consumers.evictConsumer(evict);
       case Command.UnregisterConsumer unregister -> consumers.unregisterConsumer(unregister);
       case Command.BeginSnapshot begin -> snapshots.beginSnapshot(begin);
@@ -189,7 +191,8 @@ public final class RetentionState {
     }
     Optional<ConsumerRecord> consumer = Optional.ofNullable(data.consumers.get(consumerName));
     return new Response.StartPoint(consumer.map(found -> found.toInfo(extent, data.originTimeMillis)), data.floorOffset,
-        data.snapshots.findRestorable(consumer.map(ConsumerRecord::snapshotKind).orElse("")));
+        data.snapshots.findRestorable(consumer.map(ConsumerRecord::snapshotKind).orElse("")),
+        consumer.map(found -> found.getOwnership().epochUse()).orElse(EpochUse.EXCLUSIVE));
   }
 
   /**

@@ -6,26 +6,32 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.ProducerBatch;
+import io.tidemark.protocol.record.ProducerHeader;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sessions of Kafka producers. The cluster allocates their ids, so a session opens with its first batch and not
- * with a command. Sessions expire by count, least recently used first. An expired id stays refused: its first batch
- * could otherwise be stored a second time.
+ * with a command. Sessions expire by count, least recently used first. An expired id is remembered: its first
+ * batch could otherwise be stored a second time.
+ *
+ * <p>
+ * After a failed send a client raises its epoch and numbers its records from 0 again, those that may be stored
+ * included. They keep their order and their timestamps, so a new epoch is accepted if its first record is newer than
+ * every stored one, or if the client has received the acknowledgement of every stored one.
  *
  * <p>
  * A producer's batch passes through the log as a {@link LogRequest.Append} whose session id is the complement of the
- * producer id, whose sequence holds the first record's number and the record count, and whose last number is the
- * content hash.
+ * producer id, whose sequence holds the first record's number and the record count, whose first number is
+ * {@link LogRequest.Produce#acknowledgedEndOffset}, and whose last number is the content hash.
  */
 public final class ProducerTable {
   /** The session id of a batch that is stored without a check for duplicates. */
   public static final long NO_SESSION = Long.MIN_VALUE;
+  /** The base offset in the answer to the retry of a stored batch that has left the window. */
+  public static final long UNKNOWN_OFFSET = -1;
   /** A node hands out the ids that share all higher bits in increasing order. */
   public static final int BLOCK_BITS = 20;
   static final int MAX_PRODUCERS = 4096;
@@ -35,92 +41,136 @@ public final class ProducerTable {
 
   record StoredBatch(int sequence, int recordCount, long contentHash, long baseOffset) {}
 
-  record Producer(long producerId, boolean closed, List<StoredBatch> window) {
+  /**
+   * @param closed set by a command that only format 1 proposed
+   * @param maxTimestamp the highest timestamp of the producer's records in this log, or 0 if that is unknown
+   */
+  record Producer(long producerId, boolean closed, List<StoredBatch> window, int epoch, long maxTimestamp) {
     Producer copyWindow() {
-      return new Producer(producerId, closed, new ArrayList<>(window));
+      return new Producer(producerId, closed, new ArrayList<>(window), epoch, maxTimestamp);
     }
   }
 
-  record Image(List<Producer> producers, List<Long> highestExpiredIds, long lowestBlock) {}
+  record Image(List<Producer> producers, List<Long> highestExpiredIds, long lowestBlock,
+      List<ExpiredProducers.Gap> unexpiredIds, long maxExpiredTimestamp) {}
 
   /** Least recently used first. */
   private final LinkedHashMap<Long, Producer> producers = new LinkedHashMap<>();
-  private final NavigableMap<Long, Long> highestExpiredIdByBlock = new TreeMap<>();
-  /** All ids of lower blocks count as expired. */
-  private long lowestBlock;
+  private final ExpiredProducers expired = new ExpiredProducers();
+
+  /** Returns the request under which the log orders {@code batch}, if nothing is known about its predecessor. */
+  public static LogRequest.Append createAppend(long logId, ProducerBatch batch) {
+    return createAppend(logId, batch, 0);
+  }
 
   /** Returns the request under which the log orders {@code batch}. */
-  public static LogRequest.Append createAppend(long logId, ProducerBatch batch) {
+  public static LogRequest.Append createAppend(long logId, ProducerBatch batch, long acknowledgedEndOffset) {
     return new LogRequest.Append(logId, batch.producerId() < 0 ? NO_SESSION : ~batch.producerId(),
-        (long) batch.sequence() << Integer.SIZE | batch.recordCount(), 0, batch.contentHash());
+        (long) batch.sequence() << Integer.SIZE | batch.recordCount(), acknowledgedEndOffset, batch.contentHash());
+  }
+
+  /** Returns the answer to a batch of a new epoch that may repeat stored records. */
+  public static Failure createEpochFailure(long producerId) {
+    return Failure.of(ErrorCode.SESSION_EXPIRED, "producer " + producerId + " changed its epoch after a failed send, "
+        + "and its retries cannot be told from new records. Create a new producer");
   }
 
   void restoreImage(Image image) {
     image.producers().forEach(producer -> producers.put(producer.producerId(),
         producer.copyWindow()));
-    image.highestExpiredIds().forEach(producerId -> highestExpiredIdByBlock.put(producerId >> BLOCK_BITS, producerId));
-    lowestBlock = image.lowestBlock();
+    expired.restoreImage(image);
   }
 
   Image toImage() {
-    return new Image(producers.values().stream().map(Producer::copyWindow).toList(),
-        List.copyOf(highestExpiredIdByBlock.values()), lowestBlock);
+    return expired.createImage(producers.values().stream().map(Producer::copyWindow).toList());
   }
 
-  /** Returns the answer to a batch that must not be stored, or null if it is the producer's next one. */
+  /**
+   * Returns the answer to a batch that must not be stored, or null if it is the producer's next one.
+   * {@link ErrorCode#SESSION_FENCED} means that the batch is not stored and can be sent again in a new epoch.
+   */
   @Nullable
-  Response checkBatch(LogRequest.Append append) {
+  Response checkBatch(LogRequest.Append append, ProducerHeader header) {
     if (append.sessionId() == NO_SESSION) {
       return null;
     }
     long producerId = ~append.sessionId();
     StoredBatch batch = unpackBatch(append.sequence(), append.lastNumber(), 0);
     Producer producer = producers.get(producerId);
-    if (producer == null && isExpired(producerId)) {
-      return Failure.of(ErrorCode.SESSION_EXPIRED, "producer " + producerId + " has expired: a log keeps its "
-          + MAX_PRODUCERS + " most recently used producers. Create a new producer");
-    }
     if (producer == null) {
-      return batch.sequence() == 0 ? null : createGapFailure(producerId, 0, batch);
+      return expired.containsId(producerId)
+          ? checkExpiredProducer(producerId, batch, header)
+          : checkFirstSequence(producerId, batch);
     }
-    return producer.closed() ? createClosedFailure(producerId) : checkSequence(producer, batch);
+    if (producer.closed() || header.epoch() < producer.epoch()) {
+      return createEpochFailure(producerId);
+    }
+    StoredBatch last = producer.window().getLast();
+    boolean followsLast = append.firstNumber() == last.baseOffset() + last.recordCount();
+    if (header.epoch() == producer.epoch()) {
+      return checkSequence(producer, batch, followsLast);
+    }
+    return batch.sequence() != 0 || followsLast || isNewer(header, producer.maxTimestamp())
+        ? checkFirstSequence(producerId, batch)
+        : createEpochFailure(producerId);
   }
 
-  void recordBatch(long sessionId, long sequence, long contentHash, long baseOffset) {
+  void recordBatch(long sessionId, long sequence, long contentHash, long baseOffset, ProducerHeader header) {
     if (sessionId == NO_SESSION) {
       return;
     }
     Producer producer = producers.get(~sessionId);
     if (producer == null) {
-      producer = new Producer(~sessionId, false, new ArrayList<>(WINDOW_BATCHES));
+      producer = new Producer(~sessionId, false, new ArrayList<>(WINDOW_BATCHES), 0,
+          expired.containsId(~sessionId) ? expired.getMaxTimestamp() : 0);
     }
     Invariants.checkInvariant(!producer.closed(), "closed producer %s cannot take a batch at offset %s",
         producer.producerId(), baseOffset);
-    if (producer.window().size() == WINDOW_BATCHES) {
-      producer.window().removeFirst();
+    List<StoredBatch> window = producer.window();
+    if (header.epoch() != producer.epoch()) {
+      window.clear();
+    } else if (window.size() == WINDOW_BATCHES) {
+      window.removeFirst();
     }
-    producer.window().add(unpackBatch(sequence, contentHash, baseOffset));
-    storeProducer(producer);
+    window.add(unpackBatch(sequence, contentHash, baseOffset));
+    storeProducer(new Producer(~sessionId, false, window, header.epoch(),
+        Math.max(producer.maxTimestamp(), Math.max(header.firstTimestamp(), header.maxTimestamp()))));
   }
 
   void closeSession(long sessionId) {
     if (sessionId != NO_SESSION) {
-      storeProducer(new Producer(~sessionId, true, List.of()));
+      Producer producer = producers.get(~sessionId);
+      storeProducer(new Producer(~sessionId, true, List.of(), 0, producer == null ? 0 : producer.maxTimestamp()));
     }
   }
 
-  /** Returns the answer to every batch of a producer that has changed its epoch. */
-  public static Failure createClosedFailure(long producerId) {
-    return Failure.of(ErrorCode.SESSION_FENCED, "producer " + producerId + " changed its epoch after a failed send, "
-        + "so its retries can no longer be told from new records. Create a new producer");
+  /** kafkajs gives a retry new timestamps, but it never raises its epoch. */
+  private @Nullable Failure checkExpiredProducer(long producerId, StoredBatch batch, ProducerHeader header) {
+    boolean isNew = isNewer(header, expired.getMaxTimestamp());
+    return isNew && header.epoch() > 0 && batch.sequence() == 0
+        ? null
+        : Failure.of(isNew ? ErrorCode.SESSION_FENCED : ErrorCode.SESSION_EXPIRED, "producer " + producerId
+            + " has expired: a log keeps its " + MAX_PRODUCERS
+            + " most recently used producers. "
+            + "Create a new producer");
   }
 
-  private static @Nullable Response checkSequence(Producer producer, StoredBatch batch) {
+  private static boolean isNewer(ProducerHeader header, long maxStoredTimestamp) {
+    return maxStoredTimestamp > 0 && header.firstTimestamp() > maxStoredTimestamp;
+  }
+
+  private static @Nullable Failure checkFirstSequence(long producerId, StoredBatch batch) {
+    return batch.sequence() == 0 ? null : createGapFailure(producerId, 0, batch);
+  }
+
+  private static @Nullable Response checkSequence(Producer producer, StoredBatch batch, boolean followsLast) {
     StoredBatch last = producer.window().getLast();
     long endSequence = (long) last.sequence() + last.recordCount();
     int expectedSequence = (int) (endSequence & Integer.MAX_VALUE);
-    // kafkajs restarts at 0 one number early, and wherever the batch that reached that number ended.
-    if (batch.sequence() == expectedSequence || batch.sequence() == 0 && endSequence >= Integer.MAX_VALUE) {
+    // kafkajs restarts at 0 one number early, and wherever the batch that reached that number ended. From other
+    // clients, 0 in place of 2^31 - 1 means that the batch with that number is missing.
+    boolean mayRestart = endSequence > Integer.MAX_VALUE || endSequence == Integer.MAX_VALUE && followsLast;
+    if (batch.sequence() == expectedSequence || batch.sequence() == 0 && mayRestart) {
       return null;
     }
     for (StoredBatch stored : producer.window()) {
@@ -131,11 +181,20 @@ public final class ProducerTable {
                 + batch.sequence() + " for other records, which were not stored. With kafkajs, await each send()");
       }
     }
-    boolean isAhead = (batch.sequence() - expectedSequence & Integer.MAX_VALUE) < 1 << 30;
-    return isAhead
-        ? createGapFailure(producer.producerId(), expectedSequence, batch)
-        : Failure.of(ErrorCode.OUTCOME_UNKNOWN, "sequence " + batch.sequence() + " of producer " + producer.producerId()
-            + " starts none of the last " + WINDOW_BATCHES + " batches, whose offsets the log remembers");
+    if (isAtOrAfter(batch.sequence(), expectedSequence)) {
+      return createGapFailure(producer.producerId(), expectedSequence, batch);
+    }
+    // The stored sequences have no gaps, so every record before the window is stored.
+    return producer.window().size() == WINDOW_BATCHES
+        && isAtOrAfter(producer.window().getFirst().sequence(), batch.sequence() + batch.recordCount())
+            ? new Response.Appended(UNKNOWN_OFFSET)
+            : Failure.of(ErrorCode.OUTCOME_UNKNOWN, "sequence " + batch.sequence() + " of producer "
+                + producer.producerId() + " starts none of the last " + WINDOW_BATCHES + " batches, but overlaps them");
+  }
+
+  /** Compares modulo 2^31. */
+  private static boolean isAtOrAfter(int sequence, int otherSequence) {
+    return (sequence - otherSequence & Integer.MAX_VALUE) < 1 << 30;
   }
 
   private static Failure createGapFailure(long producerId, int expectedSequence, StoredBatch batch) {
@@ -147,19 +206,11 @@ public final class ProducerTable {
     return new StoredBatch((int) (sequence >> Integer.SIZE), (int) sequence, contentHash, baseOffset);
   }
 
-  private boolean isExpired(long producerId) {
-    long block = producerId >> BLOCK_BITS;
-    return block < lowestBlock || producerId <= highestExpiredIdByBlock.getOrDefault(block, -1L);
-  }
-
   private void storeProducer(Producer producer) {
     producers.putLast(producer.producerId(), producer);
     if (producers.size() > MAX_PRODUCERS) {
-      long expiredId = producers.pollFirstEntry().getKey();
-      highestExpiredIdByBlock.merge(expiredId >> BLOCK_BITS, expiredId, Math::max);
-    }
-    if (highestExpiredIdByBlock.size() > MAX_EXPIRED_BLOCKS) {
-      lowestBlock = Math.max(lowestBlock, highestExpiredIdByBlock.pollFirstEntry().getKey() + 1);
+      Producer oldest = producers.pollFirstEntry().getValue();
+      expired.addProducer(oldest.producerId(), oldest.maxTimestamp());
     }
   }
 }

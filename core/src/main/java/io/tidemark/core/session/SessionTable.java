@@ -9,6 +9,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NumberHistory;
+import io.tidemark.protocol.record.ProducerHeader;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -61,8 +62,13 @@ public final class SessionTable {
 
   /** Returns the answer to a batch that must not be stored, or null if it is the next one of its session. */
   public @Nullable Response checkBatch(LogRequest.Append append) {
+    return checkBatch(append, ProducerHeader.UNKNOWN);
+  }
+
+  /** Like {@link #checkBatch(LogRequest.Append)}, with the epoch and the timestamps of a Kafka producer's batch. */
+  public @Nullable Response checkBatch(LogRequest.Append append, ProducerHeader header) {
     if (append.sessionId() < 0) {
-      return producers.checkBatch(append);
+      return producers.checkBatch(append, header);
     }
     Session session = sessionsById.get(append.sessionId());
     if (session == null) {
@@ -93,8 +99,13 @@ public final class SessionTable {
 
   /** Records a batch that passed {@link #checkBatch}. */
   public void recordBatch(long sessionId, long sequence, long lastNumber, long baseOffset) {
+    recordBatch(sessionId, sequence, lastNumber, baseOffset, ProducerHeader.UNKNOWN);
+  }
+
+  /** Records a batch that passed {@link #checkBatch}, with the epoch and the timestamps of a Kafka producer. */
+  public void recordBatch(long sessionId, long sequence, long lastNumber, long baseOffset, ProducerHeader header) {
     if (sessionId < 0) {
-      producers.recordBatch(sessionId, sequence, lastNumber, baseOffset);
+      producers.recordBatch(sessionId, sequence, lastNumber, baseOffset, header);
       return;
     }
     Objects.requireNonNull(sessionsById.get(sessionId), "a stored batch belongs to no session").recordBatch(sequence,

@@ -48,8 +48,41 @@ class ProducerTableTest {
     assertThat(getErrorCode(PRODUCER_ID, 0)).isEqualTo(ErrorCode.SEQUENCE_GAP);
 
     storeBatch(PRODUCER_ID, Integer.MAX_VALUE - 1, 1);
-    long offset = storeBatch(PRODUCER_ID, 0, 1);
-    assertThat(table.checkBatch(createAppend(PRODUCER_ID, 0, 1))).isEqualTo(new Response.Appended(offset));
+    assertThat(
+        table.checkBatch(ProducerTable.createAppend(1, new ProducerBatch(PRODUCER_ID, 0, 0, 1, 0, 1), nextOffset)))
+        .isNull();
+    long offset = nextOffset;
+    LogRequest.Append append = createAppend(PRODUCER_ID, 0, 1);
+    table.recordBatch(append.sessionId(), append.sequence(), append.lastNumber(), offset);
+    assertThat(table.checkBatch(append)).isEqualTo(new Response.Appended(offset));
+  }
+
+  @Test
+  void refusesSequenceZeroWhileTheLastSequenceIsMissing() {
+    storeBatch(PRODUCER_ID, 0, Integer.MAX_VALUE - 6);
+    IntStream.range(Integer.MAX_VALUE - 6, Integer.MAX_VALUE).forEach(sequence -> storeBatch(PRODUCER_ID, sequence, 1));
+
+    assertThat(getErrorCode(PRODUCER_ID, 0)).isEqualTo(ErrorCode.SEQUENCE_GAP);
+    storeBatch(PRODUCER_ID, Integer.MAX_VALUE, 1);
+    storeBatch(PRODUCER_ID, 0, 1);
+  }
+
+  @Test
+  void admitsTheFirstBatchOfAnIdBelowExpiredOnes() {
+    for (int index = 0; index < ProducerTable.MAX_PRODUCERS + 10; index++) {
+      storeBatch(PRODUCER_ID + (index < 5 ? 2 * index + 1 : index + 10), 0, 1);
+    }
+    table = SessionTable.decode(table.captureState().get());
+
+    for (int index = 0; index < 5; index++) {
+      assertThat(getErrorCode(PRODUCER_ID + 2 * index + 1, 0)).isEqualTo(ErrorCode.SESSION_EXPIRED);
+      storeBatch(PRODUCER_ID + 2 * index, 0, 1);
+    }
+    for (int index = 0; index < ProducerTable.MAX_PRODUCERS; index++) {
+      storeBatch(2 * PRODUCER_ID + index, 0, 1);
+    }
+    assertThat(getErrorCode(PRODUCER_ID + 2, 0)).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    storeBatch(PRODUCER_ID + 12, 0, 1);
   }
 
   @Test
@@ -57,7 +90,8 @@ class ProducerTableTest {
     IntStream.range(0, 6).forEach(sequence -> storeBatch(PRODUCER_ID, sequence, 1));
     table = SessionTable.decode(table.captureState().get());
 
-    assertThat(getErrorCode(PRODUCER_ID, 0)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(table.checkBatch(createAppend(PRODUCER_ID, 0, 1)))
+        .isEqualTo(new Response.Appended(ProducerTable.UNKNOWN_OFFSET));
     assertThat(table.checkBatch(createAppend(PRODUCER_ID, 1, 1))).isEqualTo(new Response.Appended(1));
   }
 

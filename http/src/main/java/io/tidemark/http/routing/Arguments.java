@@ -74,7 +74,12 @@ public final class Arguments {
     return requireValue(name, TextArguments::parseNonNegative);
   }
 
-  /** Returns the name of a log, session, consumer or snapshot kind. */
+  /** Returns the name of a log. */
+  public String requireLogName(String name) {
+    return requireValue(name, text -> Names.requireValidLogName("name", text));
+  }
+
+  /** Returns the name of a session, consumer or snapshot kind. */
   public String requireName(String name) {
     return requireValue(name, text -> Names.requireValidName("name", text));
   }

@@ -41,7 +41,7 @@ public final class Call {
   }
 
   public String getLogName() {
-    return arguments.requireName("log");
+    return arguments.requireLogName("log");
   }
 
   public Identity getIdentity() {

@@ -1,36 +1,45 @@
 package io.tidemark.kafka.access;
 
+import io.netty.buffer.ByteBuf;
 import io.tidemark.kafka.wire.Partition;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.security.Permission;
 import io.tidemark.server.security.Permissions;
 import io.tidemark.transport.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The client of one connection, and the logs that it has named. Thread-safe; its futures give failures as values. */
 public final class Caller {
   private static final int LOGS_PER_PAGE = 1024;
+  private static final Pattern VALID_TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
 
   private final Cluster cluster;
+  private final Connection socket;
   private final Identity identity;
   private final NativeChannel channel;
   private final Map<String, Response.LogLocation> locations = new ConcurrentHashMap<>();
 
   public Caller(Cluster cluster, Connection socket, Identity identity) {
     this.cluster = cluster;
+    this.socket = socket;
     this.identity = identity;
     channel = cluster.openChannel(socket, identity);
   }
@@ -65,6 +74,11 @@ public final class Caller {
     if (topic.equals(Cluster.METADATA_LOG_NAME)) {
       return CompletableFuture.completedFuture(Failure.of(ErrorCode.UNKNOWN_LOG, "the metadata log is not a topic"));
     }
+    // A client gives up its whole subscription on an invalid topic, and waits for an unknown one.
+    if (!Names.isValidLogName(topic) && VALID_TOPIC.matcher(topic).matches()) {
+      return CompletableFuture
+          .completedFuture(Failure.of(ErrorCode.UNKNOWN_LOG, "no log can have the name " + Names.quote(topic)));
+    }
     return channel.submitRequest(new NodeRequest.ResolveLog(topic)).thenApply(response -> {
       if (response instanceof Response.LogLocation location) {
         locations.put(topic, location);
@@ -94,6 +108,24 @@ public final class Caller {
     return response;
   }
 
+  /**
+   * Passes a batch to the local replica, or on to a leader that has no Kafka listener. Call it on the loop, where the
+   * future completes.
+   */
+  public CompletableFuture<Response> submitBatch(Response.LogLocation location, LogRequest.Produce request,
+      ByteBuf batch) {
+    Optional<NodeInfo> leader = cluster.findLeaderWithoutListener(location.logId());
+    // The local node reports a denial.
+    return leader.isPresent() && !channel.isClosed() && hasPermission(Permissions.forRequest(request, location.name()))
+        ? cluster.forwardBatch(leader.get(), request, batch).thenApplyAsync(Function.identity(), channel)
+        : channel.submitRequest(request, batch);
+  }
+
+  /** Opens a channel with the node's rights. Close each of its streams. */
+  public NativeChannel openNodeChannel() {
+    return cluster.openNodeChannel(socket);
+  }
+
   /** Asks any replica of the log. */
   public CompletableFuture<Response> queryLog(Response.LogLocation location, Query query) {
     return callIfAllowed(new Permission.Describe(location.name()), () -> cluster.queryLog(location, query));
@@ -110,6 +142,11 @@ public final class Caller {
       Supplier<CompletableFuture<Response>> operation) {
     return cluster.getSecurity().authorize(identity, permission).thenCompose(
         denial -> denial.isPresent() ? CompletableFuture.completedFuture(denial.get()) : operation.get());
+  }
+
+  /** Returns the format that every node reads. */
+  public int getClusterFormat() {
+    return cluster.getClusterFormat();
   }
 
   public boolean hasPermission(Permission permission) {

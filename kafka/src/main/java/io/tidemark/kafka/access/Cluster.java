@@ -1,10 +1,14 @@
 package io.tidemark.kafka.access;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
@@ -22,7 +26,10 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The node's own access to the cluster, with the node's rights. Thread-safe; its futures give failures as values. */
 public final class Cluster {
@@ -30,16 +37,22 @@ public final class Cluster {
   /** Below the request timeouts of clients, so that they get a retriable error and keep their connection. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(300);
+  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeConfig config;
   private final Node node;
   private final AsyncClient client;
   private final SecureRandom random = new SecureRandom();
+  private final Brokers brokers;
+  private final Isolation isolation = new Isolation();
+  private final AtomicBoolean isResolvingMetadataLog = new AtomicBoolean();
+  private volatile List<NodeInfo> metadataReplicas = List.of();
 
   public Cluster(NodeConfig config, Node node) {
     this.config = config;
     this.node = node;
     client = node.getClient();
+    brokers = new Brokers(node.getNodeDirectory(), config.nodeId());
   }
 
   public NodeConfig getConfig() {
@@ -63,18 +76,33 @@ public final class Cluster {
     return node.getNodeDirectory().listNodes().size();
   }
 
-  /** Returns the nodes that have a Kafka listener. */
+  public Brokers getBrokers() {
+    return brokers;
+  }
+
+  /** Returns the format that every node reads. A log has it before it applies its next command. */
+  public int getClusterFormat() {
+    return node.getNodeDirectory().getClusterFormat();
+  }
+
+  /** Returns the nodes that have a Kafka listener and are not down. */
   public List<NodeInfo> listBrokers() {
-    return node.getNodeDirectory().listNodes().stream().filter(member -> member.kafkaAddress().isPresent()).toList();
+    return brokers.listBrokers(Set.of());
   }
 
-  public Optional<NodeInfo> findBroker(int nodeId) {
-    return node.getNodeDirectory().findNode(nodeId).filter(member -> member.kafkaAddress().isPresent());
-  }
-
-  /** The leader of the metadata log coordinates all groups: every node can find it, and it fails over. */
+  /**
+   * The leader of the metadata log coordinates all groups: every node can find it, and it fails over. If it has no
+   * listener, another replica stands in. Two nodes may then briefly disagree, and the consumer epochs fence one.
+   */
   public boolean isCoordinator() {
-    return node.getReplica(LogDescriptor.METADATA_LOG_ID).filter(replica -> replica.getLeaderId() == config.nodeId())
+    int leaderId = getLocalLeaderId(LogDescriptor.METADATA_LOG_ID);
+    if (leaderId == 0 || brokers.findBroker(leaderId).isPresent()) {
+      return leaderId == config.nodeId();
+    }
+    if (!isResolvingMetadataLog.getAndSet(true)) {
+      resolveMetadataLog().thenRun(() -> isResolvingMetadataLog.set(false));
+    }
+    return brokers.selectLeaderBroker(leaderId, metadataReplicas).filter(broker -> broker.nodeId() == config.nodeId())
         .isPresent();
   }
 
@@ -88,18 +116,23 @@ public final class Cluster {
         : CompletableFuture.completedFuture(Optional.empty()));
   }
 
-  public CompletableFuture<Response> resolveMetadataLog() {
-    return catchFailure(client.callAnyNode(new NodeRequest.ResolveLog(METADATA_LOG_NAME), CALL_TIMEOUT));
-  }
-
-  /** Returns the leader that the local replica knows, or else the first that another replica names. */
+  /** Returns the broker of the leader that the local replica knows, or else of the first that another one names. */
   public CompletableFuture<Optional<NodeInfo>> findLeader(Response.LogLocation location) {
-    int leaderId = node.getReplica(location.logId()).map(LogReplica::getLeaderId).orElse(0);
+    int leaderId = getLocalLeaderId(location.logId());
     if (leaderId != 0) {
-      return CompletableFuture.completedFuture(findBroker(leaderId));
+      return CompletableFuture.completedFuture(brokers.selectLeaderBroker(leaderId, location.replicas()));
     }
     return probeReplicas(location, location.replicas())
-        .thenApply(status -> status.flatMap(found -> findBroker(found.leaderId())));
+        .thenApply(
+            status -> status.flatMap(found -> brokers.selectLeaderBroker(found.leaderId(), location.replicas())));
+  }
+
+  /** Completes with the latest probe if this node is isolated. It is not if the caller has just found some leader. */
+  public CompletableFuture<Optional<Isolation.Probe>> checkIsolation(boolean hasFoundLeader) {
+    CompletableFuture<Isolation.Probe> probe = hasFoundLeader || getLocalLeaderId(LogDescriptor.METADATA_LOG_ID) != 0
+        ? CompletableFuture.completedFuture(Isolation.Probe.WITH_LEADER)
+        : resolveMetadataLog().thenCompose(_ -> probeMetadataLog());
+    return probe.thenApply(result -> isolation.recordProbe(result, getEventLoop().getNanoTime()));
   }
 
   /** Returns the status of the first of {@code candidates} to report that it is active and has a leader. */
@@ -134,8 +167,59 @@ public final class Cluster {
     return new NativeChannel(socket, getSecurity().guardRequests(identity, node.createClientListener()));
   }
 
+  NativeChannel openNodeChannel(Connection socket) {
+    return new NativeChannel(socket, node.createClientListener());
+  }
+
+  /** Finds none while a node reads only format 1, because such a leader ignores parts of a forwarded request. */
+  Optional<NodeInfo> findLeaderWithoutListener(long logId) {
+    int leaderId = getLocalLeaderId(logId);
+    return leaderId == config.nodeId() || getClusterFormat() < FormatVersion.V2
+        ? Optional.empty()
+        : node.getNodeDirectory().findDialedNode(leaderId).filter(leader -> leader.kafkaAddress().isEmpty());
+  }
+
+  /** Sends a batch once. A lost connection is reported like a lost leadership, which the producer retries. */
+  CompletableFuture<Response> forwardBatch(NodeInfo leader, LogRequest.Produce request, ByteBuf batch) {
+    CompletableFuture<Response> result = new CompletableFuture<>();
+    client.callNode(leader, request, List.of(batch.slice().retain()), FORWARD_TIMEOUT,
+        (response, _) -> result.complete(response instanceof Failure failure
+            && (failure.code() == ErrorCode.OUTCOME_UNKNOWN || failure.code() == ErrorCode.UNREACHABLE)
+                ? Failure.of(ErrorCode.NOT_LEADER, failure.message())
+                : response));
+    return result;
+  }
+
   CompletableFuture<Response> queryLog(Response.LogLocation location, Query query) {
     return catchFailure(client.queryLog(toDialed(location), query, CALL_TIMEOUT));
+  }
+
+  private int getLocalLeaderId(long logId) {
+    return node.getReplica(logId).map(LogReplica::getLeaderId).orElse(0);
+  }
+
+  private CompletableFuture<Response> resolveMetadataLog() {
+    return catchFailure(client.callAnyNode(new NodeRequest.ResolveLog(METADATA_LOG_NAME), CALL_TIMEOUT))
+        .whenComplete((response, _) -> {
+          if (response instanceof Response.LogLocation location) {
+            metadataReplicas = location.replicas();
+          }
+        });
+  }
+
+  private CompletableFuture<Isolation.Probe> probeMetadataLog() {
+    long startNanos = getEventLoop().getNanoTime();
+    CompletableFuture<Isolation.Probe> result = new CompletableFuture<>();
+    Set<Integer> leaderlessIds = ConcurrentHashMap.newKeySet();
+    Futures.mapAll(listDialedNodes(metadataReplicas), replica -> client
+        .callNode(replica, new LogRequest.DescribeReplica(LogDescriptor.METADATA_LOG_ID), PROBE_TIMEOUT)
+        .thenApply(response -> response instanceof Response.ReplicaReport(ReplicaStatus status, _, _)
+            && (status.leaderId() == 0
+                ? leaderlessIds.add(replica.nodeId())
+                : result.complete(Isolation.Probe.WITH_LEADER))))
+        .whenComplete((_, _) -> result.complete(new Isolation.Probe(false, leaderlessIds,
+            getEventLoop().getNanoTime() - startNanos >= PROBE_TIMEOUT.toNanos())));
+    return result;
   }
 
   private Response.LogLocation toDialed(Response.LogLocation location) {

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.tidemark.kafka.access.NativeChannel;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.RecordBatches;
 import java.util.ArrayDeque;
@@ -21,6 +22,7 @@ final class FetchBuffer implements NativeChannel.Receiver {
   private final NativeChannel channel;
   private final Runnable onChanged;
   private final int creditBytes;
+  private final long logId;
   private final long streamId;
   private final Deque<ByteBuf> chunks = new ArrayDeque<>();
   private long nextOffset;
@@ -28,11 +30,15 @@ final class FetchBuffer implements NativeChannel.Receiver {
   private long bufferedBytes;
   private @Nullable Failure failure;
   private boolean used = true;
+  /** Whether the credit has run out since the reader last caught up. No message then reports the visible offset. */
+  private boolean mayLag;
+  private boolean refreshing;
 
   FetchBuffer(NativeChannel channel, long logId, long fromOffset, int creditBytes, Runnable onChanged) {
     this.channel = channel;
     this.onChanged = onChanged;
     this.creditBytes = creditBytes;
+    this.logId = logId;
     nextOffset = fromOffset;
     streamId = channel.openStream(new LogRequest.Subscribe(logId, fromOffset, false, "", creditBytes),
         Unpooled.EMPTY_BUFFER, this);
@@ -42,7 +48,7 @@ final class FetchBuffer implements NativeChannel.Receiver {
   public void onResponse(Response response, List<ByteBuf> payload) {
     switch (response) {
       case Response.Subscribed subscribed -> visibleOffset = subscribed.endOffset();
-      case Response.Records records -> visibleOffset = records.visibleOffset();
+      case Response.Records records -> visibleOffset = Math.max(visibleOffset, records.visibleOffset());
       default -> failure = (Failure) response;
     }
     for (ByteBuf chunk : payload) {
@@ -50,7 +56,32 @@ final class FetchBuffer implements NativeChannel.Receiver {
       chunks.add(chunk.slice());
       bufferedBytes += chunk.readableBytes();
     }
+    mayLag |= isFull();
     onChanged.run();
+  }
+
+  /** Asks the replica for the visible offset, unless the subscription keeps it current. */
+  void refreshVisibleOffset() {
+    if (!mayLag || refreshing || failure != null) {
+      return;
+    }
+    refreshing = true;
+    channel.submitRequest(new LogRequest.Inspect(logId, new Query.GetOffsets()), Unpooled.EMPTY_BUFFER)
+        .thenAccept(response -> {
+          refreshing = false;
+          if (response instanceof Response.Offsets offsets) {
+            visibleOffset = Math.max(visibleOffset, offsets.endOffset());
+            mayLag = nextOffset < visibleOffset;
+          } else {
+            failure = (Failure) response;
+            close();
+          }
+          onChanged.run();
+        });
+  }
+
+  boolean isRefreshing() {
+    return refreshing;
   }
 
   /** Returns the offset of the fetch that this buffer can serve. */

@@ -134,6 +134,7 @@ public final class FetchHandler {
       buffers.put(location.logId(), buffer);
     }
     buffer.markUsed();
+    buffer.refreshVisibleOffset();
     return new Source(partition, location.logId(), buffer, null);
   }
 
@@ -157,6 +158,11 @@ public final class FetchHandler {
 
   /** An empty answer waits for the subscriptions' barriers, so that its high watermarks are current. */
   private boolean isReady(OpenFetch fetch) {
+    for (Source source : fetch.sources) {
+      if (source.buffer() != null && source.buffer().isRefreshing()) {
+        return false;
+      }
+    }
     long bufferedBytes = 0;
     boolean isOpening = false;
     for (Source source : fetch.sources) {

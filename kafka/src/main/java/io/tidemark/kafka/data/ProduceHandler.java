@@ -1,21 +1,27 @@
 package io.tidemark.kafka.data;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.core.session.ProducerTable;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Futures;
 import io.tidemark.kafka.access.Refusals;
+import io.tidemark.kafka.wire.ApiKey;
 import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.kafka.wire.Partition;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.record.ProducerHeader;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.server.metrics.KafkaRefusal;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the batches of one connection to their logs, in the order of arrival. Used on the connection's loop. */
@@ -28,11 +34,24 @@ public final class ProduceHandler {
 
   private final Caller caller;
   private final Refusals refusals;
+  private final AcknowledgedBatches acknowledged = new AcknowledgedBatches();
+  private final AcksZeroProducer acksZeroProducer;
   private boolean resolving;
 
-  public ProduceHandler(Caller caller, Refusals refusals) {
+  public ProduceHandler(Caller caller, Refusals refusals, ProducerIds producerIds) {
     this.caller = caller;
     this.refusals = refusals;
+    acksZeroProducer = new AcksZeroProducer(caller, producerIds);
+  }
+
+  /** Returns whether {@code frame} is a Produce request with acks=0. Does not move its indexes. */
+  public static boolean hasAcksZero(ByteBuf frame) {
+    try {
+      Request request = new Request(frame.duplicate());
+      return request.getKey() == ApiKey.PRODUCE && request.readNullableString() == null && request.readShort() == 0;
+    } catch (MalformedDataException _) {
+      return false;
+    }
   }
 
   /** Returns whether the last request is with its logs, so that the next one cannot overtake it. */
@@ -40,7 +59,7 @@ public final class ProduceHandler {
     return !resolving;
   }
 
-  /** Every value of acks waits for the commit. Only closing the connection can refuse acks=0. */
+  /** Every value of acks waits for the commit. With acks=0, only closing the connection can report a failure. */
   public CompletableFuture<Reply> handleProduce(Request request) {
     if (request.getVersion() < FIRST_SERVED_VERSION) {
       throw new MalformedDataException("version " + request.getVersion() + " of Produce has no record batches");
@@ -49,59 +68,76 @@ public final class ProduceHandler {
     int acks = request.readShort();
     request.skipBytes(Integer.BYTES); // The timeout: a leader without a majority steps down, and answers then.
     List<Partition<ByteBuf>> batches = request.readPartitions(request::readSlice);
-    if (acks == 0) {
-      refusals.recordRefusal(KafkaRefusal.ACKS_ZERO, request, batches.isEmpty() ? "" : batches.getFirst().topic(),
-          "acks=0 cannot report a lost record, so nothing was stored; set acks=all");
-      caller.getChannel().close();
-      return CompletableFuture.completedFuture(_ -> {});
-    }
-    if (isTransactional) {
-      Outcome refusal = new Outcome(KafkaError.INVALID_RECORD, -1, NO_TRANSACTIONS);
-      return CompletableFuture.completedFuture(createReply(batches.stream().map(it -> it.withValue(refusal)).toList()));
-    }
     resolving = false;
-    return Futures.mapPartitions(batches, batch -> submitBatch(request, batch)).thenApply(ProduceHandler::createReply);
+    return Futures.mapPartitions(batches, batch -> {
+      ByteBuf bytes = batch.value();
+      ProducerHeader header = bytes.readableBytes() < RecordBatches.HEADER_BYTES
+          ? ProducerHeader.UNKNOWN
+          : ProducerHeader.readHeader(bytes, bytes.readerIndex());
+      CompletableFuture<Response> result = isTransactional
+          ? CompletableFuture.completedFuture(Failure.of(ErrorCode.INVALID_ARGUMENT, NO_TRANSACTIONS))
+          : submitWhenResolved(batch, location -> acks == 0
+              ? acksZeroProducer.submitBatch(location, bytes, header.recordCount())
+              : submitBatch(location, bytes, header));
+      return result.thenApply(response -> translateResponse(request, batch.topic(), acks, header, response));
+    }).thenApply(outcomes -> acks == 0 ? Reply.NONE : createReply(outcomes));
   }
 
-  private CompletableFuture<Outcome> submitBatch(Request request, Partition<ByteBuf> batch) {
-    ByteBuf bytes = batch.value();
-    boolean hasOneRecord = bytes.readableBytes() >= RecordBatches.HEADER_BYTES
-        && RecordBatches.getRecordCount(bytes, bytes.readerIndex()) == 1;
+  private CompletableFuture<Response> submitWhenResolved(Partition<ByteBuf> batch,
+      Function<Response.LogLocation, CompletableFuture<Response>> submit) {
     Response.LogLocation known = caller.findKnownLog(batch);
-    CompletableFuture<Response> result;
     if (known != null) {
-      result = caller.getChannel().submitRequest(new LogRequest.Produce(known.logId()), bytes);
-    } else {
-      resolving = true;
-      bytes.retain();
-      result = caller.resolvePartition(batch).thenComposeAsync(response -> {
-        try {
-          return response instanceof Response.LogLocation location
-              ? caller.getChannel().submitRequest(new LogRequest.Produce(location.logId()), bytes)
-              : CompletableFuture.completedFuture(response);
-        } finally {
-          bytes.release();
-        }
-      }, caller.getChannel());
+      return submit.apply(known);
     }
-    return result.thenApply(response -> response instanceof Failure failure
-        ? translateFailure(request, batch.topic(), failure, hasOneRecord)
-        : new Outcome(KafkaError.NONE, ((Response.Appended) response).baseOffset(), null));
+    resolving = true;
+    batch.value().retain();
+    return caller.resolvePartition(batch).thenComposeAsync(response -> {
+      try {
+        return response instanceof Response.LogLocation location
+            ? submit.apply(location)
+            : CompletableFuture.completedFuture(response);
+      } finally {
+        batch.value().release();
+      }
+    }, caller.getChannel());
   }
 
-  private Outcome translateFailure(Request request, String topic, Failure failure, boolean hasOneRecord) {
-    caller.checkLocation(topic, failure);
-    KafkaError error = switch (failure.code()) {
-      case NOT_LEADER, REPLICA_UNAVAILABLE -> KafkaError.NOT_LEADER_OR_FOLLOWER;
-      case SESSION_EXPIRED, SESSION_FENCED -> KafkaError.PRODUCER_FENCED;
-      case OUTCOME_UNKNOWN -> KafkaError.INVALID_RECORD;
-      // The Java client answers MESSAGE_TOO_LARGE by splitting to batch.size, which may never isolate the record.
-      case RECORD_TOO_LARGE -> hasOneRecord ? KafkaError.MESSAGE_TOO_LARGE : KafkaError.INVALID_RECORD;
-      default -> KafkaError.fromResponse(failure, KafkaError.NOT_ENOUGH_REPLICAS, KafkaError.INVALID_RECORD);
-    };
-    if (!failure.code().isRetriable()) {
+  private CompletableFuture<Response> submitBatch(Response.LogLocation location, ByteBuf bytes, ProducerHeader header) {
+    long logId = location.logId();
+    var produce = new LogRequest.Produce(logId, acknowledged.findPrecedingEndOffset(logId, header), Optional.empty());
+    return caller.submitBatch(location, produce, bytes).thenApply(response -> {
+      if (response instanceof Response.Appended(long baseOffset) && baseOffset != ProducerTable.UNKNOWN_OFFSET) {
+        acknowledged.addBatch(logId, header, baseOffset);
+      }
+      return response;
+    });
+  }
+
+  private Outcome translateResponse(Request request, String topic, int acks, ProducerHeader header, Response response) {
+    if (response instanceof Response.Appended(long baseOffset)) {
+      // kafka-clients and librdkafka report this error as a success without an offset.
+      return new Outcome(
+          baseOffset == ProducerTable.UNKNOWN_OFFSET ? KafkaError.DUPLICATE_SEQUENCE_NUMBER : KafkaError.NONE,
+          baseOffset, null);
+    }
+    Failure failure = (Failure) caller.checkLocation(topic, response);
+    if (acks == 0) {
+      refusals.recordRefusal(KafkaRefusal.ACKS_ZERO, request, topic,
+          failure.message() + "; with acks=0 the producer does not learn that its records are lost");
+      caller.getChannel().close();
+    } else if (!failure.code().isRetriable()) {
       refusals.recordRefusal(KafkaRefusal.PRODUCE, request, topic, failure.message());
     }
+    KafkaError error = switch (failure.code()) {
+      case NOT_LEADER, REPLICA_UNAVAILABLE -> KafkaError.NOT_LEADER_OR_FOLLOWER;
+      case SESSION_EXPIRED -> KafkaError.PRODUCER_FENCED;
+      // The client raises its epoch and sends the batch again.
+      case SESSION_FENCED -> KafkaError.UNKNOWN_PRODUCER_ID;
+      case OUTCOME_UNKNOWN -> KafkaError.INVALID_RECORD;
+      // The Java client answers MESSAGE_TOO_LARGE by splitting to batch.size, which may never isolate the record.
+      case RECORD_TOO_LARGE -> header.recordCount() == 1 ? KafkaError.MESSAGE_TOO_LARGE : KafkaError.INVALID_RECORD;
+      default -> KafkaError.fromResponse(failure, KafkaError.NOT_ENOUGH_REPLICAS, KafkaError.INVALID_RECORD);
+    };
     return new Outcome(error, -1, failure.message());
   }
 
@@ -109,7 +145,8 @@ public final class ProduceHandler {
     return output -> output.writePartitions(outcomes, outcome -> output.writeError(outcome.error())
         .writeLong(outcome.baseOffset())
         .writeLong(-1) // Log append time.
-        .writeLongSince(5, -1) // Log start offset.
+        // Log start offset. With -1, kafka-clients would retry in the same epoch.
+        .writeLongSince(5, outcome.error() == KafkaError.UNKNOWN_PRODUCER_ID ? 0 : -1)
         .writeIntSince(8, 0) // Errors of single records.
         .writeStringSince(8, outcome.message())).writeThrottleTime(1);
   }

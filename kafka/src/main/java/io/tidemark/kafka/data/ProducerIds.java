@@ -1,62 +1,51 @@
 package io.tidemark.kafka.data;
 
 import io.tidemark.core.session.ProducerTable;
-import io.tidemark.kafka.access.Cluster;
-import io.tidemark.kafka.access.Futures;
 import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
-import io.tidemark.protocol.message.Command;
-import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.Response;
-import io.tidemark.server.shard.Shard;
+import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Allocates producer ids that no node has used or will use. A block's number is the index of an entry that this node
- * committed in the metadata log; it opens a session there, because the answer is that index.
+ * Allocates producer ids without asking another node, so that a producer can start while the metadata log has no
+ * majority, and so that no id repeats after a restore. A block's number is the second of its allocation followed by the
+ * node id; it thus grows with time, as the logs' record of expired ids expects. The first id within a block is random,
+ * in case a clock is set back. Thread-safe.
  */
 public final class ProducerIds {
-  private final Cluster cluster;
-  /** These three belong to the cluster's event loop. */
+  /** 2020-01-01. The remaining 31 bits of a block's number last until 2088. */
+  private static final long ORIGIN_SECONDS = 1_577_836_800;
+  private static final int NODE_BITS = 12;
+  private static final long BLOCK_SIZE = 1L << ProducerTable.BLOCK_BITS;
+
+  private final int nodeId;
+  private final InstantSource clock;
+  private final SecureRandom random = new SecureRandom();
+  private long blockSeconds = Long.MIN_VALUE;
   private long nextId;
   private long blockEndId;
-  private @Nullable CompletableFuture<Response> pendingBlock;
 
-  public ProducerIds(Cluster cluster) {
-    this.cluster = cluster;
+  public ProducerIds(int nodeId, InstantSource clock) {
+    this.nodeId = nodeId;
+    this.clock = clock;
   }
 
   public CompletableFuture<Reply> handleInitProducerId(Request request) {
-    if (request.readNullableString() != null) {
-      return CompletableFuture.completedFuture(createReply(KafkaError.INVALID_REQUEST, -1));
-    }
-    return CompletableFuture.completedFuture(request).thenComposeAsync(_ -> allocateId(), cluster.getEventLoop());
+    return CompletableFuture.completedFuture(request.readNullableString() == null
+        ? createReply(KafkaError.NONE, allocateId())
+        : createReply(KafkaError.INVALID_REQUEST, -1));
   }
 
-  private CompletableFuture<Reply> allocateId() {
-    if (nextId < blockEndId) {
-      return CompletableFuture.completedFuture(createReply(KafkaError.NONE, nextId++));
+  synchronized long allocateId() {
+    if (nextId == blockEndId) {
+      blockSeconds = Math.max(blockSeconds + 1, clock.instant().getEpochSecond() - ORIGIN_SECONDS);
+      long block = Math.floorMod(blockSeconds, (long) Integer.MAX_VALUE) << NODE_BITS | nodeId % (1 << NODE_BITS);
+      nextId = block * BLOCK_SIZE + random.nextLong(BLOCK_SIZE / 2);
+      blockEndId = (block + 1) * BLOCK_SIZE;
     }
-    if (pendingBlock == null) {
-      String actor = Shard.NODE_ACTOR_PREFIX + cluster.getConfig().nodeId();
-      pendingBlock = Futures.chainResponse(cluster.resolveMetadataLog(), Response.LogLocation.class,
-          location -> cluster.commitCommand(location, actor, new Command.OpenSession("")))
-          .thenApplyAsync(this::storeBlock, cluster.getEventLoop());
-    }
-    return pendingBlock.thenCompose(response -> response instanceof Failure
-        ? CompletableFuture.completedFuture(createReply(KafkaError.COORDINATOR_LOAD_IN_PROGRESS, -1))
-        : allocateId());
-  }
-
-  private Response storeBlock(Response response) {
-    pendingBlock = null;
-    if (response instanceof Response.SessionOpened session) {
-      nextId = session.sessionId() << ProducerTable.BLOCK_BITS;
-      blockEndId = session.sessionId() + 1 << ProducerTable.BLOCK_BITS;
-    }
-    return response;
+    return nextId++;
   }
 
   private static Reply createReply(KafkaError error, long producerId) {

@@ -46,7 +46,8 @@ final class RackRouter {
     }
     probeNanosByLogId.put(location.logId(), now);
     List<NodeInfo> candidates = location.replicas().stream()
-        .filter(node -> node.rack().equals(rack) && cluster.findBroker(node.nodeId()).isPresent()).toList();
+        .filter(node -> node.rack().equals(rack) && cluster.getBrokers().findBroker(node.nodeId()).isPresent())
+        .toList();
     Futures.mapAll(candidates, candidate -> cluster.probeReplicas(location, List.of(candidate)))
         .thenAcceptAsync(results -> {
           List<ReplicaStatus> healthy = results.stream().flatMap(Optional::stream).toList();

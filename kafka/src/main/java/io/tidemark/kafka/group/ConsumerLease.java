@@ -4,6 +4,7 @@ import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Futures;
 import io.tidemark.kafka.topic.DescribeConfigsHandler;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Query;
@@ -26,44 +27,52 @@ final class ConsumerLease {
   private final Response.LogLocation location;
   private final String name;
   private final EventLoop eventLoop;
-  private long epoch;
+  private final boolean isShared;
+  private long epoch = NOT_OPENED;
+  /** The checkpoint if the lease has only observed the epoch, and must take one before it commits; otherwise -1. */
+  private long observedOffset = -1;
+  private boolean mayHaveNewEpoch;
   private CompletableFuture<Response> lastOperation = CompletableFuture.completedFuture(Response.DONE);
 
-  private ConsumerLease(Response.LogLocation location, String name, EventLoop eventLoop, long epoch) {
+  private ConsumerLease(Response.LogLocation location, String name, EventLoop eventLoop, boolean isShared) {
     this.location = location;
     this.name = name;
     this.eventLoop = eventLoop;
-    this.epoch = epoch;
+    this.isShared = isShared;
   }
 
   static ConsumerLease createForMembers(Response.LogLocation location, String name, EventLoop eventLoop) {
-    return new ConsumerLease(location, name, eventLoop, NOT_OPENED);
+    return new ConsumerLease(location, name, eventLoop, false);
   }
 
-  /**
-   * Commits for a client outside the group's membership: a reader with {@code assign}, or a tool. If the epoch has
-   * changed since its connection observed it, only the current checkpoint is accepted. That lets the client repeat a
-   * registration or a backward commit whose outcome is unknown.
-   */
-  static CompletableFuture<Response> commitForNonMember(Caller caller, Response.LogLocation location, String name,
-      EventLoop eventLoop, ObservedEpochs observedEpochs, long offset) {
-    var lease = new ConsumerLease(location, name, eventLoop, NOT_OPENED);
-    return Futures.chainResponse(lease.findStart(caller), Response.StartPoint.class, start -> {
-      lease.epoch = getEpoch(start);
-      long checkpointOffset = start.consumer().map(ConsumerInfo::checkpointOffset).orElse(offset);
-      if (offset != checkpointOffset && observedEpochs.isStale(location.name(), name, lease.epoch)) {
-        return CompletableFuture.completedFuture(Failure.of(ErrorCode.CONSUMER_FENCED, "consumer '" + name
-            + "' of log '" + location.name() + "' was rewound, registered or opened elsewhere, so offset " + offset
-            + " is refused; read the committed offset again and seek to it (" + checkpointOffset + ")"));
-      }
-      return lease.commitOffset(caller, offset)
-          .whenComplete((_, _) -> observedEpochs.recordEpoch(location.name(), name, lease.epoch));
-    });
+  /** Creates the lease for one commit of a reader with {@code assign}. All such readers share one epoch. */
+  static ConsumerLease createForNonMember(Response.LogLocation location, String name, EventLoop eventLoop,
+      Response.StartPoint start) {
+    var lease = new ConsumerLease(location, name, eventLoop, true);
+    lease.epoch = getEpoch(start);
+    if (!start.epochUse().isShared()) {
+      start.consumer().ifPresent(consumer -> lease.observedOffset = consumer.checkpointOffset());
+    }
+    return lease;
   }
 
   /** Returns the consumer's epoch, or a negative value if the consumer does not exist. */
   static long getEpoch(Response.StartPoint start) {
     return start.consumer().map(ConsumerInfo::epoch).orElse(UNREGISTERED);
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  /** Returns whether the last command would have changed the epoch, and has an unknown outcome. */
+  boolean mayHaveNewEpoch() {
+    return mayHaveNewEpoch;
+  }
+
+  /** Returns whether the members have started at offset 0, and nothing has been held for them since. */
+  boolean isUnregistered() {
+    return epoch == UNREGISTERED;
   }
 
   /** Returns the failure of a group that has no checkpoint although records have been deleted. */
@@ -80,17 +89,13 @@ final class ConsumerLease {
 
   /** Takes the epoch unless the group holds it. A group that is not registered may start only while the floor is 0. */
   CompletableFuture<Response> openConsumer(Caller caller) {
-    return enqueue(() -> epoch >= 0 ? CompletableFuture.completedFuture(Response.DONE) : takeEpoch(caller));
+    return enqueue(() -> epoch >= 0 ? CompletableFuture.completedFuture(Response.DONE) : takeEpoch(caller, true));
   }
 
   /** Moves the checkpoint in either direction, and registers the consumer at its first commit. */
   CompletableFuture<Response> commitOffset(Caller caller, long offset) {
-    if (offset < 0) {
-      return CompletableFuture
-          .completedFuture(Failure.of(ErrorCode.INVALID_ARGUMENT, "offset " + offset + " is negative"));
-    }
     return enqueue(() -> epoch == NOT_OPENED
-        ? Futures.chainResponse(takeEpoch(caller), Response.class, _ -> storeOffset(caller, offset))
+        ? Futures.chainResponse(takeEpoch(caller, false), Response.class, _ -> storeOffset(caller, offset))
         : storeOffset(caller, offset));
   }
 
@@ -114,10 +119,15 @@ final class ConsumerLease {
     return !lastOperation.isDone();
   }
 
-  private CompletableFuture<Response> takeEpoch(Caller caller) {
+  /** A member reads the checkpoint after it has joined, but may commit on a log to which it does not subscribe. */
+  private CompletableFuture<Response> takeEpoch(Caller caller, boolean isJoining) {
     return Futures.chainResponse(findStart(caller), Response.StartPoint.class, start -> {
+      if (!isJoining && start.epochUse().awaitsReader()) {
+        return CompletableFuture.completedFuture(Failure.of(ErrorCode.CONSUMER_FENCED,
+            "consumer '" + name + "' of log '" + location.name() + "' was moved; read the committed offset again"));
+      }
       if (start.consumer().isPresent()) {
-        return commitCommand(caller, new Command.OpenConsumer(name));
+        return takeRegisteredEpoch(caller, start.consumer().get());
       }
       if (start.floorOffset() > 0) {
         return CompletableFuture.completedFuture(createUnregisteredFailure(location.name(), name, start));
@@ -127,16 +137,43 @@ final class ConsumerLease {
     });
   }
 
+  /** A full log may refuse to open the consumer. The group still joins, since it may hold the floor of another log. */
+  private CompletableFuture<Response> takeRegisteredEpoch(Caller caller, ConsumerInfo consumer) {
+    return commitCommand(caller, new Command.OpenConsumer(name)).thenApply(response -> {
+      if (response instanceof Failure failure && failure.code() == ErrorCode.DISK_FULL
+          && consumer.state() == ConsumerInfo.State.REGISTERED && canReopen(caller)) {
+        epoch = consumer.epoch();
+        observedOffset = consumer.checkpointOffset();
+        return Response.DONE;
+      }
+      return response;
+    });
+  }
+
   private CompletableFuture<Response> storeOffset(Caller caller, long offset) {
-    if (epoch == UNREGISTERED) {
-      return commitCommand(caller, new Command.RegisterConsumer(name, offset, false, "", caller.getActor()));
+    if (epoch == UNREGISTERED || observedOffset >= 0 && canReopen(caller)) {
+      // Members have started at offset 0. If a cut has passed it since, they may have missed records.
+      Command command = epoch == UNREGISTERED
+          ? new Command.RegisterConsumer(name, isShared ? offset : 0, false, "", caller.getActor())
+          : new Command.ReopenConsumer(name, epoch, Math.min(offset, observedOffset), isShared);
+      return Futures.chainResponse(commitCommand(caller, command), Response.ConsumerResult.class,
+          result -> result.consumer().checkpointOffset() == offset
+              ? CompletableFuture.completedFuture(result)
+              : storeOffset(caller, offset));
     }
     return commitCommand(caller, new Command.Checkpoint(name, epoch, offset)).thenCompose(response -> {
-      // The log has checked the epoch before it found the offset to be below the checkpoint.
-      return response instanceof Failure failure && failure.code() == ErrorCode.INVALID_ARGUMENT
-          ? commitCommand(caller, new Command.RewindConsumer(name, offset))
-          : CompletableFuture.completedFuture(response);
+      if (!(response instanceof Failure failure) || failure.code() != ErrorCode.INVALID_ARGUMENT) {
+        return CompletableFuture.completedFuture(response);
+      }
+      // The offset is below the checkpoint. Format 1 has no command that moves it back under an epoch.
+      return commitCommand(caller, canReopen(caller)
+          ? new Command.ReopenConsumer(name, epoch, offset, isShared)
+          : new Command.RewindConsumer(name, offset));
     });
+  }
+
+  private static boolean canReopen(Caller caller) {
+    return caller.getClusterFormat() >= FormatVersion.V2;
   }
 
   private CompletableFuture<Response> findStart(Caller caller) {
@@ -147,7 +184,10 @@ final class ConsumerLease {
     return caller.commitCommand(location, command).thenApplyAsync(response -> {
       if (response instanceof Response.ConsumerResult(ConsumerInfo consumer)) {
         epoch = consumer.epoch();
+        observedOffset = -1;
       }
+      mayHaveNewEpoch = !(command instanceof Command.Checkpoint) && response instanceof Failure failure
+          && failure.code() == ErrorCode.OUTCOME_UNKNOWN;
       return response;
     }, eventLoop);
   }

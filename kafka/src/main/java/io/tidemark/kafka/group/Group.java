@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Group {
   private static final int MAX_MEMBER_COUNT = 1024;
+  /** The id with which a client repeats a first JoinGroup that was answered with MEMBER_ID_REQUIRED. */
+  static final String PROVISIONAL_MEMBER_ID = "provisional";
 
   /** Named as Kafka's tools expect. */
   private enum State {
@@ -44,6 +46,8 @@ final class Group {
   final Map<Long, ConsumerLease> leases = new HashMap<>();
   /** The JoinGroup requests that wait for their leases; they keep an empty group alive. */
   int openJoinCount;
+  /** Tells a JoinGroup request whether the leases for which it waited were dropped meanwhile. */
+  int resetCount;
   private final EventLoop eventLoop;
   /** The oldest member leads. */
   private final LinkedHashMap<String, Member> members = new LinkedHashMap<>();
@@ -71,7 +75,7 @@ final class Group {
 
   /** Returns why the request cannot join, if it cannot. */
   KafkaError checkJoin(JoinRequest request) {
-    if (!request.memberId().isEmpty()) {
+    if (!request.memberId().isEmpty() && !request.memberId().equals(PROVISIONAL_MEMBER_ID)) {
       KafkaError error = checkIdentity(request.memberId(), request.instanceId());
       if (error != KafkaError.NONE) {
         return error;
@@ -142,6 +146,7 @@ final class Group {
   /** Removes every member, so that each gives up its partitions and asks for the checkpoint again. */
   void resetGroup(KafkaError error) {
     leases.clear();
+    resetCount++;
     removeMembers(_ -> true, error);
   }
 

@@ -67,21 +67,33 @@ public final class GroupCoordinator {
         || request.sessionTimeoutMillis() > MAX_SESSION_TIMEOUT_MILLIS) {
       return CompletableFuture.completedFuture(onError.apply(KafkaError.INVALID_SESSION_TIMEOUT));
     }
+    // librdkafka gives up the partitions of a member that was removed only when it gets this error.
+    if (request.memberId().isEmpty() && request.claimsPartitions() && header.getVersion() >= 4) {
+      return CompletableFuture
+          .completedFuture(Member.Joined.ofError(KafkaError.MEMBER_ID_REQUIRED, Group.PROVISIONAL_MEMBER_ID));
+    }
     return callGroup(caller, request.groupId(), onError, group -> {
       KafkaError error =
           reserveBytes(request.estimateBytes()) ? group.checkJoin(request) : KafkaError.GROUP_MAX_SIZE_REACHED;
-      if (error != KafkaError.NONE) {
+      // Members that read no log may lack the rights that this request's leases will require of them.
+      if (error != KafkaError.NONE && !(error == KafkaError.INCONSISTENT_GROUP_PROTOCOL && group.leases.isEmpty())) {
         return CompletableFuture.completedFuture(onError.apply(error));
       }
       groups.put(request.groupId(), group);
       scheduleTick();
       group.openJoinCount++;
+      int resetCount = group.resetCount;
       return Futures.mapAll(request.topics(), topic -> openLease(caller, header, request.groupId(), group, topic))
           .thenComposeAsync(errors -> {
             group.openJoinCount--;
-            return errors.stream().filter(found -> found != KafkaError.NONE).findFirst()
-                .map(found -> CompletableFuture.completedFuture(onError.apply(found)))
-                .orElseGet(() -> group.joinMember(request, caller));
+            KafkaError result = errors.stream().filter(found -> found != KafkaError.NONE).findFirst()
+                .orElse(group.resetCount == resetCount ? KafkaError.NONE : KafkaError.COORDINATOR_LOAD_IN_PROGRESS);
+            if (result != KafkaError.NONE || !mayBeMember(caller, request.groupId(), group)) {
+              return CompletableFuture.completedFuture(
+                  onError.apply(result == KafkaError.NONE ? KafkaError.GROUP_AUTHORIZATION_FAILED : result));
+            }
+            removeUnauthorizedMembers(request.groupId(), group);
+            return group.joinMember(request, caller);
           }, eventLoop);
     });
   }
@@ -119,9 +131,15 @@ public final class GroupCoordinator {
           if (!(resolved instanceof Response.LogLocation location)) {
             return CompletableFuture.completedFuture(translateCommit(header, key, resolved));
           }
-          if (key.generation() < 0 && group.isEmpty()) {
-            return ConsumerLease
-                .commitForNonMember(caller, location, key.groupId(), eventLoop, observedEpochs, offset.value())
+          if (offset.value() < 0) {
+            return CompletableFuture.completedFuture(translateCommit(header, key,
+                Failure.of(ErrorCode.INVALID_ARGUMENT, "offset " + offset.value() + " is negative")));
+          }
+          if (key.generation() < 0 && (group.isEmpty() || group.leases.isEmpty())) {
+            var offsets = new NonMemberOffsets(caller, location, key.groupId(), observedEpochs);
+            return (observedEpochs.isTool(header)
+                ? offsets.commitForTool(offset.value())
+                : offsets.commitForReader(eventLoop, offset.value()))
                 .thenApply(response -> translateCommit(header, key, caller.checkLocation(offset.topic(), response)));
           }
           KafkaError error = group.checkCommit(key);
@@ -131,6 +149,11 @@ public final class GroupCoordinator {
           ConsumerLease lease = findLease(group, key.groupId(), location);
           return lease.commitOffset(caller, offset.value()).thenApplyAsync(response -> {
             KafkaError result = translateCommit(header, key, caller.checkLocation(offset.topic(), response));
+            if (response instanceof Failure failure && failure.code() == ErrorCode.BELOW_FLOOR
+                && lease.isUnregistered()) {
+              // Automatic commits hide the error, but clients report the refusal of the join that follows.
+              group.resetGroup(KafkaError.UNKNOWN_MEMBER_ID);
+            }
             return resetIfFenced(group, lease, response) ? KafkaError.UNKNOWN_MEMBER_ID : result;
           }, eventLoop);
         }));
@@ -139,13 +162,13 @@ public final class GroupCoordinator {
   CompletableFuture<Group.Description> describeGroup(Caller caller, String groupId) {
     Function<KafkaError, Group.Description> onError = error -> Group.Description.withoutMembers(error, "");
     return findGroup(groupId, onError, group -> CompletableFuture.completedFuture(
-        maySee(caller, group) ? group.describe() : onError.apply(KafkaError.GROUP_AUTHORIZATION_FAILED)));
+        maySee(caller, groupId, group) ? group.describe() : onError.apply(KafkaError.GROUP_AUTHORIZATION_FAILED)));
   }
 
   /** Returns the protocol type of each group that has members. */
   CompletableFuture<Map<String, String>> listGroups(Caller caller) {
     return CompletableFuture.supplyAsync(() -> groups.entrySet().stream()
-        .filter(entry -> !entry.getValue().isEmpty() && maySee(caller, entry.getValue()))
+        .filter(entry -> !entry.getValue().isEmpty() && maySee(caller, entry.getKey(), entry.getValue()))
         .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().describe().protocolType())), eventLoop);
   }
 
@@ -202,8 +225,21 @@ public final class GroupCoordinator {
     return group.listLogNames().allMatch(log -> caller.hasPermission(Permission.ofCheckpoint(log, groupId)));
   }
 
-  private static boolean maySee(Caller caller, Group group) {
-    return group.listLogNames().allMatch(log -> caller.hasPermission(new Permission.Describe(log)));
+  /** While a group reads no log, its members need the right for its name on some log. */
+  private static boolean mayBeMember(Caller caller, String groupId, Group group) {
+    return group.leases.isEmpty()
+        ? caller.hasPermission(new Permission.AnyCheckpoint(groupId))
+        : mayAct(caller, groupId, group);
+  }
+
+  private static boolean maySee(Caller caller, String groupId, Group group) {
+    return group.leases.isEmpty()
+        ? group.isEmpty() || mayBeMember(caller, groupId, group)
+        : group.listLogNames().allMatch(log -> caller.hasPermission(new Permission.Describe(log)));
+  }
+
+  private static void removeUnauthorizedMembers(String groupId, Group group) {
+    group.removeMembers(member -> !mayBeMember(member.caller, groupId, group), KafkaError.GROUP_AUTHORIZATION_FAILED);
   }
 
   private ConsumerLease findLease(Group group, String groupId, Response.LogLocation location) {
@@ -256,7 +292,7 @@ public final class GroupCoordinator {
     boolean isCoordinator = cluster.isCoordinator();
     groups.forEach((groupId, group) -> {
       if (isCoordinator) {
-        group.removeMembers(member -> !mayAct(member.caller, groupId, group), KafkaError.GROUP_AUTHORIZATION_FAILED);
+        removeUnauthorizedMembers(groupId, group);
         group.expireMembers();
       } else {
         group.resetGroup(KafkaError.NOT_COORDINATOR);

@@ -16,7 +16,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Shows groups to Kafka's tools. Every consumer is a group, whichever protocol registered it. */
-public record GroupListHandler(Cluster cluster, GroupCoordinator coordinator, Caller caller) {
+public record GroupListHandler(Cluster cluster, GroupCoordinator coordinator, Caller caller,
+    ObservedEpochs observedEpochs) {
   /** Clients ask every node and merge the answers, so only the replicas of the metadata log do the work. */
   public CompletableFuture<Reply> handleListGroups() {
     CompletableFuture<Optional<List<String>>> consumers = cluster.holdsMetadataReplica()
@@ -27,15 +28,20 @@ public record GroupListHandler(Cluster cluster, GroupCoordinator coordinator, Ca
       names.orElse(List.of()).forEach(name -> types.putIfAbsent(name, JoinRequest.CONSUMER_PROTOCOL));
       return output -> output.writeThrottleTime(1)
           .writeError(names.isPresent() ? KafkaError.NONE : KafkaError.COORDINATOR_LOAD_IN_PROGRESS)
-          .writeArray(types.entrySet(), entry -> output.writeString(entry.getKey()).writeString(entry.getValue()));
+          .writeArray(types.entrySet(),
+              entry -> output.writeString(GroupIds.toGroupId(entry.getKey())).writeString(entry.getValue()));
     });
   }
 
   public CompletableFuture<Reply> handleDescribeGroups(Request request) {
     List<String> groupIds = request.readArray(request::readString).stream().distinct().toList();
+    observedEpochs.markAsTool();
     return ConsumerScan.listNames(caller).thenApply(names -> names.map(Set::copyOf))
-        .thenCompose(names -> Futures.mapAll(groupIds, groupId -> coordinator.describeGroup(caller, groupId)
-            .thenApply(description -> Map.entry(groupId, completeDescription(groupId, description, names)))))
+        .thenCompose(names -> Futures.mapAll(groupIds, groupId -> {
+          String name = GroupIds.toConsumerName(groupId);
+          return coordinator.describeGroup(caller, name)
+              .thenApply(description -> Map.entry(groupId, completeDescription(name, description, names)));
+        }))
         .thenApply(groups -> output -> output.writeThrottleTime(1).writeArray(groups,
             group -> writeGroup(output, group.getKey(), group.getValue())));
   }

@@ -3,6 +3,7 @@ package io.tidemark.kafka.group;
 import io.netty.buffer.Unpooled;
 import io.tidemark.kafka.wire.FieldReader;
 import io.tidemark.kafka.wire.Request;
+import io.tidemark.protocol.MalformedDataException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,15 +14,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param protocols each assignor's subscription, in the order of preference
  * @param topics what a consumer subscribes to; empty for another type of group
+ * @param claimsPartitions whether a consumer keeps partitions, and its positions in them, while it joins
  */
 record JoinRequest(String groupId, int sessionTimeoutMillis, int rebalanceTimeoutMillis, String memberId,
     @Nullable String instanceId, String clientId, String protocolType, Map<String, byte[]> protocols,
-    List<String> topics) {
+    List<String> topics, boolean claimsPartitions) {
 
   static final String CONSUMER_PROTOCOL = "consumer";
 
   static JoinRequest parse(Request request) {
-    String groupId = request.readString();
+    String groupId = GroupIds.toConsumerName(request.readString());
     int sessionTimeoutMillis = request.readInt();
     int rebalanceTimeoutMillis = request.getVersion() >= 1 ? request.readInt() : sessionTimeoutMillis;
     String memberId = request.readString();
@@ -31,13 +33,25 @@ record JoinRequest(String groupId, int sessionTimeoutMillis, int rebalanceTimeou
     request.readArray(() -> Map.entry(request.readString(), request.readBytes()))
         .forEach(entry -> protocols.put(entry.getKey(), entry.getValue()));
     List<String> topics = List.of();
+    boolean claimsPartitions = false;
     if (protocolType.equals(CONSUMER_PROTOCOL) && !protocols.isEmpty()) {
       FieldReader subscription = new FieldReader(Unpooled.wrappedBuffer(protocols.values().iterator().next()));
-      subscription.skipBytes(Short.BYTES); // Every version begins with the topics.
+      int subscriptionVersion = subscription.readShort();
       topics = subscription.readArray(subscription::readString).stream().distinct().toList();
+      claimsPartitions = subscriptionVersion >= 1 && hasOwnedPartitions(subscription);
     }
     return new JoinRequest(groupId, sessionTimeoutMillis, rebalanceTimeoutMillis, memberId, instanceId,
-        request.getClientId(), protocolType, protocols, topics);
+        request.getClientId(), protocolType, protocols, topics, claimsPartitions);
+  }
+
+  /** Some clients number the versions of their own assignors, and send none of the later fields. */
+  private static boolean hasOwnedPartitions(FieldReader subscription) {
+    try {
+      subscription.readSlice(); // User data.
+      return subscription.readInt() > 0;
+    } catch (MalformedDataException _) {
+      return false;
+    }
   }
 
   /** Estimates the memory that a member needs for this request. */

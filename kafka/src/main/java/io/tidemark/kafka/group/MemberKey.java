@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 record MemberKey(String groupId, int generation, String memberId, @Nullable String instanceId) {
   /** Reads the fields with which SyncGroup, Heartbeat and OffsetCommit begin. */
   static MemberKey parse(Request request, int firstVersionWithInstanceId) {
-    return new MemberKey(request.readString(), request.readInt(), request.readString(),
+    return new MemberKey(GroupIds.toConsumerName(request.readString()), request.readInt(), request.readString(),
         request.getVersion() >= firstVersionWithInstanceId ? request.readNullableString() : null);
   }
 }

@@ -18,7 +18,7 @@ public record MembershipHandler(Cluster cluster, GroupCoordinator coordinator, C
   private static final int GROUP_KEY_TYPE = 0;
 
   public CompletableFuture<Reply> handleFindCoordinator(Request request) {
-    String problem = GroupCoordinator.validateGroupId(request.readString());
+    String problem = GroupCoordinator.validateGroupId(GroupIds.toConsumerName(request.readString()));
     if (request.getVersion() >= 1 && request.readByte() != GROUP_KEY_TYPE) {
       // The one code with which both the Java client and librdkafka stop at once and show the message.
       return CompletableFuture
@@ -61,7 +61,7 @@ public record MembershipHandler(Cluster cluster, GroupCoordinator coordinator, C
   }
 
   public CompletableFuture<Reply> handleLeaveGroup(Request request) {
-    String groupId = request.readString();
+    String groupId = GroupIds.toConsumerName(request.readString());
     if (request.getVersion() < 3) {
       return coordinator.leaveGroup(caller, new MemberKey(groupId, -1, request.readString(), null))
           .thenApply(error -> output -> output.writeThrottleTime(1).writeError(error));

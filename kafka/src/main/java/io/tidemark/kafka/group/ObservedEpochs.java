@@ -1,5 +1,7 @@
 package io.tidemark.kafka.group;
 
+import io.tidemark.kafka.wire.Request;
+import io.tidemark.protocol.message.Response;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -11,9 +13,23 @@ public final class ObservedEpochs {
   /** Beyond this count, the entry that was recorded longest ago is dropped. */
   private static final int MAX_ENTRY_COUNT = 16_384;
 
+  /** How the default client ids of kafka-clients' Admin begin. */
+  private static final String ADMIN_CLIENT_PREFIX = "adminclient-";
+
   private record Key(String logName, String groupId) {}
 
   private final SequencedMap<Key, Long> epochs = new LinkedHashMap<>();
+  private volatile boolean hasDescribedGroups;
+
+  /** Records that the client has described groups, which tools do and consumers do not. */
+  void markAsTool() {
+    hasDescribedGroups = true;
+  }
+
+  /** Returns whether the client acts for an operator, and reads no records at the offsets that it reads or commits. */
+  boolean isTool(Request request) {
+    return hasDescribedGroups || request.getClientId().startsWith(ADMIN_CLIENT_PREFIX);
+  }
 
   synchronized void recordEpoch(String logName, String groupId, long epoch) {
     epochs.putLast(new Key(logName, groupId), epoch);
@@ -22,8 +38,14 @@ public final class ObservedEpochs {
     }
   }
 
-  /** Returns whether the connection has observed an epoch other than {@code currentEpoch}. */
-  synchronized boolean isStale(String logName, String groupId, long currentEpoch) {
-    return epochs.getOrDefault(new Key(logName, groupId), currentEpoch) != currentEpoch;
+  synchronized void forgetEpoch(String logName, String groupId) {
+    epochs.remove(new Key(logName, groupId));
+  }
+
+  /** Returns whether the consumer was moved or opened since the connection observed it, or awaits its next reader. */
+  synchronized boolean isStale(String logName, String groupId, Response.StartPoint start) {
+    Long observed = epochs.get(new Key(logName, groupId));
+    return start.epochUse().awaitsReader() || observed != null && observed != ConsumerLease.getEpoch(start)
+        && observed != start.epochUse().previousEpoch();
   }
 }

@@ -8,7 +8,6 @@ import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.kafka.wire.Partition;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
-import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.server.metrics.KafkaRefusal;
@@ -38,42 +37,61 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
 
   /** Never answers -1 without an error, on which a client would choose its own offset. Any node serves it. */
   public CompletableFuture<Reply> handleOffsetFetch(Request request) {
-    String groupId = request.readString();
+    String groupId = GroupIds.toConsumerName(request.readString());
     List<Partition<String>> partitions = request.readNullablePartitions(() -> groupId);
     if (GroupCoordinator.validateGroupId(groupId) != null) {
       return CompletableFuture.completedFuture(createReply(List.of(), KafkaError.INVALID_GROUP_ID));
     }
     if (partitions == null) {
-      return ConsumerScan.findRegistrations(caller, groupId).thenApply(found -> createReply(
-          found.orElse(List.of()).stream().map(it -> it.withValue(observeStart(it.topic(), groupId, it.value())))
-              .toList(),
-          found.isPresent() ? KafkaError.NONE : KafkaError.COORDINATOR_LOAD_IN_PROGRESS));
+      return ConsumerScan.findRegistrations(caller, groupId).thenApply(found -> found
+          .map(starts -> createReply(starts.stream().map(start -> {
+            observedEpochs.recordEpoch(start.topic(), groupId, ConsumerLease.getEpoch(start.value()));
+            return start.withValue(translateStart(request, start.topic(), groupId, start.value()));
+          }).toList())).orElse(createReply(List.of(), KafkaError.COORDINATOR_LOAD_IN_PROGRESS)));
     }
-    return Futures.mapPartitions(partitions, partition -> findCommitted(request, partition)).thenApply(
-        results -> createReply(results, results.stream().map(result -> result.value().error())
-            .filter(error -> error != KafkaError.NONE && error != KafkaError.UNKNOWN_TOPIC_OR_PARTITION).findFirst()
-            .orElse(KafkaError.NONE)));
+    return Futures.mapPartitions(partitions, partition -> findCommitted(request, partition))
+        .thenApply(OffsetHandler::createReply);
   }
 
   private CompletableFuture<Committed> findCommitted(Request request, Partition<String> partition) {
     String groupId = partition.value();
-    return caller.callLog(partition, log -> caller.queryLog(log, new Query.FindStart(groupId))).thenApply(response -> {
-      if (!(response instanceof Response.StartPoint start)) {
-        return new Committed(KafkaError.fromGroupResponse(response), -1, "");
-      }
-      if (start.consumer().isPresent() || start.floorOffset() == 0) {
-        return observeStart(partition.topic(), groupId, start);
-      }
-      refusals.recordRefusal(KafkaRefusal.OFFSET_FETCH, request, groupId,
-          ConsumerLease.createUnregisteredFailure(partition.topic(), groupId, start).message());
-      return new Committed(KafkaError.POLICY_VIOLATION, -1, "");
-    });
+    boolean isTool = observedEpochs.isTool(request);
+    return caller
+        .callLog(partition, log -> new NonMemberOffsets(caller, log, groupId, observedEpochs).readCheckpoint(isTool))
+        .thenApply(response -> {
+          if (response instanceof Response.StartPoint start) {
+            return translateStart(request, partition.topic(), groupId, start);
+          }
+          // librdkafka does not ask again after an error, and the group will be new to the log that is created later.
+          KafkaError error = KafkaError.fromGroupResponse(response);
+          return error == KafkaError.UNKNOWN_TOPIC_OR_PARTITION && partition.index() == 0
+              ? new Committed(KafkaError.NONE, 0, "")
+              : new Committed(error, -1, "");
+        });
   }
 
-  private Committed observeStart(String logName, String groupId, Response.StartPoint start) {
-    observedEpochs.recordEpoch(logName, groupId, ConsumerLease.getEpoch(start));
-    return new Committed(KafkaError.NONE, start.consumer().map(ConsumerInfo::checkpointOffset).orElse(0L),
-        start.snapshot().map(snapshot -> "snapshot " + DescribeConfigsHandler.describeSnapshot(snapshot)).orElse(""));
+  private Committed translateStart(Request request, String logName, String groupId, Response.StartPoint start) {
+    if (start.consumer().isEmpty() && start.floorOffset() > 0) {
+      refusals.recordRefusal(KafkaRefusal.OFFSET_FETCH, request, groupId,
+          ConsumerLease.createUnregisteredFailure(logName, groupId, start).message());
+      return new Committed(KafkaError.POLICY_VIOLATION, -1, "");
+    }
+    String metadata = start.snapshot().map(snapshot -> "snapshot " + DescribeConfigsHandler.describeSnapshot(snapshot))
+        .orElse("");
+    boolean isEvicted = start.consumer().filter(it -> it.state() == ConsumerInfo.State.EVICTED).isPresent();
+    if (isEvicted) {
+      refusals.recordRefusal(KafkaRefusal.OFFSET_FETCH, request, groupId, "consumer '" + groupId + "' of log '"
+          + logName + "' is evicted; restore " + (metadata.isEmpty() ? "its state" : metadata) + " and register it");
+    }
+    return new Committed(isEvicted ? KafkaError.POLICY_VIOLATION : KafkaError.NONE,
+        start.consumer().map(ConsumerInfo::checkpointOffset).orElse(0L), metadata);
+  }
+
+  /** Clients report the error of the whole response, and may ignore that of a partition. */
+  private static Reply createReply(List<Partition<Committed>> results) {
+    return createReply(results, results.stream().map(result -> result.value().error())
+        .filter(error -> error != KafkaError.NONE && error != KafkaError.UNKNOWN_TOPIC_OR_PARTITION).findFirst()
+        .orElse(KafkaError.NONE));
   }
 
   private static Reply createReply(List<Partition<Committed>> results, KafkaError error) {

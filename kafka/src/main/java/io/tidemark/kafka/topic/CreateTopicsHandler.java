@@ -95,7 +95,7 @@ public record CreateTopicsHandler(Cluster cluster, Caller caller) {
     }
     KafkaError error = KafkaError.INVALID_TOPIC;
     try {
-      Names.requireValidName("log name", topic.name());
+      Names.requireValidLogName("log name", topic.name());
       error = KafkaError.INVALID_CONFIG;
       LogSettings.DEFAULTS.withChanges(topic.settings());
       return Optional.empty();

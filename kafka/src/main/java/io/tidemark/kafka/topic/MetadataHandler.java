@@ -3,6 +3,7 @@ package io.tidemark.kafka.topic;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Cluster;
 import io.tidemark.kafka.access.Futures;
+import io.tidemark.kafka.access.Isolation;
 import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
@@ -10,13 +11,18 @@ import io.tidemark.kafka.wire.ResponseWriter;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Answers Metadata. Topics are never created by being named. */
 public record MetadataHandler(Cluster cluster, Caller caller) {
   /** Means that the authorized operations were not computed. */
   public static final int UNKNOWN_OPERATIONS = Integer.MIN_VALUE;
+  /** Lets the response leave first. */
+  private static final long CLOSE_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
   private record Topic(String name, KafkaError error, List<Integer> replicaIds, int leaderId) {}
 
@@ -26,7 +32,30 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
         ? describeAllTopics()
         : Futures.mapAll(names.stream().distinct().toList(),
             name -> caller.resolveTopic(name).thenCompose(response -> describeTopic(name, response)));
-    return topics.thenApply(found -> output -> writeMetadata(output, found));
+    return topics.thenCompose(found -> cluster.checkIsolation(found.stream().anyMatch(topic -> topic.leaderId() >= 0))
+        .thenApply(isolation -> {
+          List<NodeInfo> brokers = isolation.map(this::redirectClient).orElseGet(
+              () -> cluster.getBrokers().listBrokers(found.stream().map(Topic::leaderId).collect(Collectors.toSet())));
+          return output -> writeMetadata(output, brokers, found);
+        }));
+  }
+
+  /**
+   * Returns the brokers that may know more than this node. Clients keep asking a connected broker while it is listed,
+   * and librdkafka before 2.10 while it is connected. kcat exits if all brokers disconnect, so the connection closes
+   * only if another node may be running.
+   */
+  private List<NodeInfo> redirectClient(Isolation.Probe probe) {
+    List<NodeInfo> others = cluster.listBrokers().stream()
+        .filter(node -> node.nodeId() != cluster.getConfig().nodeId() && !probe.leaderlessIds().contains(node.nodeId()))
+        .toList();
+    if (others.isEmpty()) {
+      return cluster.listBrokers();
+    }
+    if (probe.hasSilentReplica()) {
+      caller.getChannel().schedule(CLOSE_DELAY_NANOS, caller.getChannel()::close);
+    }
+    return others;
   }
 
   private CompletableFuture<List<Topic>> describeAllTopics() {
@@ -49,8 +78,8 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
         location.replicas().stream().map(NodeInfo::nodeId).toList(), leader.map(NodeInfo::nodeId).orElse(-1)));
   }
 
-  private void writeMetadata(ResponseWriter output, List<Topic> topics) {
-    output.writeThrottleTime(3).writeArray(cluster.listBrokers(), node -> {
+  private void writeMetadata(ResponseWriter output, List<NodeInfo> brokers, List<Topic> topics) {
+    output.writeThrottleTime(3).writeArray(brokers, node -> {
       Address address = node.kafkaAddress().orElseThrow();
       output.writeInt(node.nodeId()).writeString(address.host()).writeInt(address.port()).writeStringSince(1,
           node.rack());
@@ -60,18 +89,24 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
     output.writeArray(topics, topic -> writeTopic(output, topic)).writeIntSince(8, UNKNOWN_OPERATIONS);
   }
 
-  private static void writeTopic(ResponseWriter output, Topic topic) {
+  private void writeTopic(ResponseWriter output, Topic topic) {
+    // A quorum has no in-sync set, so every replica counts that is not down.
+    Map<Boolean, List<Integer>> idsByDown = topic.replicaIds().stream()
+        .collect(Collectors.groupingBy(id -> id != topic.leaderId() && cluster.getBrokers().isDown(id)));
     output.writeError(topic.error()).writeString(topic.name());
     if (output.hasVersion(1)) {
       output.writeByte(0); // Not internal.
     }
-    output.writeArray(topic.error() == KafkaError.NONE ? List.of(0) : List.<Integer>of(), index -> output
-        .writeError(topic.leaderId() < 0 ? KafkaError.LEADER_NOT_AVAILABLE : KafkaError.NONE).writeInt(index)
-        .writeInt(topic.leaderId())
-        .writeIntSince(7, -1) // Leader epoch.
-        .writeArray(topic.replicaIds(), output::writeInt)
-        .writeArray(topic.replicaIds(), output::writeInt) // In sync: a quorum has no such set.
-        .writeIntSince(5, 0)); // Offline replicas.
+    output.writeArray(topic.error() == KafkaError.NONE ? List.of(0) : List.<Integer>of(), index -> {
+      output.writeError(topic.leaderId() < 0 ? KafkaError.LEADER_NOT_AVAILABLE : KafkaError.NONE).writeInt(index)
+          .writeInt(topic.leaderId())
+          .writeIntSince(7, -1) // Leader epoch.
+          .writeArray(topic.replicaIds(), output::writeInt)
+          .writeArray(idsByDown.getOrDefault(false, List.of()), output::writeInt); // In sync.
+      if (output.hasVersion(5)) {
+        output.writeArray(idsByDown.getOrDefault(true, List.of()), output::writeInt); // Offline.
+      }
+    });
     output.writeIntSince(8, UNKNOWN_OPERATIONS);
   }
 }

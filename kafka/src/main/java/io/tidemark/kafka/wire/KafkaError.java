@@ -6,8 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The error codes that the listener sends. OFFSET_OUT_OF_RANGE (1) is absent because clients react by skipping
- * records, and OUT_OF_ORDER_SEQUENCE_NUMBER (45) and UNKNOWN_PRODUCER_ID (59) because they react by storing records
- * twice.
+ * records, and OUT_OF_ORDER_SEQUENCE_NUMBER (45) because they react by sending stored records again.
  */
 public enum KafkaError {
   NONE(0),
@@ -38,8 +37,11 @@ public enum KafkaError {
   INVALID_CONFIG(40),
   INVALID_REQUEST(42),
   POLICY_VIOLATION(44),
+  DUPLICATE_SEQUENCE_NUMBER(46),
   SASL_AUTHENTICATION_FAILED(58),
+  UNKNOWN_PRODUCER_ID(59),
   OFFSET_NOT_AVAILABLE(78),
+  MEMBER_ID_REQUIRED(79),
   GROUP_MAX_SIZE_REACHED(81),
   FENCED_INSTANCE_ID(82),
   INVALID_RECORD(87),

@@ -2,6 +2,7 @@ package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.EpochUse;
 import java.util.Map;
 import java.util.Optional;
 
@@ -81,6 +82,15 @@ public sealed interface Command {
   /** Moves a checkpoint back and fences the current instance. Answered with {@link Response.ConsumerResult}. */
   @WireTag(13)
   record RewindConsumer(String name, long offset) implements RetentionCommand {}
+
+  /**
+   * Takes a new epoch and moves the checkpoint back to {@code offset}, if {@code epoch} is still the consumer's. Needs
+   * format 2. Answered with {@link Response.ConsumerResult}.
+   *
+   * @param isShared see {@link EpochUse}
+   */
+  @WireTag(45)
+  record ReopenConsumer(String name, long epoch, long offset, boolean isShared) implements RetentionCommand {}
 
   /** Answered with {@link Response.Eviction}. */
   @WireTag(14)

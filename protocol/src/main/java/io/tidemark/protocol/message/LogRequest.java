@@ -5,6 +5,7 @@ import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.LogPosition;
 import java.util.List;
+import java.util.Optional;
 
 /** A request to one replica of a log. Each names its response; any may be answered with a {@link Failure}. */
 public sealed interface LogRequest extends Message {
@@ -38,10 +39,25 @@ public sealed interface LogRequest extends Message {
   }
 
   /**
-   * Like {@link Append}, for a batch whose own header names a Kafka producer and its sequence.
+   * Like {@link Append}, for a batch whose own header names a Kafka producer and its sequence. A retry that is
+   * older than the batches whose offsets the log remembers is answered with the base offset -1.
+   *
+   * @param acknowledgedEndOffset the end of the producer's previous batch, if the sender knows that this batch follows
+   *        it and repeats no earlier record; otherwise 0
+   * @param assignedSequence replaces the producer and the sequence of the header
    */
   @WireTag(95)
-  record Produce(long logId) implements LogRequest {}
+  record Produce(long logId, long acknowledgedEndOffset, Optional<ProducerSequence> assignedSequence)
+      implements
+        LogRequest {
+    /** Leaves the batch's position to its header alone. */
+    public Produce(long logId) {
+      this(logId, 0, Optional.empty());
+    }
+  }
+
+  /** The number of a batch's first record among those of one producer, modulo 2^31. */
+  record ProducerSequence(long producerId, int sequence) {}
 
   /**
    * Commits a command through the leader.

@@ -3,6 +3,7 @@ package io.tidemark.protocol.message;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.EpochUse;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
@@ -163,9 +164,8 @@ public sealed interface Response extends Message
 
   /** Where a reader can begin: at the consumer's checkpoint, at the floor, or at the snapshot that suits it. */
   @WireTag(96)
-  record StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot)
-      implements
-        Response {}
+  record StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
+      EpochUse epochUse) implements Response {}
 
   @WireTag(116)
   record UploadOpened(long snapshotId) implements Response {}

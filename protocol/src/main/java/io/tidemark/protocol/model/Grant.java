@@ -1,6 +1,7 @@
 package io.tidemark.protocol.model;
 
 import io.tidemark.protocol.Names;
+import java.util.function.Consumer;
 
 /**
  * One right of one user. A pattern is a name, or a prefix followed by {@link #WILDCARD}.
@@ -30,21 +31,21 @@ public record Grant(String user, Right right, String logPattern, String consumer
    */
   public Grant requireValid() {
     Names.requireValidName("user name", user);
-    requireValidPattern("log name or prefix", logPattern);
+    requireValidPattern(logPattern, name -> Names.requireValidLogName("log name or prefix", name));
     if ((right == Right.CHECKPOINT) == consumerPattern.isEmpty()) {
       throw new IllegalArgumentException(right == Right.CHECKPOINT
           ? "the right 'checkpoint' is granted per consumer; give a consumer name, or '*' for all consumers"
           : "the right '" + right.getKey() + "' takes no consumer, but got " + Names.quote(consumerPattern));
     }
     if (right == Right.CHECKPOINT) {
-      requireValidPattern("consumer name or prefix", consumerPattern);
+      requireValidPattern(consumerPattern, name -> Names.requireValidName("consumer name or prefix", name));
     }
     return this;
   }
 
-  private static void requireValidPattern(String role, String pattern) {
+  private static void requireValidPattern(String pattern, Consumer<String> requireValidName) {
     if (!pattern.equals(WILDCARD)) {
-      Names.requireValidName(role, pattern.endsWith(WILDCARD) ? pattern.substring(0, pattern.length() - 1) : pattern);
+      requireValidName.accept(pattern.endsWith(WILDCARD) ? pattern.substring(0, pattern.length() - 1) : pattern);
     }
   }
 }

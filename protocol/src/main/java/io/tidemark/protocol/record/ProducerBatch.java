@@ -16,27 +16,30 @@ import java.util.zip.CRC32C;
 public record ProducerBatch(long producerId, int epoch, int sequence, int recordCount, long contentHash,
     int largestRecordBytes) {
   private static final int LEADER_EPOCH_INDEX = 12;
-  private static final int PRODUCER_ID_INDEX = 43;
-  private static final int PRODUCER_EPOCH_INDEX = 51;
-  private static final int BASE_SEQUENCE_INDEX = 53;
 
   /**
-   * Validates the batch as {@link RecordBatches#validateBatch} does, except for the maximum timestamp, which no reader
-   * uses and kafkajs computes by sorting text. Clears the leader epoch, which lies outside the checksum and which
+   * Validates the batch as {@link RecordBatches#validateBatch} does, except for the maximum timestamp, which kafkajs
+   * computes by sorting text. Clears the leader epoch, which lies outside the checksum and which
    * Kafka consumers would take for the server's.
    */
   public static ProducerBatch parseBatch(ByteBuf buffer) {
     ContentHasher hasher = new ContentHasher();
     int largestRecordBytes = RecordBatches.validateRecords(buffer, hasher);
     int index = buffer.readerIndex();
-    long producerId = buffer.getLong(index + PRODUCER_ID_INDEX);
-    int sequence = buffer.getInt(index + BASE_SEQUENCE_INDEX);
+    ProducerHeader header = ProducerHeader.readHeader(buffer, index);
+    long producerId = header.producerId();
+    int sequence = header.sequence();
     if (producerId == Long.MAX_VALUE || producerId >= 0 && sequence < 0) {
       throw new MalformedDataException("record batch has producerId=" + producerId + " and sequence=" + sequence);
     }
     buffer.setInt(index + LEADER_EPOCH_INDEX, -1);
-    return new ProducerBatch(producerId, buffer.getShort(index + PRODUCER_EPOCH_INDEX), sequence,
-        RecordBatches.getRecordCount(buffer, index), hasher.getHash(), largestRecordBytes);
+    return new ProducerBatch(producerId, header.epoch(), sequence, header.recordCount(), hasher.getHash(),
+        largestRecordBytes);
+  }
+
+  /** Returns this batch under an id and a sequence other than those in its header. */
+  public ProducerBatch withSequence(long newProducerId, int newSequence) {
+    return new ProducerBatch(newProducerId, epoch, newSequence, recordCount, contentHash, largestRecordBytes);
   }
 
   private static final class ContentHasher implements Consumer<RecordCursor> {

@@ -52,7 +52,7 @@ public final class LogCreator {
 
   /** Returns the settings of the log, or throws {@link IllegalArgumentException} if the request is invalid. */
   public static LogSettings parseSettings(NodeRequest.CreateLog request) {
-    if (Names.requireValidName("log name", request.name()).equals(MetadataLocator.METADATA_LOG_NAME)) {
+    if (Names.requireValidLogName("log name", request.name()).equals(MetadataLocator.METADATA_LOG_NAME)) {
       throw new IllegalArgumentException("log name '" + request.name() + "' is reserved; choose another");
     }
     LogSettings settings = LogSettings.DEFAULTS.withChanges(request.settings());

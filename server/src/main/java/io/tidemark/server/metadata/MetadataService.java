@@ -197,7 +197,7 @@ public final class MetadataService {
           locator.getMembership(), warmUp.isRunning(), formatVersion, founding.describeFounding(),
           nodeDirectory.getIdentity().suggestUuid()));
       case NodeRequest.ResolveLog resolve ->
-          logLookup.resolveLog(Names.requireValidName("log name", resolve.name()), resolve.requiresConfirmation());
+          logLookup.resolveLog(Names.requireValidLogName("log name", resolve.name()), resolve.requiresConfirmation());
       case NodeRequest.ListLogs list -> logLookup.listLogs(list);
       case NodeRequest.CreateLog create -> administration.createLog(create).thenApply(logLookup::locateLog);
       case NodeRequest.DeleteLog delete -> administration.deleteLog(delete).thenApply(_ -> Response.DONE);
@@ -249,6 +249,7 @@ public final class MetadataService {
 
   /** Returns whether the node's address is new. */
   private boolean updateDirectory(NodeEntry entry) {
+    nodeDirectory.setDown(entry.getNodeId(), !entry.isUp());
     if (entry.state() == NodeState.REMOVED) {
       nodeDirectory.removeNode(entry.getNodeId());
       return false;

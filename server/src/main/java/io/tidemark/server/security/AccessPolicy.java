@@ -3,6 +3,7 @@ package io.tidemark.server.security;
 import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.model.Grant;
+import io.tidemark.protocol.model.Right;
 import io.tidemark.protocol.model.TokenInfo;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -104,6 +105,9 @@ final class AccessPolicy {
       case Permission.NodeOnly _ -> false;
       case Permission.Either either -> isGranted(user, either.first()) || isGranted(user, either.second());
       case Permission.Describe describe -> hasGrant(user, describe.logName(), _ -> true);
+      case Permission.AnyCheckpoint needed -> grants.values().stream().flatMap(Set::stream)
+          .anyMatch(grant -> grant.user().equals(user) && grant.right() == Right.CHECKPOINT
+              && Grant.matchesPattern(grant.consumerPattern(), needed.consumerName()));
       case Permission.LogRight needed -> hasGrant(user, needed.logName(), grant -> grant.right() == needed.right()
           && Grant.matchesPattern(grant.consumerPattern(), needed.consumerName()));
     };

@@ -136,8 +136,8 @@ public final class NodeSecurity {
 
   /**
    * Returns the denial, if any. Before a denial the node catches up with the metadata log if it can, so an acknowledged
-   * grant holds on every node. It also does so before it allows what needs the right {@code admin}; otherwise the future
-   * is already complete if access is allowed.
+   * grant holds on every node. It also does so before it allows what needs the right {@code admin}; otherwise the
+   * future is already complete if access is allowed.
    */
   public CompletableFuture<Optional<Failure>> authorize(Identity identity, Permission permission) {
     return authorize(identity, permission, false);
@@ -263,6 +263,8 @@ public final class NodeSecurity {
       case Permission.LogRight needed -> "user " + user + " has no grant of the right '" + needed.right().getKey()
           + (needed.right() == Right.CHECKPOINT ? "' for consumer " + Names.quote(needed.consumerName()) : "'")
           + " on log " + Names.quote(needed.logName()) + nextStep;
+      case Permission.AnyCheckpoint needed -> "user " + user + " has no grant of the right 'checkpoint' for consumer "
+          + Names.quote(needed.consumerName()) + " on any log" + nextStep;
       default -> "only nodes may send this request, not user " + user;
     };
   }

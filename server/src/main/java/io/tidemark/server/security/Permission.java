@@ -28,6 +28,9 @@ public sealed interface Permission {
    */
   record LogRight(Right right, String logName, String consumerName) implements Permission {}
 
+  /** The right {@link Right#CHECKPOINT} for a consumer of this name on at least one log, which need not exist. */
+  record AnyCheckpoint(String consumerName) implements Permission {}
+
   /** Either of two permissions. A denial names the first. */
   record Either(Permission first, Permission second) implements Permission {}
 

@@ -8,8 +8,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
@@ -24,6 +26,7 @@ public final class NodeDirectory {
   /** By node, a listed address that it was seen to have left. The catalog may need that node to record the new one. */
   private final Map<Integer, Address> formerAddresses = new ConcurrentHashMap<>();
   private final ClusterIdentity identity;
+  private final Set<Integer> downNodeIds = new ConcurrentSkipListSet<>();
   private final AtomicInteger clusterFormat = new AtomicInteger(FormatVersion.V1);
 
   public NodeDirectory(NodeConfig config) {
@@ -90,6 +93,20 @@ public final class NodeDirectory {
     putNode(node);
     listed.filter(address -> !address.equals(node.address()))
         .ifPresent(address -> formerAddresses.put(node.nodeId(), address));
+  }
+
+  /** Returns whether the catalog lists the node as down. */
+  public boolean isDown(int nodeId) {
+    return downNodeIds.contains(nodeId);
+  }
+
+  /** Records whether the catalog lists the node as down. */
+  public void setDown(int nodeId, boolean isDown) {
+    if (isDown) {
+      downNodeIds.add(nodeId);
+    } else {
+      downNodeIds.remove(nodeId);
+    }
   }
 
   /** Forgets a node that has left the cluster. */

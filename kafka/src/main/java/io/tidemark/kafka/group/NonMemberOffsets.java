@@ -1,0 +1,85 @@
+package io.tidemark.kafka.group;
+
+import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.access.Futures;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.EpochUse;
+import io.tidemark.server.security.Permission;
+import io.tidemark.transport.EventLoop;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads and commits one consumer's checkpoint for a client outside the group's membership: a reader with
+ * {@code assign}, or a tool. Its requests name no epoch, so it is fenced by what its connection has observed, and on a
+ * new connection by the consumer's {@link EpochUse}.
+ */
+record NonMemberOffsets(Caller caller, Response.LogLocation location, String name, ObservedEpochs observedEpochs) {
+  /**
+   * Completes with the {@link Response.StartPoint}. A reader that is the first to learn of an operator's move has that
+   * recorded in the log, so that it may then commit from any connection.
+   */
+  CompletableFuture<Response> readCheckpoint(boolean isTool) {
+    return Futures.chainResponse(findStart(), Response.StartPoint.class, start -> {
+      ConsumerInfo consumer = start.consumer().orElse(null);
+      if (isTool || consumer == null || consumer.state() != ConsumerInfo.State.REGISTERED
+          || !start.epochUse().awaitsReader()
+          || !caller.hasPermission(Permission.ofCheckpoint(location.name(), name))) {
+        return CompletableFuture.completedFuture(observeStart(start, ConsumerLease.getEpoch(start)));
+      }
+      var reopen = new Command.ReopenConsumer(name, consumer.epoch(), consumer.checkpointOffset(), true);
+      return caller.commitCommand(location, reopen).thenCompose(response -> switch (response) {
+        case Response.ConsumerResult result ->
+            CompletableFuture.completedFuture(observeStart(start, result.consumer().epoch()));
+        case Failure failure when failure.code() == ErrorCode.CONSUMER_FENCED -> readCheckpoint(false);
+        // A full log refuses the reader's commits as well, and must not keep it from reading other logs.
+        case Failure failure when failure.code() == ErrorCode.DISK_FULL ->
+            CompletableFuture.completedFuture(observeStart(start, consumer.epoch()));
+        default -> CompletableFuture.completedFuture(response);
+      });
+    });
+  }
+
+  /** Moves the checkpoint as an operator's command does, which fences the readers even if the offset stays. */
+  CompletableFuture<Response> commitForTool(long offset) {
+    return Futures.chainResponse(findStart(), Response.StartPoint.class,
+        start -> caller.commitCommand(location, start.consumer()
+            .<Command>map(consumer -> offset > consumer.checkpointOffset()
+                ? new Command.Checkpoint(name, Command.Checkpoint.ANY_EPOCH, offset)
+                : new Command.RewindConsumer(name, offset))
+            .orElseGet(() -> new Command.RegisterConsumer(name, offset, false, "", caller.getActor()))));
+  }
+
+  /** A fenced reader may commit only the current checkpoint, which shows that it continues from there. */
+  CompletableFuture<Response> commitForReader(EventLoop eventLoop, long offset) {
+    return Futures.chainResponse(findStart(), Response.StartPoint.class, start -> {
+      long checkpointOffset = start.consumer().map(ConsumerInfo::checkpointOffset).orElse(offset);
+      if (offset != checkpointOffset && observedEpochs.isStale(location.name(), name, start)) {
+        return CompletableFuture.completedFuture(Failure.of(ErrorCode.CONSUMER_FENCED, "consumer '" + name
+            + "' of log '" + location.name() + "' was moved, registered or opened elsewhere, so offset " + offset
+            + " is refused; read the committed offset again and seek to it (" + checkpointOffset + ")"));
+      }
+      ConsumerLease lease = ConsumerLease.createForNonMember(location, name, eventLoop, start);
+      return lease.commitOffset(caller, offset).whenComplete((_, _) -> {
+        if (lease.mayHaveNewEpoch()) {
+          observedEpochs.forgetEpoch(location.name(), name);
+        } else {
+          observedEpochs.recordEpoch(location.name(), name, lease.getEpoch());
+        }
+      });
+    });
+  }
+
+  private Response observeStart(Response.StartPoint start, long epoch) {
+    observedEpochs.recordEpoch(location.name(), name, epoch);
+    return start;
+  }
+
+  private CompletableFuture<Response> findStart() {
+    return caller.queryLog(location, new Query.FindStart(name));
+  }
+}

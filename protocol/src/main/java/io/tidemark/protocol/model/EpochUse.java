@@ -1,0 +1,14 @@
+package io.tidemark.protocol.model;
+
+/**
+ * How a consumer's epoch concerns Kafka readers outside a group, whose commits name no epoch.
+ *
+ * @param awaitsReader an operator has moved the checkpoint, and no reader has continued from it since
+ * @param isShared such readers took the epoch, and commit under it from any connection
+ * @param previousEpoch an earlier epoch whose readers are not replaced by this one, or 0
+ */
+public record EpochUse(boolean awaitsReader, boolean isShared, long previousEpoch) {
+  /** The epoch belongs to whoever registered or opened the consumer. */
+  public static final EpochUse EXCLUSIVE = new EpochUse(false, false, 0);
+  public static final EpochUse AWAITING_READER = new EpochUse(true, false, 0);
+}
