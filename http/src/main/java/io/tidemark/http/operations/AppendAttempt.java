@@ -67,6 +67,14 @@ final class AppendAttempt {
         && STALE_SESSION_CODES.contains(failure.getCode());
   }
 
+  /**
+   * Returns whether the first failed record may have been stored by an earlier request to another node. That would have
+   * fenced a reused session, which learns of it only from a leader.
+   */
+  private boolean mayBeStoredElsewhere(int storedCount) {
+    return reused && isNumbered() && storedCount == 0;
+  }
+
   /** Writes the result of a successful attempt. */
   void writeResult(JsonGenerator generator, String logName) {
     generator.writeStartObject().writeStringProperty("log", logName);
@@ -94,6 +102,10 @@ final class AppendAttempt {
     Throwable cause = offsets.get(storedCount).exceptionNow();
     if (!(cause instanceof AppendException failure)) {
       return new CompletionException(cause);
+    }
+    if (mayBeStoredElsewhere(storedCount) && failure.isDefinitelyAbsent()) {
+      return OperationFailure.fromFailedLine(new AppendException(ErrorCode.OUTCOME_UNKNOWN,
+          "an earlier request may have stored the record; in this one, " + failure.getMessage()), 1);
     }
     OperationFailure lineFailure = OperationFailure.fromFailedLine(failure, duplicateCount + storedCount + 1L);
     // Status 413 promises that nothing was stored. The limit was lowered after the session was opened.
