@@ -210,7 +210,8 @@ public final class ProjectionRunner {
         consumer.checkpoint(offset);
       }
     } catch (TidemarkException e) {
-      if (!RETRIED_CODES.contains(e.getCode())) {
+      // A full log refuses the checkpoints of consumers that do not hold its floor yet.
+      if (!RETRIED_CODES.contains(e.getCode()) && e.getCode() != ErrorCode.DISK_FULL) {
         throw e;
       }
       LOGGER.warn("Projection {} could not checkpoint: {}", options.consumerName(), e.getMessage());

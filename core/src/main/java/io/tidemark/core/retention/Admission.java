@@ -47,8 +47,12 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
       return Optional.of(createDiskFull("cannot shrink to " + Units.formatSize(change.budgetBytes())));
     }
     long reserveBytes = Math.max(MIN_CONTROL_RESERVE_BYTES, data.budget.getPercentage(CONTROL_RESERVE_PERCENT));
-    boolean isReserveUsed = pinnedBytes > data.budget.getRefusalBytes()
-        && data.refusal.filter(refusal -> endBytePosition - refusal.bytePosition() > reserveBytes).isPresent();
+    // Small records may still fit after a large one has started the refusal, and are no use of the reserve.
+    long usedReserveBytes = Math.min(pinnedBytes - data.budget.getRefusalBytes(),
+        data.refusal.map(refusal -> endBytePosition - refusal.bytePosition()).orElse(0L));
+    // Refused producers keep opening sessions, so those leave half of the reserve to the consumers.
+    boolean isReserveUsed =
+        usedReserveBytes > (command instanceof Command.SessionCommand ? reserveBytes / 2 : reserveBytes);
     return isReserveUsed && !canReleaseSpace(command)
         ? Optional.of(createDiskFull("accepts only commands that can free space"))
         : Optional.empty();
@@ -60,15 +64,28 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
           .filter(holder -> checkpoint.offset() > holder.getCheckpointOffset()).isPresent();
       case Command.OpenConsumer open -> findHolder(open.name()).isPresent();
       case Command.ReopenConsumer reopen -> findHolder(reopen.name()).isPresent();
-      case Command.SessionCommand _,Command.RegisterConsumer _,Command.RewindConsumer _ -> false;
+      case Command.RewindConsumer rewind -> findHolder(rewind.name()).isPresent();
+      case Command.RegisterConsumer register ->
+          findHolder(register.name()).isPresent() || isHoldingKind(register.snapshotKind());
+      case Command.SessionCommand _ -> false;
       default -> true;
     };
   }
 
-  /** Returns the consumer if it is registered and needs the log's first segment. */
+  /** Returns the consumer if it is registered, and it or the snapshot that it restores from needs the first segment. */
   private Optional<ConsumerRecord> findHolder(String name) {
     return Optional.ofNullable(data.consumers.get(name)).filter(consumer -> consumer.isRegistered()
-        && segments.findSegment(consumer.getCheckpointOffset()) == segments.findSegment(data.floorOffset));
+        && (isInFirstSegment(consumer.getCheckpointOffset()) || isHoldingKind(consumer.snapshotKind())));
+  }
+
+  /** Returns whether a new snapshot of {@code kind} would lift a limit within the first segment. */
+  private boolean isHoldingKind(String kind) {
+    return !kind.isEmpty() && data.listLimits().stream().anyMatch(limit -> limit.isSnapshot()
+        && (limit.name().isEmpty() || limit.name().equals(kind)) && isInFirstSegment(limit.offset()));
+  }
+
+  private boolean isInFirstSegment(long offset) {
+    return segments.findSegment(offset) == segments.findSegment(data.floorOffset);
   }
 
   private Failure createDiskFull(String consequence) {

@@ -49,11 +49,6 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
     return evictionDecisionId == 0;
   }
 
-  /** Returns whether a cut to {@code targetOffset} evicts this consumer. */
-  boolean isEvictableBelow(long targetOffset) {
-    return isRegistered() && evictable && getCheckpointOffset() < targetOffset;
-  }
-
   ConsumerRecord withEpoch(long newEpoch) {
     return new ConsumerRecord(name, newEpoch, evictable, snapshotKind, owner, evictionDecisionId, current, recent,
         baseline, ownership);

@@ -36,7 +36,7 @@ record FloorCommands(RetentionData data, EntryHeader entry) {
 
   Response evictForSpace(LeaderCommand.EvictForSpace command) {
     long targetOffset = command.facts().toOffset();
-    Predicate<ConsumerRecord> isEvicted = consumer -> consumer.isEvictableBelow(targetOffset);
+    Predicate<ConsumerRecord> isEvicted = consumer -> data.isEvictableBelow(consumer, targetOffset);
     boolean isPlanCurrent = data.floorOffset == command.facts().fromOffset()
         && data.budget.totalBytes() == command.budgetBytes() && targetOffset <= entry.firstOffset();
     if (isPlanCurrent && data.getSafeLimit() < targetOffset && data.computeSafeLimit(isEvicted) >= targetOffset) {

@@ -90,7 +90,22 @@ final class RetentionData {
   }
 
   void removeObsoleteSnapshots() {
-    snapshots.removeObsolete(floorOffset, budget, consumers.values());
+    snapshots.removeObsolete(floorOffset, budget, consumers.values(), formatVersion);
+  }
+
+  List<SnapshotInfo> listEssentialSnapshots() {
+    return snapshots.listEssential(consumers.values(), formatVersion);
+  }
+
+  /**
+   * Returns whether a cut to {@code targetOffset} evicts the consumer: it is evictable, and its checkpoint or, from
+   * format 2 on, the snapshot that it restores from is below the target.
+   */
+  boolean isEvictableBelow(ConsumerRecord consumer, long targetOffset) {
+    return consumer.isRegistered() && consumer.evictable() && (consumer.getCheckpointOffset() < targetOffset
+        || formatVersion >= FormatVersion.V2 && !consumer.snapshotKind().isEmpty()
+            && snapshots.findNewest(consumer.snapshotKind()).map(SnapshotInfo::offset)
+                .orElse(floorOffset) < targetOffset);
   }
 
   String getLogName() {

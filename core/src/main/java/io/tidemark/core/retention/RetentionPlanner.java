@@ -151,7 +151,7 @@ public final class RetentionPlanner {
   }
 
   private long computeLimitAfterEviction(long targetOffset) {
-    return data.computeSafeLimit(consumer -> consumer.isEvictableBelow(targetOffset));
+    return data.computeSafeLimit(consumer -> data.isEvictableBelow(consumer, targetOffset));
   }
 
   private long getSafeOffset() {

@@ -1,5 +1,6 @@
 package io.tidemark.core.retention;
 
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.ArrayList;
@@ -103,12 +104,20 @@ public final class SnapshotCatalog {
     uploads.removeIf(upload -> upload.snapshotId() == snapshotId);
   }
 
-  /** Returns the snapshots that only the floor removes: the newest of each kind, and those being restored from. */
-  List<SnapshotInfo> listEssential(Collection<ConsumerRecord> consumers) {
+  /**
+   * Returns the snapshots that only the floor removes: the newest of each kind, and those being restored from. Among
+   * several of one kind at a consumer's checkpoint, format 2 takes the newest, and the newest when it was opened.
+   */
+  List<SnapshotInfo> listEssential(Collection<ConsumerRecord> consumers, int formatVersion) {
     Set<String> seenKinds = new HashSet<>();
     List<SnapshotInfo> essential = new ArrayList<>();
+    Map<String, SnapshotInfo> successorsByKind = new HashMap<>();
     for (SnapshotInfo snapshot : snapshots.reversed()) {
-      if (seenKinds.add(snapshot.kind()) || consumers.stream().anyMatch(consumer -> isRestoring(consumer, snapshot))) {
+      Optional<SnapshotInfo> newerCopy = Optional.ofNullable(successorsByKind.put(snapshot.kind(), snapshot))
+          .filter(successor -> formatVersion >= FormatVersion.V2 && successor.offset() == snapshot.offset());
+      if (seenKinds.add(snapshot.kind()) || consumers.stream().anyMatch(consumer -> isRestoring(consumer, snapshot)
+          && newerCopy.filter(copy -> copy.snapshotId() < consumer.epoch() || snapshot.snapshotId() > consumer.epoch())
+              .isEmpty())) {
         essential.add(snapshot);
       }
     }
@@ -116,9 +125,9 @@ public final class SnapshotCatalog {
   }
 
   /** Removes snapshots below the floor, and then older ones that exceed the count per kind or the byte budget. */
-  void removeObsolete(long floorOffset, Budget budget, Collection<ConsumerRecord> consumers) {
+  void removeObsolete(long floorOffset, Budget budget, Collection<ConsumerRecord> consumers, int formatVersion) {
     snapshots.removeIf(snapshot -> snapshot.offset() < floorOffset);
-    List<SnapshotInfo> essential = listEssential(consumers);
+    List<SnapshotInfo> essential = listEssential(consumers, formatVersion);
     Map<String, Integer> countsByKind = new HashMap<>();
     for (SnapshotInfo snapshot : listSnapshots().reversed()) {
       if (countsByKind.merge(snapshot.kind(), 1, Integer::sum) > budget.settings().snapshotsPerKind()

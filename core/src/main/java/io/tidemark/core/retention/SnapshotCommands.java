@@ -5,6 +5,7 @@ import static io.tidemark.core.retention.RefusedException.validateText;
 
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Command;
@@ -28,10 +29,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
       throw new RefusedException(ErrorCode.LIMIT_EXCEEDED, "log '" + data.getLogName() + "' has the maximum of "
           + MAX_UPLOAD_COUNT + " open snapshot uploads; retry when one has finished");
     }
-    long maxBytes = data.budget.getSnapshotBytes();
-    long heldBytes = data.snapshots.getUploadBytes() + data.snapshots.listEssential(data.consumers.values()).stream()
-        .mapToLong(SnapshotCatalog::getStoredSize).sum();
-    long availableBytes = Math.clamp(2 * maxBytes - heldBytes, 0, maxBytes);
+    long availableBytes = computeAvailableBytes(kind);
     if (command.sizeBytes() > availableBytes) {
       throw new RefusedException(createUploadTooLarge(data, command.sizeBytes(), availableBytes));
     }
@@ -87,14 +85,32 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
         + "; raise max-bytes, or store it elsewhere and publish it with --uri");
   }
 
+  /** Returns the largest upload of {@code kind} that the limits on stored snapshots admit. */
+  private long computeAvailableBytes(String kind) {
+    long maxBytes = data.budget.getSnapshotBytes();
+    long heldBytes = data.snapshots.getUploadBytes()
+        + data.listEssentialSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum();
+    if (data.formatVersion < FormatVersion.V2) {
+      return Math.clamp(2 * maxBytes - heldBytes, 0, maxBytes);
+    }
+    // An accepted snapshot can always be replaced, or its kind would hold the floor for good. A shared budget follows
+    // the snapshots' size, so there the replacement may be a quarter larger.
+    long replacedBytes = data.snapshots.findNewest(kind).map(SnapshotCatalog::getStoredSize).orElse(0L);
+    return Math.max(Math.clamp(2 * maxBytes - heldBytes + replacedBytes, 0, maxBytes),
+        replacedBytes + (data.budget.settings().maxBytes() == 0 ? replacedBytes / 4 : 0));
+  }
+
   /** Returns the snapshot's kind. */
   private String validateManifest(long offset, String requestedKind, long sizeBytes) {
     String kind = requestedKind.isEmpty() ? SnapshotInfo.DEFAULT_KIND : validateKind(requestedKind);
     if (sizeBytes < 0) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "snapshot size " + sizeBytes + " is negative");
     }
-    ConsumerCommands.requireReadable(data, entry, offset, "");
-    if (data.snapshots.findNewest(kind).isEmpty()
+    ConsumerCommands.requireReadable(data, entry, offset, kind);
+    // The floor waits for a declared kind, so the limit must not refuse it.
+    boolean isAwaited = data.formatVersion >= FormatVersion.V2
+        && data.listLimits().stream().anyMatch(limit -> limit.isSnapshot() && limit.name().equals(kind));
+    if (!isAwaited && data.snapshots.findNewest(kind).isEmpty()
         && data.snapshots.listSnapshots().stream().map(SnapshotInfo::kind).distinct().count() >= MAX_KIND_COUNT) {
       throw new RefusedException(ErrorCode.LIMIT_EXCEEDED, "log '" + data.getLogName() + "' has the maximum of "
           + MAX_KIND_COUNT + " snapshot kinds; use an existing kind in place of '" + kind + "'");

@@ -1,8 +1,13 @@
 package io.tidemark.server.metadata;
 
+import io.netty.buffer.Unpooled;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.replica.Responder;
 import io.tidemark.server.security.AccessRecord;
@@ -40,6 +45,19 @@ record SecurityPort(MetadataService service, MetadataLog metadataLog, ReplicaMan
   @Override
   public Optional<String> findReplicaName(long logId) {
     return replicas.findLogName(logId);
+  }
+
+  @Override
+  public CompletableFuture<Response> queryReplica(long logId, Query query) {
+    CompletableFuture<Response> result = new CompletableFuture<>();
+    Responder responder = (response, _) -> result.complete(response);
+    LogReplica replica = replicas.findReplica(logId);
+    if (replica == null) {
+      explainMissingReplica(logId, responder);
+    } else {
+      replica.submitRequest(new LogRequest.Inspect(logId, query), Unpooled.EMPTY_BUFFER, responder);
+    }
+    return result;
   }
 
   @Override

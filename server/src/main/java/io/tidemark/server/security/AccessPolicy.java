@@ -113,7 +113,7 @@ final class AccessPolicy {
     };
   }
 
-  private boolean hasGrant(String user, String logName, Predicate<Grant> condition) {
+  boolean hasGrant(String user, String logName, Predicate<Grant> condition) {
     for (String keyName : List.of(logName, Grant.WILDCARD)) {
       for (Grant grant : grants.getOrDefault(new Key(user, keyName), Set.of())) {
         if (Grant.matchesPattern(grant.logPattern(), logName) && condition.test(grant)) {

@@ -2,6 +2,8 @@ package io.tidemark.server.security;
 
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.server.replica.Responder;
 import java.time.Duration;
 import java.util.Optional;
@@ -22,6 +24,9 @@ public interface MetadataPort {
 
   /** Returns the name of a log of which this node has a replica. */
   Optional<String> findReplicaName(long logId);
+
+  /** Completes with the answer of this node's replica, which may be a {@link Failure}. */
+  CompletableFuture<Response> queryReplica(long logId, Query query);
 
   /** Answers a request about the catalog. */
   void submitRequest(NodeRequest request, Responder responder);

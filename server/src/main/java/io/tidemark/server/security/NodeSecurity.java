@@ -5,6 +5,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.Right;
 import io.tidemark.server.config.NodeConfig;
@@ -185,6 +186,13 @@ public final class NodeSecurity {
     return store.isCaughtUp() || refreshAttempted || !isRevocable(identity)
         ? Optional.empty()
         : Optional.of(createUnavailableFailure());
+  }
+
+  /** Returns whether the user may checkpoint some consumers of the log but not all, and is not its admin. */
+  boolean isLimitedToOwnConsumers(Identity identity, String logName) {
+    return store.getPolicy().hasGrant(identity.name(), logName, grant -> grant.right() == Right.CHECKPOINT)
+        && checkAccess(identity, new Permission.Either(Permission.ofCheckpoint(logName, Grant.WILDCARD),
+            Permission.of(Right.ADMIN, logName))).isPresent();
   }
 
   private boolean isRevocable(Identity identity) {

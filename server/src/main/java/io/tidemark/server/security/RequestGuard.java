@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /**
  * Passes on the messages that one identity is allowed to send, with that identity as their actor. Allowed messages keep
@@ -90,16 +91,23 @@ final class RequestGuard implements ConnectionListener {
       metadata.explainMissingReplica(logId.orElseThrow(), responder);
     } else {
       Permission permission = Permissions.forMessage(message, logName.get());
+      Runnable passOnLater = () -> connection.getEventLoop().dispatch(() -> {
+        if (!closed) {
+          target.onMessage(connection, requestId, Actors.replaceActor(message, identity.getActor()),
+              Unpooled.EMPTY_BUFFER);
+        }
+      });
       if (Permissions.isChange(message) && security.needsConfirmation(identity, permission)) {
-        authorizeChange(message, permission, responder, () -> connection.getEventLoop().dispatch(() -> {
-          if (!closed) {
-            target.onMessage(connection, requestId, Actors.replaceActor(message, identity.getActor()),
-                Unpooled.EMPTY_BUFFER);
-          }
-        }));
+        authorizeChange(message, permission, responder, passOnLater);
         return;
       }
       if (!checkPermission(permission, responder)) {
+        return;
+      }
+      var kindCheck = new SnapshotKindCheck(security, metadata, identity, logName.get());
+      Optional<String> kind = kindCheck.findCheckedKind(message);
+      if (kind.isPresent()) {
+        awaitRefusal(() -> kindCheck.checkKind(logId.orElseThrow(), kind.get()), responder, passOnLater);
         return;
       }
       switch (message) {
@@ -134,9 +142,15 @@ final class RequestGuard implements ConnectionListener {
 
   /** Runs {@code onAllowed}, on any thread, or answers the request. */
   private void authorizeChange(Message request, Permission permission, Responder responder, Runnable onAllowed) {
+    awaitRefusal(() -> security.authorize(identity, permission, Permissions.isCatalogChange(request)), responder,
+        onAllowed);
+  }
+
+  private void awaitRefusal(Supplier<CompletableFuture<Optional<Failure>>> check, Responder responder,
+      Runnable onAllowed) {
     boolean mayWait = pendingChangeCount.incrementAndGet() <= MAX_PENDING_CHANGES;
     CompletableFuture<Optional<Failure>> refusal = mayWait
-        ? security.authorize(identity, permission, Permissions.isCatalogChange(request))
+        ? check.get()
         : CompletableFuture.completedFuture(Optional.of(Failure.of(ErrorCode.OVERLOADED,
             "the connection has " + MAX_PENDING_CHANGES + " changes that wait for the metadata log; retry")));
     refusal.thenAccept(failure -> {

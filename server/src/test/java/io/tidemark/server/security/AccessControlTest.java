@@ -111,6 +111,27 @@ class AccessControlTest {
   }
 
   @Test
+  void deniesTheSnapshotKindOfAnotherTeamsConsumer() throws IOException {
+    String logName = cluster.admin.getAdmin().createLog("kinds").name();
+    for (String team : List.of("payments", "search")) {
+      cluster.admin.getAccess().addGrant(new Grant(team, Right.CHECKPOINT, logName, team + "-*"));
+      addGrant(team, Right.SNAPSHOT, logName);
+    }
+    TidemarkClient payments = cluster.connectUser("payments");
+    TidemarkClient search = cluster.connectUser("search");
+    payments.getAdmin().registerConsumer(logName, new ConsumerRegistration("payments-1", 0, false, "state", ""));
+    payments.getSnapshots().publishSnapshot(logName, 0, "state", new byte[1]);
+    search.getAdmin().registerConsumer(logName, new ConsumerRegistration("search-1", 0, false, "state", ""));
+
+    assertFailure(ErrorCode.ACCESS_DENIED,
+        () -> search.getSnapshots().publishSnapshot(logName, 0, "state", new byte[2]));
+    assertFailure(ErrorCode.ACCESS_DENIED,
+        () -> search.getSnapshots().publishExternalSnapshot(logName, 0, "state", "file:/state", 0, ""));
+    search.getSnapshots().publishSnapshot(logName, 0, "index", new byte[2]);
+    payments.getSnapshots().publishSnapshot(logName, 0, "state", new byte[3]);
+  }
+
+  @Test
   void recordsAuthenticatedActorInsteadOfClaimedOne() throws IOException {
     addGrant("alice", Right.ADMIN, LOG);
     AccessAdmin.NewToken token = cluster.admin.getAccess().createToken("alice", Optional.empty());

@@ -16,6 +16,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
@@ -275,5 +276,10 @@ class StaleRightsTest implements MetadataPort, Connection {
   @Override
   public void close() {
     outcome.completeExceptionally(new AssertionError("the connection was closed"));
+  }
+
+  @Override
+  public CompletableFuture<Response> queryReplica(long logId, Query query) {
+    throw new UnsupportedOperationException("no test here publishes a snapshot");
   }
 }

@@ -2,10 +2,14 @@ package io.tidemark.simulation.invariant;
 
 import io.tidemark.core.log.LogTail;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.List;
 import java.util.Optional;
 
-/** The planner evicts only evictable consumers, and only for a cut that passes them and frees a segment. */
+/**
+ * The planner evicts only evictable consumers, and only for a cut that passes them or their snapshot and frees a
+ * segment.
+ */
 final class EvictionsAreJustified extends Invariant {
   private static final String PLANNER_ACTOR = "tidemark";
 
@@ -20,10 +24,19 @@ final class EvictionsAreJustified extends Invariant {
             .filter(later -> later.decisionId() > eviction.decisionId() && later.type() != Decision.Type.EVICTION)
             .findFirst();
         require(cut.filter(found -> freesSegment(log, found)
-            && eviction.checkpoints().getOrDefault(eviction.subject(), Long.MAX_VALUE) < found.floorOffset())
+            && Math.min(eviction.checkpoints().getOrDefault(eviction.subject(), Long.MAX_VALUE),
+                findSnapshotLimit(previous, eviction.subject())) < found.floorOffset())
             .isPresent(), "%s frees nothing; the next decision is %s", eviction, cut);
       }
     }
+  }
+
+  /** Returns the limit that the consumer's snapshot kind set on the floor, or {@link Long#MAX_VALUE} without one. */
+  private static long findSnapshotLimit(RetentionView view, String consumerName) {
+    return view.findConsumer(consumerName).map(RetentionView.ConsumerView::snapshotKind).filter(kind -> !kind.isEmpty())
+        .map(kind -> view.snapshots().stream().filter(snapshot -> snapshot.kind().equals(kind))
+            .mapToLong(SnapshotInfo::offset).max().orElse(view.floorOffset()))
+        .orElse(Long.MAX_VALUE);
   }
 
   private static boolean freesSegment(CommittedLog log, Decision cut) {

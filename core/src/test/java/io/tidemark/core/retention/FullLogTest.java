@@ -1,0 +1,121 @@
+package io.tidemark.core.retention;
+
+import static io.tidemark.core.retention.RetentionFixture.BUDGET_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Decision;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The consumers and publishers of a log can bring it back from every state that it admits. */
+class FullLogTest {
+  private static final int BUDGET_RECORD_COUNT = (int) (BUDGET_BYTES / RetentionFixture.RECORD_BYTES);
+
+  private final RetentionFixture log = createLog();
+
+  @Test
+  void holderCanStartAfterTheReserveIsUsed() {
+    log.appendRecords(500);
+    log.registerConsumer("indexer", 500, false, "index");
+    log.appendRecords(BUDGET_RECORD_COUNT);
+
+    assertThat(checkCommand(200 << 10, new Command.OpenSession(""))).isPresent();
+    assertThat(checkCommand(200 << 10, new Command.RegisterConsumer("new", 0, false, "", ""))).isEmpty();
+    assertThat(List.of(new Command.RegisterConsumer("indexer", 0, false, "index", ""),
+        new Command.OpenConsumer("indexer"), new Command.RewindConsumer("indexer", 0)))
+        .allMatch(command -> checkCommand(300 << 10, command).isEmpty());
+  }
+
+  @Test
+  void recordsAfterAnOversizedOneDoNotUseTheReserve() {
+    log.registerConsumer("audit", 0, false, "");
+    log.appendRecords(BUDGET_RECORD_COUNT * 80 / 100);
+    assertThat(log.appendBatch(BUDGET_RECORD_COUNT * 20 / 100)).isPresent();
+    log.appendUnplanned(BUDGET_RECORD_COUNT * 14 / 100);
+
+    assertThat(checkCommand(64 << 10, new Command.RegisterConsumer("new", 0, false, "", ""))).isEmpty();
+  }
+
+  @Test
+  void everyAcceptedSetOfSnapshotsCanBeReplacedSoThatAppendsResume() {
+    for (int seed = 0; seed < 30; seed++) {
+      Random random = new Random(seed);
+      RetentionFixture randomLog = createLog();
+      List<Integer> sizes = random.ints(5, 1, (int) (BUDGET_BYTES / 4)).boxed().toList();
+      List<Integer> acceptedIndexes = IntStream.range(0, sizes.size()).boxed()
+          .filter(index -> !(randomLog.publishStored(0, "kind-" + index, sizes.get(index)) instanceof Failure))
+          .toList();
+      acceptedIndexes.forEach(index -> randomLog.registerConsumer("consumer-" + index, 0, false, "kind-" + index));
+      for (int round = 0; round < 3; round++) {
+        assertThat(randomLog.appendBatch(1)).as("seed %s", seed).isEmpty();
+        randomLog.appendRecords(BUDGET_RECORD_COUNT);
+        long endOffset = randomLog.tail.getEndOffset();
+        for (int index : acceptedIndexes) {
+          for (int copyCount = 1 + random.nextInt(6); copyCount > 0; copyCount--) {
+            assertThat(randomLog.state.checkCommand(randomLog.segments, randomLog.tail.bytePosition(),
+                new Command.BeginSnapshot(endOffset, "kind-" + index, sizes.get(index)))).as("seed %s", seed).isEmpty();
+            assertThat(randomLog.publishStored(endOffset, "kind-" + index, sizes.get(index))).as("seed %s", seed)
+                .isInstanceOf(Response.SnapshotPublished.class);
+            randomLog.moveCheckpoint("consumer-" + index, endOffset);
+          }
+        }
+        randomLog.runPlanner();
+      }
+    }
+  }
+
+  @Test
+  void declaredKindIsPublishedBeyondTheLimitOnKinds() {
+    IntStream.range(0, SnapshotCommands.MAX_KIND_COUNT).forEach(index -> log.publishExternal(0, "old-" + index));
+    log.registerConsumer("indexer", 0, false, "index");
+
+    assertThat(log.publishExternal(0, "undeclared")).isInstanceOf(Failure.class);
+    assertThat(log.publishExternal(0, "index")).isInstanceOf(Response.SnapshotPublished.class);
+  }
+
+  @Test
+  void evictsAConsumerWhoseSnapshotHoldsTheFloor() {
+    log.appendRecords(1000);
+    log.registerConsumer("indexer", 1000, true, "index");
+    log.publishExternal(500, "index");
+
+    assertThat(log.appendRecords(2 * BUDGET_RECORD_COUNT)).isEmpty();
+    assertThat(log.listDecisions(Decision.Type.EVICTION)).hasSize(1);
+  }
+
+  @Test
+  void uploadBelowTheFloorNamesASnapshotOfItsOwnKind() {
+    log.appendRecords(200);
+    log.publishExternal(200, "ledger");
+    log.trimLog();
+
+    Failure failure = (Failure) log.publishStored(100, "ledger", 1);
+
+    assertThat(failure.missingRange().orElseThrow().snapshot().orElseThrow().kind()).isEqualTo("ledger");
+  }
+
+  @Test
+  void snapshotIsReplacedAfterTheBudgetHasShrunk() {
+    log.publishStored(0, "ledger", BUDGET_BYTES / 5);
+    log.applyCommand(new Command.SetBudget(BUDGET_BYTES * 6 / 10));
+
+    assertThat(log.publishStored(0, "ledger", BUDGET_BYTES / 5)).isInstanceOf(Response.SnapshotPublished.class);
+  }
+
+  private Optional<Failure> checkCommand(long laterBytes, Command command) {
+    return log.state.checkCommand(log.segments, log.tail.bytePosition() + laterBytes, command);
+  }
+
+  private static RetentionFixture createLog() {
+    RetentionFixture created = RetentionFixture.createWithPositionPolicy();
+    created.applyLeaderCommand(new LeaderCommand.RaiseFormat(FormatVersion.V2));
+    return created;
+  }
+}
