@@ -64,8 +64,15 @@ inline begin_campaign() {
 #define is_target(candidate) has_bit(replicas[candidate].targets, _pid)
 #endif
 
+#if defined(TRUSTED_DISKS) && !defined(TRUST_WITHOUT_SURVEY)
+#define permits_log(log) (get_log_rank(log) + 1 >= self.required_rank)
+#else
+#define permits_log(log) true
+#endif
+
 #define can_grant_vote(candidate) \
-  (candidate < VOTERS && replicas[candidate].role == CANDIDATE && is_target(candidate) \
+  (candidate < VOTERS && permits_log(replicas[candidate].memory.log) \
+   && replicas[candidate].role == CANDIDATE && is_target(candidate) \
    && !has_bit(replicas[candidate].votes | replicas[candidate].pending_votes, _pid) \
    && (replicas[candidate].memory.term > self.memory.term \
        || (replicas[candidate].memory.term == self.memory.term && (!self.memory.voted || may_vote_again(candidate)))) \
@@ -86,7 +93,15 @@ inline grant_vote(candidate) {
 #ifdef COUNT_RECOVERING_VOTE
 #define is_vote_active true
 #else
-#define is_vote_active replicas[voter].is_active
+#define is_vote_active is_counted(peer, voter)
+#endif
+
+/* The restore of all voters, which drops entries on purpose, is left out. */
+#ifdef ROLLBACK_EVIDENCE
+#define is_vote_lost \
+  (replicas[voter].memory.lost || replicas[voter].rollback_rank > get_log_rank(replicas[peer].memory.log) + 1)
+#else
+#define is_vote_lost replicas[voter].memory.lost
 #endif
 
 /* Sends the votes of `voter` that have become durable. A candidate's vote for itself takes the same path. */
@@ -97,7 +112,7 @@ inline send_durable_votes() {
        replicas[peer].pending_votes = replicas[peer].pending_votes & ~get_bit(voter);
        replicas[peer].votes = replicas[peer].votes | get_bit(voter);
        replicas[peer].active_votes = replicas[peer].active_votes | (is_vote_active << voter);
-       replicas[peer].lost_votes = replicas[peer].lost_votes | (replicas[voter].memory.lost << voter);
+       replicas[peer].lost_votes = replicas[peer].lost_votes | (is_vote_lost << voter);
 #ifdef RECORD_SENT_VOTES
        get_sent_votes(peer) = get_sent_votes(peer) | (is_vote_active << voter)
 #endif

@@ -28,8 +28,11 @@ inline propagate_watermarks() {
        :: !replicas[voter].is_active -> activate_on_proof()
        :: else
        fi;
+#ifdef TRUSTED_DISKS
+       end_trust_if_settled();
+#endif
        if
-       :: replicas[voter].is_active -> write_witness(replicas[voter])
+       :: replicas[voter].is_active && !is_trusted(replicas[voter]) -> write_witness(replicas[voter])
        :: else
        fi;
        send_durable_votes();
@@ -76,6 +79,9 @@ inline check_invariants() {
 inline create_log() {
   for (voter : 0 .. VOTERS - 1) {
     replicas[voter].is_active = true;
+#ifdef SUPERSEDED_RUNS
+    replicas[voter].is_founding_run = true;
+#endif
     replicas[voter].memory.term = (voter < MAJORITY);
     replicas[voter].memory.voted = (voter < MAJORITY);
     flush_all(replicas[voter])
@@ -99,7 +105,7 @@ active [VOTERS] proctype Voter() provided (is_created || _pid == 0) {
        if
        :: d_step { !is_created -> create_log() }
        :: d_step {
-            is_created && is_scheduled(CAMPAIGN, 0) && self.memory.term < MAX_TERM ->
+            is_created && is_scheduled(CAMPAIGN, 0) && self.memory.term < MAX_TERM && permits_log(self.memory.log) ->
             printf("voter %d campaigns\n", _pid);
             begin_campaign()
           }
@@ -146,6 +152,13 @@ active [VOTERS] proctype Voter() provided (is_created || _pid == 0) {
             complete_flush()
           }
 #endif
+#ifdef TRUSTED_DISKS
+       :: d_step {
+            is_created && is_scheduled(TRUST_DISK, 0) && !self.is_active && self.role != LEADER ->
+            printf("voter %d trusts its disk\n", _pid);
+            trust_disk()
+          }
+#endif
 #ifdef COLD_START
        :: d_step {
             is_created && is_scheduled(TRUST_DISK, 0) && can_cold_start ->
@@ -158,6 +171,10 @@ active [VOTERS] proctype Voter() provided (is_created || _pid == 0) {
           :: offer_restart(POWER_LOSS) -> choose_surviving_writes(); argument = POWER_LOSS
           :: offer_restart(ROLLBACK) && can_lose_state -> choose_disk_copy(); argument = ROLLBACK
           :: offer_restart(EMPTY_DISK) && can_lose_state -> erase_disk(true); argument = EMPTY_DISK
+#ifdef SUPERSEDED_RUNS
+          :: is_created && self.has_rejoined && can_restart && can_lose_state ->
+             erase_disk(false); argument = SUPERSEDED_RUN
+#endif
           fi;
           d_step { printf("voter %d restarts after fault %d\n", _pid, argument); restart_process(argument) }
        fi;

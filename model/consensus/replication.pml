@@ -10,6 +10,9 @@ inline append_entry() {
   for (peer : 0 .. VOTERS - 1) {
     if
     :: !replicas[peer].is_active ->
+#ifdef SUPERSEDED_RUNS
+       replicas[peer].naming_entries = replicas[peer].naming_entries | get_entry_bit(self.memory.term, position);
+#endif
        replicas[peer].rejoin_entries = replicas[peer].rejoin_entries | get_entry_bit(self.memory.term, position)
     :: else
     fi
@@ -80,7 +83,7 @@ inline learn_commit() {
 #ifdef COUNT_RECOVERING_REPORT
 #define is_report_counted true
 #else
-#define is_report_counted replicas[voter].is_active
+#define is_report_counted is_counted(leader, voter)
 #endif
 
 /* The leader keeps a report for its whole term, so reports of an earlier process of `voter` stay counted. */
@@ -135,7 +138,7 @@ inline advance_commit() {
 #ifdef COUNT_RECOVERING_READ_ACK
 #define is_read_ack_counted true
 #else
-#define is_read_ack_counted replicas[peer].is_active
+#define is_read_ack_counted is_counted(voter, peer)
 #endif
 
 /*

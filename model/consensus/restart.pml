@@ -4,6 +4,7 @@
 #define POWER_LOSS 1    /* The witness is erased. */
 #define ROLLBACK 2      /* The disk is replaced by an earlier copy. */
 #define EMPTY_DISK 3
+#define SUPERSEDED_RUN 4 /* The founding run returns, with a disk and a witness that match. Needs SUPERSEDED_RUNS. */
 
 #ifndef FAULTS
 #define FAULTS 15 /* Bit mask of the faults above that can occur. */
@@ -88,7 +89,8 @@ inline restart_process(fault) {
   if
   :: fault >= ROLLBACK -> faulty_voters = faulty_voters | get_bit(_pid)
   :: fault == POWER_LOSS -> self.witness.present = false
-  :: else -> check_property(INTACT_RESTART_IS_ACTIVE, !self.is_active || self.disk.lost || matches_witness)
+  :: else -> check_property(INTACT_RESTART_IS_ACTIVE,
+       !self.is_active || is_trusted(self) || self.disk.lost || matches_witness)
   fi;
   for (peer : 0 .. VOTERS - 1) {
 #ifdef COLD_START
@@ -101,15 +103,36 @@ inline restart_process(fault) {
   become_follower(self);
   self.rejoin_entries = 0;
   self.unanimous_terms = 0;
+#ifdef TRUSTED_DISKS
+  self.required_rank = 0;
+#endif
+#ifdef SUPERSEDED_RUNS
+  if
+  :: fault == SUPERSEDED_RUN -> clear_witness(); self.witness.present = true; self.is_founding_run = true
+  :: else
+  fi;
+#endif
   if
 #ifndef PLAIN_RAFT
   :: matches_witness ->
      check_property(REACH_WITNESS_ACCEPTS_COPY, fault != ROLLBACK || self.disk.log == self.memory.log);
      self.is_active = true;
      self.commit_index = self.witness.commit_index;
+#ifdef SUPERSEDED_RUNS
+     /* A superseded run stays faulty until it has rejoined. */
+     faulty_voters = faulty_voters & ~(!(self.is_founding_run && self.has_rejoined) << _pid)
+#else
      faulty_voters = faulty_voters & ~get_bit(_pid)
 #endif
+#endif
   :: else ->
+#ifdef SUPERSEDED_RUNS
+     self.is_founding_run = false;
+#endif
+#ifdef ROLLBACK_EVIDENCE
+     self.rollback_rank =
+       get_max(self.rollback_rank, self.witness.present * (8 * self.witness.entry_term + self.witness.index + 1));
+#endif
      clear_witness();
      self.commit_index = 0;
 #ifdef PLAIN_RAFT
@@ -125,6 +148,9 @@ inline restart_process(fault) {
 inline activate_replica(replica) {
   replica.is_active = true;
   replica.memory.lost = false;
+#ifdef ROLLBACK_EVIDENCE
+  replica.rollback_rank = 0;
+#endif
   replica.rejoin_entries = 0;
   replica.unanimous_terms = 0
 }
@@ -154,7 +180,11 @@ inline activate_on_proof() {
        if
        :: has_bit(replicas[voter].unanimous_terms, scratch_term) ->
           check_property(REACH_UNANIMOUS_ACTIVATION, !has_bit(faulty_voters, voter))
-       :: else -> check_property(REACH_REJOIN, !has_bit(faulty_voters, voter))
+       :: else ->
+#ifdef SUPERSEDED_RUNS
+          replicas[voter].has_rejoined = true;
+#endif
+          check_property(REACH_REJOIN, !has_bit(faulty_voters, voter))
        fi;
        activate_replica(replicas[voter]);
        faulty_voters = faulty_voters & ~get_bit(voter);
@@ -163,6 +193,32 @@ inline activate_on_proof() {
     fi
   }
 }
+
+#ifdef TRUSTED_DISKS
+/* The operator trusts this disk while every voter is reachable. */
+inline trust_disk() {
+  for (peer : 0 .. VOTERS - 1) {
+    self.required_rank = get_max(self.required_rank, get_log_rank(replicas[peer].memory.log) + 1);
+    self.memory.term = get_max(self.memory.term, replicas[peer].memory.term)
+  }
+  self.memory.voted = true;
+  drop_pending_votes();
+  become_follower(self);
+  self.is_active = true
+}
+
+/* The decision counts as recorded at once, so the trust ends as early as it can. */
+inline end_trust_if_settled() {
+  if
+  :: is_trusted(replicas[voter]) && get_log_rank(replicas[voter].disk.log) + 1 >= replicas[voter].required_rank ->
+     replicas[voter].required_rank = 0;
+     activate_replica(replicas[voter]);
+     faulty_voters = faulty_voters & ~get_bit(voter);
+     has_changed = true
+  :: else
+  fi
+}
+#endif
 
 #ifdef COLD_START
 /* The rejected rule: trust the disk if a majority, which may be all that is reachable, has no evidence of a loss. */

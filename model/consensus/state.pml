@@ -103,6 +103,17 @@ typedef Replica {
   unsigned pending_votes : 5; /* Candidate: votes granted but not yet durable, hence not yet sent. */
   unsigned votes : 5;
   unsigned active_votes : 5;
+#ifdef SUPERSEDED_RUNS
+  unsigned naming_entries : 25; /* Entries that name any later run than the founding one, by get_entry_bit. */
+  bit is_founding_run; /* Active since the creation, directly or by witnesses. */
+  bit has_rejoined; /* A later run has become ACTIVE by a committed rejoin entry. */
+#endif
+#ifdef ROLLBACK_EVIDENCE
+  unsigned rollback_rank : 6; /* The rank of the witnessed log plus 1, from a mismatch until the replica is ACTIVE. */
+#endif
+#ifdef TRUSTED_DISKS
+  unsigned required_rank : 6; /* While trusted: the rank of the most complete log at that time, plus 1. */
+#endif
   unsigned lost_votes : 5
 }
 
@@ -135,6 +146,25 @@ hidden int voter, peer, position, matched_index, holder_count, scratch_term, scr
 hidden int has_changed, granted_votes, open_votes;
 
 #define self replicas[_pid]
+
+#if defined(SUPERSEDED_RUNS) && !defined(COUNT_SUPERSEDED_RUN)
+/* The real table also keeps the names of truncated entries, which only removes executions. */
+#define names_at(observer, subject, index) \
+  (get_length(replicas[observer].memory.log) >= (index) \
+   && (replicas[subject].naming_entries & get_entry_bit(get_entry_term(replicas[observer].memory.log, index), index)))
+#define is_superseded(observer, subject) \
+  (replicas[subject].is_founding_run \
+   && (names_at(observer, subject, 1) || names_at(observer, subject, 2) || names_at(observer, subject, 3)))
+#else
+#define is_superseded(observer, subject) false
+#endif
+#define is_counted(observer, subject) (replicas[subject].is_active && !is_superseded(observer, subject))
+
+#ifdef TRUSTED_DISKS
+#define is_trusted(replica) (replica.required_rank > 0)
+#else
+#define is_trusted(replica) false
+#endif
 
 inline copy_image(destination, source) {
   destination.log = source.log;

@@ -1,6 +1,5 @@
 package io.tidemark.client;
 
-import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.LogStatusQuery;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
@@ -22,7 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -121,11 +119,13 @@ public final class TidemarkAdmin {
   }
 
   /**
-   * Makes recovering replicas active without proof that their disks are current, and records that decision.
-   * Acknowledged records are lost if those disks are not current. A replica that is rejoining a leader is not trusted.
+   * Makes recovering replicas active without proof that their disks are current, and records that decision. The log
+   * continues from the most complete copy among its reachable voters, and loses the acknowledged records which that
+   * lacks. A replica that is rejoining a leader is not trusted.
    *
-   * @param nodeIds the replicas to trust; if empty, every reachable replica that is recovering with its data
-   * @return the reports of the replicas that were trusted
+   * @param nodeIds the replicas to trust; if empty, all that are reachable, but empty ones only beside one with data
+   * @return the reports of the replicas that were trusted; empty only if the log has a leader without them
+   * @throws TidemarkException if the log has no leader and no replica could be trusted within the timeout
    */
   public List<ReplicaStatus> trustDisks(String logName, List<Integer> nodeIds, String reason) {
     Names.requireValidText("reason", reason);
@@ -135,15 +135,8 @@ public final class TidemarkAdmin {
       throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT,
           "nodes " + nodeIds + " are not all among the replicas " + replicaIds + " of log " + Names.quote(logName));
     }
-    LogRequest request = new LogRequest.TrustDisk(location.logId(), getActor(), reason);
-    List<CompletableFuture<Response>> calls = client.await(LogStatusQuery.describeReplicas(client.async, location))
-        .stream()
-        .filter(replica -> nodeIds.isEmpty()
-            ? replica.status().filter(status -> status.state() == ReplicaStatus.State.RECOVERING).isPresent()
-            : nodeIds.contains(replica.node().nodeId()))
-        .map(replica -> client.async.callNode(replica.node(), request, client.timeout)).toList();
-    return calls.stream().map(call -> Failures.castResponse(client.await(call), Response.ReplicaReport.class).status())
-        .filter(status -> status.state() == ReplicaStatus.State.ACTIVE).toList();
+    return new TrustCommand(client, location, new LogRequest.TrustDisk(location.logId(), getActor(), reason), nodeIds)
+        .trustReplicas();
   }
 
   /**

@@ -6,6 +6,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metadata.ClusterFounding;
 import io.tidemark.server.metadata.MetadataService;
 import io.tidemark.server.metrics.NodeSampler;
+import io.tidemark.server.replica.FoundingProof;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.replica.ShutdownHandover;
@@ -52,7 +53,7 @@ public final class Node {
     network.listen(config.listenAddress(),
         connection -> security.guardConnection(connection, router.acceptConnection(connection),
             nodeDirectory.getIdentity()));
-    storedLogs.forEach(descriptor -> replicas.startReplica(descriptor, false));
+    storedLogs.forEach(descriptor -> replicas.startReplica(descriptor, FoundingProof.NONE));
     metadata.start();
   }
 

@@ -161,6 +161,11 @@ public final class DataDirectory implements Closeable {
         .filter(prefix -> prefix.matches("\\d{1,18}")).map(Long::valueOf).distinct().toList();
   }
 
+  /** Returns whether the log has a replica here, readable or not. */
+  public boolean containsReplica(long logId) throws IOException {
+    return context.fileSystem().exists(getReplicaDirectory(logId).path());
+  }
+
   /**
    * Atomically and durably creates a replica with an empty log.
    *

@@ -37,11 +37,13 @@ public final class MappedWitnessStore implements WitnessStore {
   private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
   private static final VarHandle SELECTOR = MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final AtomicBoolean WARNED = new AtomicBoolean();
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int NO_SLOT = 0;
   /** Slots 1 and 2 start at their number times this size; the selector is at position 0. */
   private static final int SLOT_STRIDE = 128;
-  private static final int SLOT_BYTES = 84;
+  private static final int SLOT_BYTES = 93;
+  /** A slot of version 1 ends before the activation nonce and the state. */
+  private static final int VERSION_1_SLOT_BYTES = 84;
   private static final int FILE_BYTES = 3 * SLOT_STRIDE;
 
   private final Path file;
@@ -99,14 +101,20 @@ public final class MappedWitnessStore implements WitnessStore {
       return Optional.empty();
     }
     memory.get(selected * SLOT_STRIDE, slot.clear().array());
-    if (slot.getInt() != computeCrc() || slot.getShort() != VERSION
+    int storedCrc = slot.getInt();
+    int version = slot.getShort();
+    if ((version != 1 && version != VERSION)
+        || storedCrc != computeCrc(version == 1 ? VERSION_1_SLOT_BYTES : SLOT_BYTES)
         || !new UUID(slot.getLong(), slot.getLong()).equals(bootId)) {
       return Optional.empty();
     }
     boolean voted = slot.getShort() != 0;
     long term = slot.getLong();
     LogPosition durable = readPosition();
-    return Optional.of(new Witness(term, voted, durable, readPosition()));
+    LogPosition commit = readPosition();
+    return Optional.of(version == 1
+        ? new Witness(term, voted, durable, commit, 0, Witness.State.ACTIVE)
+        : new Witness(term, voted, durable, commit, slot.getLong(), Witness.State.values()[slot.get()]));
   }
 
   @Override
@@ -116,7 +124,8 @@ public final class MappedWitnessStore implements WitnessStore {
     slot.putShort((short) (witness.voted() ? 1 : 0)).putLong(witness.term());
     writePosition(witness.durable());
     writePosition(witness.commit());
-    slot.putInt(0, computeCrc());
+    slot.putLong(witness.activationNonce()).put((byte) witness.state().ordinal());
+    slot.putInt(0, computeCrc(SLOT_BYTES));
     int unused = memory.getInt(0) == 1 ? 2 : 1;
     memory.put(unused * SLOT_STRIDE, slot.array());
     SELECTOR.setVolatile(memory, 0, unused);
@@ -145,9 +154,9 @@ public final class MappedWitnessStore implements WitnessStore {
     slot.putLong(position.index()).putLong(position.term()).putLong(position.endOffset());
   }
 
-  private int computeCrc() {
+  private int computeCrc(int slotBytes) {
     crc.reset();
-    crc.update(slot.array(), Integer.BYTES, SLOT_BYTES - Integer.BYTES);
+    crc.update(slot.array(), Integer.BYTES, slotBytes - Integer.BYTES);
     return (int) crc.getValue();
   }
 

@@ -108,6 +108,7 @@ class MappedWitnessStoreTest {
   }
 
   private static Witness createWitness(long term) {
-    return new Witness(term, term % 2 == 0, new LogPosition(20, term, 200), new LogPosition(10, 1, 100));
+    return new Witness(term, term % 2 == 0, new LogPosition(20, term, 200), new LogPosition(10, 1, 100), -term,
+        Witness.State.values()[(int) (term % 3)]);
   }
 }

@@ -160,7 +160,7 @@ public final class LocalCluster {
 
   /**
    * Starts the nodes that do not run, and returns once every node can list the logs. On failure, stops the nodes that
-   * this call started.
+   * this call started, unless they all listen.
    */
   public void start(Duration timeout) throws IOException {
     NodeStartup.startNodes(nodes, new NodeRequest.ListLogs(0, 1, 0), timeout);

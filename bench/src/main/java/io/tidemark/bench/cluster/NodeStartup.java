@@ -18,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 final class NodeStartup {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
+  private final long startNanos = System.nanoTime();
   private final List<LocalNode> nodes;
   private final Map<LocalNode, LaunchedCommand> launchedServers = new LinkedHashMap<>();
 
@@ -25,19 +26,27 @@ final class NodeStartup {
     this.nodes = nodes;
   }
 
-  /** Returns once each node has answered {@code request}. On failure, kills the processes that this call launched. */
+  /**
+   * Returns once each node has answered {@code request}. On failure, kills the processes that this call launched,
+   * unless all nodes listen: a cluster that waits for an operator's command must keep running to receive it.
+   */
   static void startNodes(List<LocalNode> nodes, NodeRequest request, Duration timeout) throws IOException {
     var startup = new NodeStartup(nodes);
+    boolean allListen = false;
     try {
+      startup.waitUntilReady(new NodeRequest.Ping(), timeout);
+      allListen = true;
       startup.waitUntilReady(request, timeout);
     } catch (IOException | RuntimeException e) {
+      if (allListen && startup.launchedServers.values().stream().allMatch(server -> server.process().isAlive())) {
+        throw new IOException(e.getMessage() + ". The nodes keep running; see 'log status tidemark.metadata'", e);
+      }
       startup.launchedServers.values().forEach(server -> server.process().destroyForcibly().onExit().join());
       throw e;
     }
   }
 
   private void waitUntilReady(NodeRequest request, Duration timeout) throws IOException {
-    long startNanos = System.nanoTime();
     ensureProcessesRun();
     try (var probe = new NodeProbe()) {
       for (LocalNode node : nodes) {

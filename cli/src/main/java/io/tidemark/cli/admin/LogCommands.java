@@ -106,14 +106,15 @@ public final class LogCommands {
   }
 
   @Command(name = "trust-disks", description = "Make recovering replicas active without proof that their disks are "
-      + "current, and record that decision. Acknowledged records are lost if a disk was restored from an old copy.")
+      + "current, and record that decision. The log continues from the most complete reachable copy, and loses the "
+      + "acknowledged records which that lacks.")
   static final class TrustDisks extends LogCommand {
     @Option(names = "--reason", required = true, paramLabel = "TEXT", converter = Converters.ReasonConverter.class,
         description = "Why, for the decision record.")
     private String reason;
 
     @Option(names = "--node", paramLabel = "N", split = ",", converter = Converters.NodeIdConverter.class,
-        description = "The replicas to trust. Default: all that are recovering and have their data.")
+        description = "The replicas to trust. Default: all that are reachable, if one of them has its data.")
     private List<Integer> nodeIds = new ArrayList<>();
 
     @Override
@@ -121,7 +122,7 @@ public final class LogCommands {
       List<ReplicaStatus> trusted = client.getAdmin().trustDisks(logName, nodeIds, reason);
       List<Integer> trustedIds = trusted.stream().map(ReplicaStatus::nodeId).toList();
       getOutput().printResult(createResult().put("trusted_node_ids", trustedIds), trusted.isEmpty()
-          ? "No reachable replica is recovering with its data and without a leader; nothing was trusted."
+          ? "The log has a leader; no further disk was trusted."
           : "Trusted the disks of nodes " + trustedIds + ".");
     }
   }

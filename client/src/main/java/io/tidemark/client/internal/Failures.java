@@ -35,7 +35,7 @@ public final class Failures {
   }
 
   /** Returns whether another attempt may succeed. */
-  static boolean isTransient(Failure failure) {
+  public static boolean isTransient(Failure failure) {
     return failure.code().isRetriable() || isConnectionLoss(failure) || failure.code() == ErrorCode.NO_QUORUM;
   }
 

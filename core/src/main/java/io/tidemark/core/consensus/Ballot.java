@@ -1,21 +1,33 @@
 package io.tidemark.core.consensus;
 
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** The votes of one election or pre-vote round. */
 final class Ballot {
-  private record Grant(long nonce, boolean active, boolean lost) {}
+  /**
+   * One vote.
+   *
+   * @param active whether the voter counts toward quorums, which a superseded run does not whatever its envelope says
+   * @param rollback what the voter had reported as durable on another disk
+   */
+  record Grant(PeerMessage.Consensus envelope, boolean active, boolean lost, Optional<LogPosition> rollback) {}
 
   private final Membership membership;
+  private final LogPosition candidateLast;
   private final List<Integer> voters;
   private final Map<Integer, Grant> grants = new TreeMap<>();
 
-  Ballot(Membership membership) {
+  Ballot(Membership membership, LogPosition candidateLast) {
     this.membership = membership;
+    this.candidateLast = candidateLast;
     voters = membership.listMembers(Membership.Role.VOTER);
   }
 
@@ -24,8 +36,12 @@ final class Ballot {
     return voters;
   }
 
-  void addGrant(int nodeId, long nonce, boolean active, boolean lost) {
-    grants.put(nodeId, new Grant(nonce, active, lost));
+  Map<Integer, Grant> getGrants() {
+    return Collections.unmodifiableMap(grants);
+  }
+
+  void addGrant(int nodeId, Grant grant) {
+    grants.put(nodeId, grant);
   }
 
   boolean hasGrant(int nodeId) {
@@ -39,12 +55,33 @@ final class Ballot {
 
   /** Returns the nonces of all voters if the ballot is unanimous, and otherwise none. */
   List<Long> getUnanimousNonces() {
-    return isUnanimous() ? voters.stream().map(grants::get).map(Grant::nonce).toList() : List.of();
+    return isUnanimous()
+        ? voters.stream().map(grants::get).map(grant -> grant.envelope().senderNonce()).toList()
+        : List.of();
   }
 
-  /** With a majority of lost disks in one voter set, a committed entry may be on none of the others. */
+  /** Returns the lowest term for the campaign that follows this pre-vote. A trusted disk starts a new history. */
+  long computeMinimumTerm() {
+    long lastTerm = grants.values().stream().flatMap(grant -> grant.rollback().stream())
+        .reduce(candidateLast, LogPosition::chooseNewer).term();
+    return grants.values().stream().anyMatch(grant -> grant.envelope().trustDecision().isPresent())
+        ? RecoveryTerms.computeNextHistoryStart(lastTerm)
+        : candidateLast.term() + 1;
+  }
+
+  /**
+   * With a majority of lost disks in one voter set, a committed entry may be on none of the others. The same holds for
+   * disks that had more than the candidate before their rollback, unless every disk was rolled back: that is the
+   * restore of a whole cluster, which is meant to drop the later entries.
+   */
   private boolean isUnanimous() {
-    return grants.keySet().containsAll(voters) && membership.isQuorum(voter -> hasGrant(voter, grant -> !grant.lost()));
+    boolean isFullRestore = voters.stream().allMatch(voter -> hasGrant(voter, grant -> grant.rollback().isPresent()));
+    return grants.keySet().containsAll(voters) && membership
+        .isQuorum(voter -> hasGrant(voter, grant -> !grant.lost() && (isFullRestore || !hadNewerEntries(grant))));
+  }
+
+  private boolean hadNewerEntries(Grant grant) {
+    return grant.rollback().filter(position -> position.isNewerThan(candidateLast)).isPresent();
   }
 
   private boolean hasGrant(int nodeId, Predicate<Grant> condition) {

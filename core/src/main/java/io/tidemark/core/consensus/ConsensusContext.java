@@ -4,7 +4,8 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.protocol.model.Membership;
 
 /** The parts of a replica that all of its roles share. */
-record ConsensusContext(ConsensusConfig config, ReplicaHost host, ReplicaLog log, RestartGuard guard, Outbox outbox) {
+record ConsensusContext(ConsensusConfig config, ReplicaHost host, ReplicaLog log, ActivationTable activations,
+    RestartGuard guard, Outbox outbox) {
   long getNanoTime() {
     return host.getNanoTime();
   }
@@ -32,7 +33,7 @@ record ConsensusContext(ConsensusConfig config, ReplicaHost host, ReplicaLog log
   }
 
   void appendEntry(Entry entry) {
+    guard.prepareAppend(entry);
     log.appendEntry(entry);
-    guard.onEntryAppended(entry);
   }
 }

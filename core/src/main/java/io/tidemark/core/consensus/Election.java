@@ -1,6 +1,5 @@
 package io.tidemark.core.consensus;
 
-import io.tidemark.core.log.HardState;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.LogPosition;
@@ -8,7 +7,9 @@ import io.tidemark.protocol.model.Membership;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,8 @@ final class Election {
   private final ReplicaLog log;
   private final Map<Integer, Long> replyNanosByVoter = new TreeMap<>();
   private final Map<Integer, Long> voteTokensByVoter = new TreeMap<>();
+  /** The peers that were active at their last reply to a pre-vote. */
+  private final Set<Integer> activeVoters = new TreeSet<>();
   private final VoteHistory history;
 
   private Phase phase = Phase.IDLE;
@@ -58,7 +61,7 @@ final class Election {
     config = context.config();
     log = context.log();
     history = new VoteHistory(log, config.nonce());
-    preVoteBallot = new Ballot(log.getMembership());
+    preVoteBallot = createBallot();
     List<Integer> voters = preVoteBallot.getVoters();
     scheduleAfterRank(voters.get((int) (config.logId() % voters.size())) - 1);
   }
@@ -69,9 +72,20 @@ final class Election {
 
   /** Returns the peers that have not answered a pre-vote recently. */
   List<Integer> findSilentPeers() {
-    long oldestNanos = context.getNanoTime() - (config.electionTimeoutNanos() << MAX_BACKOFF_SHIFT);
+    long oldestNanos = context.getNanoTime() - getSilenceTimeoutNanos();
     return listPeers().stream()
         .filter(peer -> replyNanosByVoter.getOrDefault(peer, oldestNanos) - oldestNanos <= 0).toList();
+  }
+
+  /** Returns whether the peers that answer pre-votes include an active majority, which needs no help from this one. */
+  boolean hasActiveQuorumOfPeers() {
+    List<Integer> silentPeers = findSilentPeers();
+    return log.getMembership().isQuorum(voter -> activeVoters.contains(voter) && !silentPeers.contains(voter));
+  }
+
+  /** Returns how long a peer may leave pre-votes unanswered before it counts as silent. */
+  long getSilenceTimeoutNanos() {
+    return config.electionTimeoutNanos() << MAX_BACKOFF_SHIFT;
   }
 
   /** Returns the ballot if this replica has won the current term. */
@@ -123,12 +137,12 @@ final class Election {
     }
     LogPosition last = log.getTail().position();
     if (!log.getMemberships().isEligible(config.nodeId())
-        || !log.getMemberships().isCoveredBy(last.index(), last.term())) {
+        || !isAtLeastAsCurrent(last.index(), last.term())) {
       return;
     }
     phase = Phase.PRE_VOTE;
     transferring = transfer;
-    preVoteBallot = new Ballot(log.getMembership());
+    preVoteBallot = createBallot();
     addOwnGrant(preVoteBallot);
     round++;
     preVoteCount++;
@@ -138,6 +152,9 @@ final class Election {
 
   void onPreVoteRequest(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.PreVoteRequest request,
       boolean hasLiveLeader) {
+    if (log.getMembership().getRole(senderId) == Membership.Role.VOTER) {
+      context.guard().onVoterPosition(new LogPosition(request.lastIndex(), request.lastTerm(), 0));
+    }
     boolean granted = (!hasLiveLeader || request.transfer()) && envelope.term() >= log.getTerm() && heldVote == null
         && isAtLeastAsCurrent(request.lastIndex(), request.lastTerm());
     if (granted && phase != Phase.VOTE && deadlineNanos - context.getNanoTime() < config.heartbeatNanos()) {
@@ -149,7 +166,7 @@ final class Election {
       phase = Phase.IDLE;
     }
     context.outbox().send(senderId, new ConsensusMessage.PreVoteReply(envelope.senderNonce(), request.round(), granted,
-        log.getHardState().lost(), history.getToken()));
+        log.getHardState().lost(), history.getToken(), log.getHardState().rollback()));
     if (phase == Phase.PRE_VOTE && !preVoteBallot.hasGrant(senderId) && preVoteBallot.getVoters().contains(senderId)
         && !isAtLeastAsCurrent(request.lastIndex(), request.lastTerm())) {
       // The sender is reachable, has no leader and cannot get this vote, so it need not wait for the next round.
@@ -159,10 +176,15 @@ final class Election {
 
   void onPreVoteReply(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.PreVoteReply reply) {
     replyNanosByVoter.put(senderId, context.getNanoTime());
+    if (context.activations().isCounted(senderId, envelope)) {
+      activeVoters.add(senderId);
+    } else {
+      activeVoters.remove(senderId);
+    }
     voteTokensByVoter.put(senderId, reply.voteToken());
     if (phase == Phase.PRE_VOTE && reply.candidateNonce() == config.nonce() && reply.round() == round
         && reply.granted()) {
-      preVoteBallot.addGrant(senderId, envelope.senderNonce(), envelope.senderActive(), reply.lost());
+      addGrant(preVoteBallot, senderId, envelope, reply.lost(), reply.rollback());
       startCampaignIfViable();
     }
   }
@@ -180,8 +202,17 @@ final class Election {
   /** Handles a vote of the current term. */
   void onVote(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.Vote vote) {
     if (campaign != null && vote.candidateNonce() == config.nonce()) {
-      campaign.addGrant(senderId, envelope.senderNonce(), envelope.senderActive(), vote.lost());
+      addGrant(campaign, senderId, envelope, vote.lost(), vote.rollback());
     }
+  }
+
+  /**
+   * Withdraws the votes that have not been sent, because they would now count as those of an active replica. The disk
+   * may also have forgotten a vote in any term up to {@code highestTerm}.
+   */
+  void onDiskTrusted(long highestTerm) {
+    onTermAdvanced();
+    log.saveHardState(log.getHardState().withVote(Math.max(log.getTerm(), highestTerm), true));
   }
 
   /** Releases the held vote once the disk has it. */
@@ -192,8 +223,7 @@ final class Election {
     }
     heldVote = null;
     if (vote.candidateId() != config.nodeId()) {
-      context.outbox().send(vote.candidateId(),
-          new ConsensusMessage.Vote(vote.candidateNonce(), log.getHardState().lost()));
+      context.outbox().send(vote.candidateId(), createVote(vote.candidateNonce()));
     } else if (campaign != null) {
       addOwnGrant(campaign);
     }
@@ -223,9 +253,10 @@ final class Election {
       return;
     }
     phase = Phase.VOTE;
-    Ballot ballot = new Ballot(log.getMembership());
+    Ballot ballot = createBallot();
     campaign = ballot;
-    castVote(log.getTerm() + 1, new HeldVote(config.nodeId(), config.nonce()), ballot.getVoters());
+    castVote(Math.max(log.getTerm() + 1, preVoteBallot.computeMinimumTerm()),
+        new HeldVote(config.nodeId(), config.nonce()), ballot.getVoters());
     context.host().reportEvent(ReplicaEvent.CAMPAIGN_STARTED, "term " + log.getTerm());
     LogPosition last = log.getTail().position();
     for (int peer : listPeers()) {
@@ -238,7 +269,7 @@ final class Election {
   }
 
   private void castVote(long term, HeldVote vote, List<Integer> electorate) {
-    log.saveHardState(new HardState(term, true, log.getHardState().lost()));
+    log.saveHardState(log.getHardState().withVote(term, true));
     history.recordVote(electorate);
     heldVote = vote;
     restartTimeout();
@@ -252,7 +283,22 @@ final class Election {
   }
 
   private void addOwnGrant(Ballot ballot) {
-    ballot.addGrant(config.nodeId(), config.nonce(), context.guard().isActive(), log.getHardState().lost());
+    ConsensusMessage.Vote vote = createVote(config.nonce());
+    addGrant(ballot, config.nodeId(), context.outbox().createEnvelope(vote), vote.lost(), vote.rollback());
+  }
+
+  private void addGrant(Ballot ballot, int voterId, PeerMessage.Consensus envelope, boolean lost,
+      Optional<LogPosition> rollback) {
+    ballot.addGrant(voterId,
+        new Ballot.Grant(envelope, context.activations().isCounted(voterId, envelope), lost, rollback));
+  }
+
+  private Ballot createBallot() {
+    return new Ballot(log.getMembership(), log.getTail().position());
+  }
+
+  private ConsensusMessage.Vote createVote(long candidateNonce) {
+    return new ConsensusMessage.Vote(candidateNonce, log.getHardState().lost(), log.getHardState().rollback());
   }
 
   private List<Integer> listPeers() {
@@ -265,8 +311,8 @@ final class Election {
    * keeps it from electing a voter of the outdated membership is the committed membership that it was started with.
    */
   private boolean isAtLeastAsCurrent(long lastIndex, long lastTerm) {
-    LogPosition own = log.getTail().position();
-    return (lastTerm > own.term() || (lastTerm == own.term() && lastIndex >= own.index()))
+    LogPosition last = new LogPosition(lastIndex, lastTerm, 0);
+    return !log.getTail().position().isNewerThan(last) && context.guard().permitsCandidate(last)
         && log.getMemberships().isCoveredBy(lastIndex, lastTerm);
   }
 }

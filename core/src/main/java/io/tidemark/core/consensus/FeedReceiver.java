@@ -62,9 +62,10 @@ final class FeedReceiver {
     if (!entries.isEmpty()) {
       sentIndex = entries.getLast().getIndex();
       LogPosition previous = entries.getFirst().header().getTailBefore().position();
-      if (log.contains(previous)) {
-        new Follower(context, applier, senderId).onAppendEntries(
-            new ConsensusMessage.AppendEntries(previous, entries.getLast().header().getPosition()), entries);
+      Follower follower = new Follower(context, applier, senderId);
+      var append = new ConsensusMessage.AppendEntries(previous, entries.getLast().header().getPosition());
+      if (!follower.detectAbandonedHistory(append) && log.contains(previous)) {
+        follower.onAppendEntries(append, entries);
         unreportedBytes += entries.stream().mapToLong(Entry::getSize).sum();
       }
     }

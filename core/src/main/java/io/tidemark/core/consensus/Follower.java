@@ -33,6 +33,7 @@ final class Follower {
   private long nextChangeReportNanos;
   /** The end of the entry that was last dropped for lack of space, or 0. */
   private long droppedBytePosition;
+  private boolean abandoned;
 
   Follower(ConsensusContext context, Applier applier, int leaderId) {
     this.context = context;
@@ -50,6 +51,31 @@ final class Follower {
 
   int getLeaderId() {
     return leaderId;
+  }
+
+  /**
+   * Returns whether {@code message} contradicts this replica's committed entries, because the log was recovered from
+   * trusted disks that lack them. Once that recovery is committed, the replica is copied anew.
+   */
+  boolean detectAbandonedHistory(ConsensusMessage.FromLeader message) {
+    LogPosition own = log.getCommittedPrefix();
+    if (!RecoveryTerms.isOfLaterHistory(term, own.term())) {
+      return false;
+    }
+    List<LogPosition> positions = switch (message) {
+      case ConsensusMessage.AppendEntries append -> List.of(append.commit(), append.previous());
+      case ConsensusMessage.Heartbeat heartbeat -> List.of(heartbeat.commit());
+      case ConsensusMessage.Announcement announcement -> List.of(announcement.commit());
+      default -> List.of();
+    };
+    abandoned |= positions.stream().anyMatch(position -> RecoveryTerms.areInConflict(own, position));
+    if (abandoned && !positions.isEmpty() && RecoveryTerms.isOfLaterHistory(positions.getFirst().term(), own.term())) {
+      context.guard().revokeActivation();
+      context.host()
+          .discardReplica("the log was recovered from trusted disks that lack entries which this replica holds"
+              + " as committed, up to offset " + own.endOffset() + "; copying the log from its peers");
+    }
+    return abandoned;
   }
 
   void onAppendEntries(ConsensusMessage.AppendEntries message, List<Entry> entries) {

@@ -30,13 +30,14 @@ public final class Leader {
   private final LeadershipTransfer transfer;
   private final HeartbeatRounds rounds;
   private final ProgressWatchdog watchdog;
+  private final ActivationEntries activationEntries;
   private final long termStartIndex;
 
   private long nextAnnouncementNanos;
   /** Set once a membership in which this node is no voter is committed. */
   private boolean leaving;
 
-  Leader(ConsensusContext context, ReadBarriers ownBarriers, List<Long> unanimousNonces) {
+  Leader(ConsensusContext context, ReadBarriers ownBarriers, Ballot ballot) {
     this.context = context;
     config = context.config();
     log = context.log();
@@ -46,10 +47,8 @@ public final class Leader {
     nextAnnouncementNanos = context.getNanoTime();
     transfer = new LeadershipTransfer(context, this);
     watchdog = new ProgressWatchdog(context);
-    termStartIndex = appendNonces(EntryType.TERM_START, unanimousNonces);
-    if (!context.guard().isActive()) {
-      appendNonces(EntryType.REJOIN, List.of(config.nonce()));
-    }
+    activationEntries = new ActivationEntries(context, this);
+    termStartIndex = activationEntries.appendTermStart(ballot);
   }
 
   /** Returns whether the state includes every entry of earlier terms. */
@@ -209,8 +208,11 @@ public final class Leader {
       replicator.close();
       transfer.recordRestart(senderId);
       replicator = new Replicator(context, senderId, true);
+      replicator.setRequiredRound(rounds.getRound() + 1);
+      rounds.requestRound();
       replicators.put(senderId, replicator);
     }
+    activationEntries.appendTrustDecision(envelope);
     replicator.onReply(envelope);
     switch (message) {
       case ConsensusMessage.Progress progress -> replicator.onProgress(progress);
@@ -220,8 +222,9 @@ public final class Leader {
       case ConsensusMessage.ReadIndexRequest request ->
           addReadRequest(senderId, envelope.senderNonce(), request.requestId());
     }
-    if (replicator.needsRejoinEntry()) {
-      replicator.setRejoinIndex(appendNonces(EntryType.REJOIN, List.of(envelope.senderNonce())));
+    if (replicator.mayAppendRejoinEntry()
+        && (!replicator.isActive() || !context.activations().isRecorded(senderId, envelope))) {
+      replicator.setRejoinIndex(activationEntries.appendRejoin(senderId, envelope));
     }
     context.host().requestDrain();
   }
@@ -314,9 +317,5 @@ public final class Leader {
         listUsableVoters().stream().map(FollowerStatus::nodeId).toList());
     committed.listMembers(Membership.Role.READ_REPLICA).stream().filter(nodeId -> nodeId != config.nodeId())
         .forEach(nodeId -> context.outbox().send(nodeId, announcement));
-  }
-
-  private long appendNonces(EntryType type, List<Long> nonces) {
-    return appendPayload(type, NonceList.CODEC.encode(new NonceList(nonces)));
   }
 }

@@ -3,16 +3,20 @@ package io.tidemark.core.consensus;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.codec.Codec;
+import io.tidemark.protocol.model.Activation;
 import java.util.List;
+import java.util.Map;
 
 /**
- * The payload of {@link EntryType#TERM_START} and {@link EntryType#REJOIN}: the runs of replicas that the entry makes
- * active.
+ * The payload of {@link EntryType#TERM_START} and {@link EntryType#REJOIN}.
+ *
+ * @param nonces the runs of replicas that the entry makes active
+ * @param activations the leader's whole {@link ActivationTable}, with those runs
  */
-record NonceList(List<Long> nonces) {
+record NonceList(List<Long> nonces, Map<Integer, Activation> activations) {
   static final Codec<NonceList> CODEC = Codec.of(NonceList.class);
 
-  static boolean names(Entry entry, long nonce) {
-    return CODEC.decode(entry.slicePayload()).nonces().contains(nonce);
+  static NonceList decode(Entry entry) {
+    return CODEC.decode(entry.slicePayload());
   }
 }

@@ -6,6 +6,7 @@ import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.Membership;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Sends messages with this replica's nonce, term and standing, and remembers the nonces of its peers. */
@@ -41,7 +42,15 @@ final class Outbox {
   }
 
   void send(int nodeId, ConsensusMessage body, List<ByteBuf> payload) {
-    host.sendMessage(nodeId,
-        new PeerMessage.Consensus(config.logId(), config.nonce(), guard.isActive(), log.getTerm(), body), payload);
+    if (guard.isRevoked()) {
+      payload.forEach(ByteBuf::release);
+    } else {
+      host.sendMessage(nodeId, createEnvelope(body), payload);
+    }
+  }
+
+  PeerMessage.Consensus createEnvelope(ConsensusMessage body) {
+    return new PeerMessage.Consensus(config.logId(), config.nonce(), guard.isActive(), log.getTerm(), body,
+        Optional.of(guard.getActivation()), guard.getTrustDecision());
   }
 }

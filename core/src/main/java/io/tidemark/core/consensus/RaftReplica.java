@@ -2,7 +2,6 @@ package io.tidemark.core.consensus;
 
 import io.tidemark.core.Invariants;
 import io.tidemark.core.log.Entry;
-import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogStorage;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.ReadTarget;
@@ -12,6 +11,7 @@ import io.tidemark.core.log.StateCheckpoint;
 import io.tidemark.core.log.WitnessStore;
 import io.tidemark.core.watermark.Watermarks;
 import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
@@ -32,6 +32,7 @@ public final class RaftReplica {
   private final ConsensusConfig config;
   private final ReplicaLog log;
   private final RestartGuard guard;
+  private final SnapshotRecovery snapshots;
   private final Applier applier;
   private final Election election;
   private final ReadBarriers barriers;
@@ -48,8 +49,10 @@ public final class RaftReplica {
       WitnessStore witnessStore, StateMachine stateMachine, boolean founding) {
     this.config = config;
     log = new ReplicaLog(config, host, storage, recovered);
-    guard = new RestartGuard(config, host, log, witnessStore);
-    context = new ConsensusContext(config, host, log, guard, new Outbox(config, host, log, guard));
+    ActivationTable activations = new ActivationTable(log);
+    guard = new RestartGuard(config, host, log, activations, witnessStore);
+    context = new ConsensusContext(config, host, log, activations, guard, new Outbox(config, host, log, guard));
+    snapshots = new SnapshotRecovery(context);
     applier = new Applier(context, stateMachine, recovered.checkpoint());
     election = new Election(context);
     barriers = new ReadBarriers(context);
@@ -138,12 +141,34 @@ public final class RaftReplica {
 
   /** After a restart or an install, the applied floor can be below the first stored offset until replay catches up. */
   public boolean canServeReads() {
-    return (guard.isActive() || context.isReadReplica())
+    return (guard.isActive() || context.isReadReplica()) && !guard.isRevoked()
         && getSegments().getFirstStart().getEndOffset() <= getWatermarks().getFloor().offset();
   }
 
   public boolean isWaitingForSnapshots() {
-    return guard.isWaitingForSnapshots();
+    return guard.isWaitingForSnapshots() || snapshots.isFetching();
+  }
+
+  /** Returns whether the replica counts toward quorums, but has yet to find that it holds every stored snapshot. */
+  public boolean mayLackSnapshots() {
+    return snapshots.isPending();
+  }
+
+  /** Like {@link #getState}, but a replica whose disk may be new is recovering until it has the stored snapshots. */
+  public ReplicaStatus.State getReportedState() {
+    boolean isRecovering =
+        snapshots.isFetching() || (snapshots.isPending() && guard.hasProof(ReplicaEvent.ACTIVE_BY_UNANIMOUS_ELECTION));
+    return isRecovering && !context.isReadReplica() ? ReplicaStatus.State.RECOVERING : getState();
+  }
+
+  /** Returns whether the witness has shown that the disk was restored or damaged since the replica was last active. */
+  public boolean isRolledBack() {
+    return log.getHardState().isRolledBack();
+  }
+
+  /** Returns whether the replica has asked its peers for long enough to tell that no active majority is reachable. */
+  public boolean lacksActiveQuorum() {
+    return getLeaderSilenceNanos() >= election.getSilenceTimeoutNanos() && !election.hasActiveQuorumOfPeers();
   }
 
   /** Returns the peers that do not answer this replica's pre-votes. */
@@ -195,9 +220,25 @@ public final class RaftReplica {
     log.readEntries(target, maxIndex, maxBytes, onRead);
   }
 
-  /** Makes the replica active without proof that its disk is current. */
-  public void trustDisk() {
-    guard.trustDisk();
+  /**
+   * Makes the replica active without proof that its disk is current, or ends its wait for snapshots.
+   *
+   * @param decision the command that records this, which every leader that counts the replica appends first
+   * @param requiredPosition the end of the most complete reachable log; the replica votes for no candidate with less
+   * @param highestTerm the highest term of a reachable voter
+   */
+  public void trustDisk(LogRequest.Control decision, LogPosition requiredPosition, long highestTerm) {
+    if (getLeaderId() != 0) {
+      snapshots.cancelWait();
+    } else {
+      election.onDiskTrusted(highestTerm);
+    }
+    guard.trustDisk(decision, requiredPosition);
+  }
+
+  /** Returns whether {@link #trustDisk} is still the replica's only proof. */
+  public boolean isTrusted() {
+    return guard.getTrustDecision().isPresent();
   }
 
   /** Lets the effect of {@link #trustDisk} survive a restart, once its decision record is committed. */
@@ -208,7 +249,7 @@ public final class RaftReplica {
   /** Handles a message. {@code entries} is its verified payload. */
   public void onMessage(int senderId, PeerMessage.Consensus envelope, List<Entry> entries) {
     // Any other node may be a member: this replica's membership can be older than the sender's.
-    if (senderId == config.nodeId()) {
+    if (senderId == config.nodeId() || guard.isRevoked()) {
       return;
     }
     if (getMembership().getRole(senderId) != Membership.Role.READ_REPLICA) {
@@ -217,7 +258,7 @@ public final class RaftReplica {
     if (envelope.term() > log.getTerm() && !(envelope.body() instanceof ConsensusMessage.PreVoteRequest)) {
       stepDown("node " + senderId + " is in term " + envelope.term());
       election.onTermAdvanced();
-      log.saveHardState(new HardState(envelope.term(), false, log.getHardState().lost()));
+      log.saveHardState(log.getHardState().withVote(envelope.term(), false));
     }
     boolean currentTerm = envelope.term() == log.getTerm();
     switch (envelope.body()) {
@@ -279,6 +320,7 @@ public final class RaftReplica {
     }
     applier.applyCommittedEntries();
     guard.refresh();
+    snapshots.refresh(getLeaderId() != 0);
     if (leader != null) {
       leader.continueMembershipChange();
     }
@@ -311,7 +353,7 @@ public final class RaftReplica {
     Optional<Ballot> ballot = election.findWonBallot();
     if (ballot.isPresent()) {
       election.onLeaderKnown();
-      leader = new Leader(context, barriers, ballot.get().getUnanimousNonces());
+      leader = new Leader(context, barriers, ballot.get());
       context.host().reportEvent(ReplicaEvent.ELECTED, "term " + log.getTerm());
     } else if (context.getNanoTime() - election.getDeadlineNanos() >= 0) {
       leaderConnected = false;
@@ -361,11 +403,16 @@ public final class RaftReplica {
     leaderConnected = true;
     leaderContactNanos = context.getNanoTime();
     election.onLeaderMessage();
+    if (follower.detectAbandonedHistory(message)) {
+      return;
+    }
     switch (message) {
       case ConsensusMessage.AppendEntries append -> follower.onAppendEntries(append, entries);
       case ConsensusMessage.Heartbeat heartbeat -> follower.onHeartbeat(heartbeat);
-      case ConsensusMessage.InstallCheckpoint install ->
-          follower.onInstallCheckpoint(StateCheckpoint.CODEC.decode(install.checkpoint()));
+      case ConsensusMessage.InstallCheckpoint install -> {
+        guard.mergeActivations(install.activations());
+        follower.onInstallCheckpoint(StateCheckpoint.CODEC.decode(install.checkpoint()));
+      }
       case ConsensusMessage.ReadIndexReply reply -> barriers.onReply(reply);
       case ConsensusMessage.Announcement announcement -> feeds.onAnnouncement(leaderId, announcement);
       case ConsensusMessage.TimeoutNow _ -> election.startPreVote(true);

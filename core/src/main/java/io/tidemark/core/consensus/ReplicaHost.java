@@ -56,6 +56,12 @@ public interface ReplicaHost {
   /** Reports how long a flush took from its request to its completion. */
   default void recordFlush(long elapsedNanos) {}
 
+  /** Ends this run in a later task, and starts another on the same files. */
+  void restartReplica(String reason);
+
+  /** Like {@link #restartReplica}, but the next run starts empty. */
+  void discardReplica(String reason);
+
   /** Reports a rare event for the operator's log. */
   void reportEvent(ReplicaEvent event, String details);
 }

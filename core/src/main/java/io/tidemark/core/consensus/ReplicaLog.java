@@ -78,7 +78,7 @@ final class ReplicaLog {
     cache.resetTo(tail.getIndex() + 1);
     if (hardState.term() < tail.position().term()) {
       // The hard state was lost, but the entries show that the replica took part in this term.
-      saveHardState(new HardState(tail.position().term(), true, hardState.lost()));
+      saveHardState(hardState.withVote(tail.position().term(), true));
     }
   }
 

@@ -34,6 +34,8 @@ final class Replicator {
   private long receivedIndex;
   private DurablePoint durable = new DurablePoint(LogPosition.START);
   private long rejoinIndex;
+  /** The first round whose answer shows that this run is still alive, if the leader has heard from another. */
+  private long requiredRound;
 
   private long nextIndex;
   private LogPosition lastSent;
@@ -90,8 +92,13 @@ final class Replicator {
     return commitNoticeOptional && log.getWatermarks().getCommit().getIndex() > sentCommitIndex;
   }
 
-  boolean needsRejoinEntry() {
-    return !active && rejoinIndex == 0;
+  /** A delayed message of an earlier run must not get an entry, which would supersede the present run. */
+  boolean mayAppendRejoinEntry() {
+    return rejoinIndex == 0 && readRound >= requiredRound;
+  }
+
+  void setRequiredRound(long round) {
+    requiredRound = round;
   }
 
   void setRejoinIndex(long index) {
@@ -110,12 +117,12 @@ final class Replicator {
 
   void onReply(PeerMessage.Consensus envelope) {
     nonce = envelope.senderNonce();
-    active |= envelope.senderActive();
+    active |= context.activations().isCounted(nodeId, envelope);
     lastReplyNanos = context.getNanoTime();
   }
 
   void onProgress(ConsensusMessage.Progress progress) {
-    if (progress.receivedIndex() > log.getTail().getIndex()) {
+    if (progress.receivedIndex() > log.getTail().getIndex() || isOfAnotherHistory(progress.durable())) {
       return;
     }
     commitNoticeOptional = progress.commitNoticeOptional();
@@ -180,6 +187,11 @@ final class Replicator {
     }
   }
 
+  /** A follower that missed a recovery takes its own committed entries to match, until it finds the conflict. */
+  private boolean isOfAnotherHistory(LogPosition position) {
+    return position.index() >= log.getTerms().getLastTermStartIndex() && position.term() != log.getTerm();
+  }
+
   private void readAndSendEntries() {
     long fromIndex = nextIndex;
     boolean cached = log.isCached(fromIndex);
@@ -240,7 +252,8 @@ final class Replicator {
       if (checkpoint.isPresent()) {
         long baseIndex = checkpoint.get().tail().getIndex();
         context.outbox().send(nodeId,
-            new ConsensusMessage.InstallCheckpoint(StateCheckpoint.CODEC.encode(checkpoint.get())));
+            new ConsensusMessage.InstallCheckpoint(StateCheckpoint.CODEC.encode(checkpoint.get()),
+                context.activations().getActivations()));
         restartAt(baseIndex + 1, true);
         if (rejoinIndex <= baseIndex) {
           // The follower will never see that entry.

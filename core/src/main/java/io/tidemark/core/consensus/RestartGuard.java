@@ -6,7 +6,10 @@ import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.Witness;
 import io.tidemark.core.log.WitnessStore;
 import io.tidemark.core.watermark.CommitPoint;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.model.Activation;
 import io.tidemark.protocol.model.LogPosition;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -21,39 +24,47 @@ final class RestartGuard {
   private final ConsensusConfig config;
   private final ReplicaHost host;
   private final ReplicaLog log;
+  private final ActivationTable activations;
   private final WitnessStore witnessStore;
 
   private boolean active;
-  /** The proof that the replica has, until it is active. */
+  /** Set once this run must end. It then sends nothing more. */
+  private boolean revoked;
+  /** The proof that the replica has. It becomes active once its disk no longer marks it as faulty. */
   private @Nullable ReplicaEvent proof;
-  /** A witness would carry the trust into the next run, which does not know that it has yet to be recorded. */
-  private boolean trustUnrecorded;
+  /** The nonce of this run, or of the earlier one whose activation it has inherited. */
+  private long activationNonce;
+  /** Present while an operator's word is the only proof. No witness carries that into the next run. */
+  private @Nullable DiskTrust trust;
   private long unanimousEntryIndex = NONE;
   private long committedRejoinIndex = NONE;
   private LogPosition witnessedCommit = LogPosition.START;
   private @Nullable Witness writtenWitness;
 
-  RestartGuard(ConsensusConfig config, ReplicaHost host, ReplicaLog log, WitnessStore witnessStore) {
+  RestartGuard(ConsensusConfig config, ReplicaHost host, ReplicaLog log, ActivationTable activations,
+      WitnessStore witnessStore) {
     this.config = config;
     this.host = host;
     this.log = log;
+    this.activations = activations;
     this.witnessStore = witnessStore;
+    activationNonce = config.nonce();
   }
 
-  /** Examines the witness. {@code founding} is true only in the run for which the log was created. */
+  /** Examines the witness. {@code founding} is true only in the first run of a voter of a new log. */
   void start(boolean founding) {
     Optional<Witness> witness = witnessStore.readWitness().filter(this::matchesDisk);
     if (founding) {
-      activate(ReplicaEvent.ACTIVE_BY_FOUNDING);
+      activationNonce = Activation.FOUNDING.nonce();
+      acceptProof(ReplicaEvent.ACTIVE_BY_FOUNDING);
     } else if (witness.isPresent()) {
       LogPosition commit = witness.get().commit();
       log.advanceCommit(new CommitPoint(commit), commit);
-      activate(ReplicaEvent.ACTIVE_BY_WITNESS);
+      activationNonce = witness.get().activationNonce();
+      acceptProof(ReplicaEvent.ACTIVE_BY_WITNESS);
     } else {
-      witnessStore.clearWitness();
-      host.reportEvent(ReplicaEvent.RECOVERING, log.getHardState().lost()
-          ? "the replica started without its state; it copies the log from its peers before it counts toward quorums"
-          : "no witness of this boot matches the disk; the replica counts toward quorums once a leader confirms it");
+      recordRollback();
+      host.reportEvent(ReplicaEvent.RECOVERING, describeMissingProof());
     }
   }
 
@@ -61,19 +72,66 @@ final class RestartGuard {
     return active;
   }
 
+  boolean isRevoked() {
+    return revoked;
+  }
+
+  boolean hasProof(ReplicaEvent event) {
+    return proof == event;
+  }
+
+  /** Returns what the replica's peers compare with their {@link ActivationTable}. */
+  Activation getActivation() {
+    Activation stored = log.getHardState().getActivation(config.nodeId());
+    return stored.nonce() == activationNonce ? stored : new Activation(activationNonce, 0, 0);
+  }
+
+  Optional<LogRequest.Control> getTrustDecision() {
+    return trust == null ? Optional.empty() : Optional.of(trust.getDecision());
+  }
+
+  /** Returns false if the replica is trusted, and knows of a voter with a more complete log than the candidate's. */
+  boolean permitsCandidate(LogPosition candidateLast) {
+    return trust == null || trust.isSatisfiedBy(candidateLast);
+  }
+
+  /** Records that a voter's log ends at {@code last}. */
+  void onVoterPosition(LogPosition last) {
+    if (trust != null) {
+      trust.raiseRequiredPosition(last);
+    }
+  }
+
   /** Returns whether only missing snapshots keep the replica from becoming active. */
   boolean isWaitingForSnapshots() {
     return !active && proof == null && log.getWatermarks().getDurable().getIndex() >= committedRejoinIndex;
   }
 
-  void onEntryAppended(Entry entry) {
-    if (!active && entry.header().type() == EntryType.TERM_START && NonceList.names(entry, config.nonce())) {
-      unanimousEntryIndex = Math.min(unanimousEntryIndex, entry.getIndex());
+  /** Must precede the append, so that a disk which holds the entry also holds its activations. */
+  void prepareAppend(Entry entry) {
+    EntryType type = entry.header().type();
+    if (type != EntryType.TERM_START && type != EntryType.REJOIN) {
+      return;
     }
+    NonceList list = NonceList.decode(entry);
+    if (!active && list.nonces().contains(config.nonce())) {
+      // A leader of release 1 names only the nonce.
+      storeOwnActivation(entry.header().getPosition());
+      if (type == EntryType.TERM_START) {
+        unanimousEntryIndex = Math.min(unanimousEntryIndex, entry.getIndex());
+      }
+    }
+    mergeActivations(list.activations());
+  }
+
+  void mergeActivations(Map<Integer, Activation> announced) {
+    activations.mergeActivations(announced);
+    restartIfSuperseded();
   }
 
   void onEntryApplied(Entry entry) {
-    if (!active && entry.header().type() == EntryType.REJOIN && NonceList.names(entry, config.nonce())) {
+    if (!active && entry.header().type() == EntryType.REJOIN
+        && NonceList.decode(entry).nonces().contains(config.nonce())) {
       committedRejoinIndex = Math.min(committedRejoinIndex, entry.getIndex());
     }
   }
@@ -89,7 +147,13 @@ final class RestartGuard {
 
   /** Activates the replica if it has its proof, and updates the witness. Must precede any report of a flush. */
   void refresh() {
-    if (active) {
+    if (revoked) {
+      return;
+    }
+    if (trust != null) {
+      endTrustIfSettled(trust);
+    } else if (active) {
+      forgetRollbackIfCommitted();
       writeWitness();
     } else if (proof != null) {
       acceptProof(proof);
@@ -100,42 +164,114 @@ final class RestartGuard {
     }
   }
 
-  /** Activates the replica on an operator's word. */
-  void trustDisk() {
-    if (!active) {
-      trustUnrecorded = true;
+  /** Activates the replica on an operator's word, or replaces the {@code requiredPosition} of an earlier call. */
+  void trustDisk(LogRequest.Control decision, LogPosition requiredPosition) {
+    if (trust != null) {
+      trust.setRequiredPosition(requiredPosition);
+    } else if (!active && !revoked) {
+      trust = new DiskTrust(decision, requiredPosition);
       activate(ReplicaEvent.ACTIVE_BY_TRUST);
     }
   }
 
   void onTrustRecorded() {
-    trustUnrecorded = false;
-    host.requestDrain();
+    if (trust != null) {
+      trust.markRecorded();
+      host.requestDrain();
+    }
+  }
+
+  /** Ends the replica's part in quorums and reads for the rest of this run, and keeps the next from inheriting it. */
+  void revokeActivation() {
+    if (active && trust == null) {
+      witnessStore.writeWitness(Witness.UNPROVEN);
+    }
+    active = false;
+    revoked = true;
+  }
+
+  private void restartIfSuperseded() {
+    if (active && trust == null && log.getHardState().getActivation(config.nodeId()).nonce() != activationNonce) {
+      revokeActivation();
+      host.restartReplica("a later run of this node has rejoined the log; the replica must rejoin too");
+    }
+  }
+
+  /** The witness keeps the evidence through another restore, and the hard state keeps it through a reboot. */
+  private void recordRollback() {
+    HardState state = log.getHardState();
+    Optional<LogPosition> rollback = witnessStore.readWitness()
+        .filter(witness -> witness.state() != Witness.State.UNPROVEN)
+        .map(witness -> witness.durable().chooseNewer(state.rollback().orElse(LogPosition.START))).or(state::rollback);
+    witnessStore.writeWitness(rollback.map(Witness::createRollback).orElse(Witness.UNPROVEN));
+    if (!rollback.equals(state.rollback())) {
+      log.saveHardState(state.withRollback(rollback));
+    }
+  }
+
+  /** If the first leader after a restore of all nodes fails early, the next election must still see that restore. */
+  private void forgetRollbackIfCommitted() {
+    HardState state = log.getHardState();
+    if (state.rollback().isPresent() && log.getCommittedPrefix().term() >= getActivation().term()) {
+      log.saveHardState(state.withRollback(Optional.empty()));
+    }
+  }
+
+  private String describeMissingProof() {
+    if (log.getHardState().lost()) {
+      return "the replica started without its state; it copies the log from its peers before it counts toward quorums";
+    }
+    return (log.getHardState().isRolledBack()
+        ? "the witness shows that the disk was restored or damaged"
+        : "no witness of this boot matches the disk") + "; the replica counts toward quorums once a leader confirms it";
+  }
+
+  /** A trusted disk becomes an ordinary active one once the decision is committed and it has caught up. */
+  private void endTrustIfSettled(DiskTrust current) {
+    LogPosition durable = log.getWatermarks().getDurable().position();
+    if (!current.isRecorded() || !current.isSatisfiedBy(durable)) {
+      return;
+    }
+    if (log.getHardState().getActivation(config.nodeId()).nonce() != activationNonce) {
+      storeOwnActivation(new LogPosition(durable.index(), log.getTerm(), durable.endOffset()));
+    }
+    clearFault();
+    if (log.getHardState().equals(log.getDurableHardState())) {
+      trust = null;
+      restartIfSuperseded();
+      writeWitness();
+    }
+  }
+
+  private void storeOwnActivation(LogPosition position) {
+    activations
+        .mergeActivations(Map.of(config.nodeId(), new Activation(config.nonce(), position.term(), position.index())));
   }
 
   /**
-   * Activates the replica once its disk no longer marks it as lost. Otherwise a learner could become a voter and be
+   * Activates the replica once its disk no longer marks it as faulty. Otherwise a learner could become a voter and be
    * lost again after a crash, in addition to the minority of voters that may be faulty.
    */
   private void acceptProof(ReplicaEvent event) {
     proof = event;
-    clearLostFlag();
-    if (!log.getDurableHardState().lost()) {
+    clearFault();
+    if (!log.getDurableHardState().isFaulty()) {
       activate(event);
     }
   }
 
-  private void clearLostFlag() {
-    HardState state = log.getHardState();
-    if (state.lost()) {
-      log.saveHardState(new HardState(state.term(), state.voted(), false));
-      host.requestDrain();
+  private void clearFault() {
+    if (log.getHardState().isFaulty()) {
+      log.saveHardState(log.getHardState().withoutFault());
     }
   }
 
   private void activate(ReplicaEvent event) {
     active = true;
-    clearLostFlag();
+    restartIfSuperseded();
+    if (revoked) {
+      return;
+    }
     writeWitness();
     host.reportEvent(event, "the replica counts toward quorums; it is durable to offset "
         + log.getWatermarks().getDurable().position().endOffset());
@@ -144,15 +280,17 @@ final class RestartGuard {
 
   private boolean matchesDisk(Witness witness) {
     HardState state = log.getDurableHardState();
+    boolean isSameHistory = witness.state() == Witness.State.ACTIVE
+        && witness.activationNonce() == state.getActivation(config.nodeId()).nonce();
     boolean remembersVote = state.term() > witness.term()
         || (state.term() == witness.term() && (state.voted() || !witness.voted()));
     boolean holdsEntries = witness.durable().index() <= log.getCommittedPrefix().index()
         || log.contains(witness.durable());
-    return !state.lost() && remembersVote && holdsEntries;
+    return isSameHistory && !state.isFaulty() && remembersVote && holdsEntries;
   }
 
   private void writeWitness() {
-    if (!active || trustUnrecorded) {
+    if (!active || trust != null) {
       return;
     }
     LogPosition durable = log.getWatermarks().getDurable().position();
@@ -162,7 +300,8 @@ final class RestartGuard {
       witnessedCommit = log.getCommittedPrefix().min(durable);
     }
     HardState state = log.getDurableHardState();
-    Witness witness = new Witness(state.term(), state.voted(), durable, witnessedCommit);
+    Witness witness =
+        new Witness(state.term(), state.voted(), durable, witnessedCommit, activationNonce, Witness.State.ACTIVE);
     if (!witness.equals(writtenWitness)) {
       witnessStore.writeWitness(witness);
       writtenWitness = witness;

@@ -30,6 +30,11 @@ final class TermIndex {
     return Objects.requireNonNull(termsByFirstIndex.floorEntry(index)).getValue();
   }
 
+  /** Returns the index of the first entry that has the term of the last one, or the base if that has it too. */
+  long getLastTermStartIndex() {
+    return termsByFirstIndex.lastKey();
+  }
+
   /** Returns the highest index up to {@code maxIndex} whose term is not known to exceed {@code maxTerm}. */
   long findLastIndex(long maxIndex, long maxTerm) {
     long index = maxIndex;

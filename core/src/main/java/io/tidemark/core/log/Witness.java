@@ -7,5 +7,25 @@ import io.tidemark.protocol.model.LogPosition;
  * whose disk holds all of it has forgotten no promise.
  *
  * @param commit a position that is committed and not beyond {@code durable}
+ * @param activationNonce tells the disks of two histories apart, whose terms and indexes can be equal
  */
-public record Witness(long term, boolean voted, LogPosition durable, LogPosition commit) {}
+public record Witness(long term, boolean voted, LogPosition durable, LogPosition commit, long activationNonce,
+    State state) {
+  /** Shows only that the replica has run during this boot. */
+  public static final Witness UNPROVEN = new Witness(0, false, LogPosition.START, LogPosition.START, 0, State.UNPROVEN);
+
+  /** What a witness shows. Stored by ordinal. */
+  public enum State {
+    /** The replica was active, and its disk must match. */
+    ACTIVE,
+    /** The replica was not active when it last ran. */
+    UNPROVEN,
+    /** The replica had reached {@code durable}, and has not been active on its present disk. */
+    ROLLED_BACK
+  }
+
+  /** Returns a witness that activates no disk, and marks each as rolled back from {@code durable}. */
+  public static Witness createRollback(LogPosition durable) {
+    return new Witness(0, false, durable, LogPosition.START, 0, State.ROLLED_BACK);
+  }
+}

@@ -125,11 +125,12 @@ public final class Replica {
     Watermarks watermarks = raft.getWatermarks();
     LogTail first = raft.getSegments().getFirstStart();
     return new ReplicaStatus(config.nodeId(), config.nonce(),
-        diskProblem.isEmpty() ? raft.getState() : ReplicaStatus.State.FAILED, raft.getTerm(), raft.getLeaderId(),
+        diskProblem.isEmpty() ? raft.getReportedState() : ReplicaStatus.State.FAILED, raft.getTerm(),
+        raft.getLeaderId(),
         watermarks.getDurable().position().endOffset(), watermarks.getCommit().position().endOffset(),
         watermarks.getVisible().getOffset(), watermarks.getFloor().offset(), first.getEndOffset(),
         raft.getTail().bytePosition() - first.bytePosition(), diskProblem.isEmpty() ? describeWait() : diskProblem,
-        raft.getMembershipStatus());
+        raft.getMembershipStatus(), Optional.of(raft.getTail().position()));
   }
 
   /** Releases all buffers and fails all open requests. */
@@ -153,10 +154,7 @@ public final class Replica {
           .map(voters -> (voters.size() / 2 + 1) + " active voters or all of " + voters)
           .collect(Collectors.joining(", and "))
           + (silentPeers.isEmpty() ? "" : "; nodes " + silentPeers + " do not answer");
-      return active
-          ? wait
-          : wait + ". If the missing nodes cannot return and no disk present was restored from an old copy, run:"
-              + " tidemark log trust-disks " + descriptor.name() + " --reason TEXT";
+      return (active && !raft.isTrusted()) || !raft.lacksActiveQuorum() ? wait : wait + describeTrustAdvice();
     }
     if (raft.isWaitingForSnapshots()) {
       return "fetching stored snapshots from its peers";
@@ -164,7 +162,13 @@ public final class Replica {
     if (!raft.canServeReads()) {
       return "catching up with node " + raft.getLeaderId() + (active ? "" : " until its rejoin entry is committed");
     }
-    return "";
+    return raft.mayLackSnapshots() ? "catching up with node " + raft.getLeaderId() : "";
+  }
+
+  private String describeTrustAdvice() {
+    return (raft.isRolledBack() ? "; this disk was emptied, restored or damaged" : "")
+        + ". If the missing nodes or disks cannot return, continue from the most complete copy present, losing any"
+        + " acknowledged record that it lacks: tidemark log trust-disks " + descriptor.name() + " --reason TEXT";
   }
 
   private void onEntryApplied(EntryHeader header, Response response) {

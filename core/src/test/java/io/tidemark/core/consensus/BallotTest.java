@@ -2,18 +2,30 @@ package io.tidemark.core.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class BallotTest {
+  private static final Membership FIVE_VOTERS = Membership.createInitial(List.of(1, 2, 3, 4, 5));
+  private static final LogPosition CANDIDATE_LAST = new LogPosition(20, 3, 100);
+  private static final Map<Character, LogPosition> ROLLBACKS =
+      Map.of('N', new LogPosition(15, 7, 50), 'O', CANDIDATE_LAST);
+
   /** Each letter of {@code grants} is a vote of an active, recovering or lost voter, out of five. */
   @ParameterizedTest
   @CsvSource({"AAA, true, 0", "AA, false, 0", "AARR, false, 0", "AAALL, true, 5", "RRRRR, true, 5", "RRRLL, true, 5",
       "AALLL, false, 0", "AAAR, true, 0"})
   void needsActiveMajorityOrAllVotersWithAtMostTwoLost(String grants, boolean expectedWon, int expectedNonceCount) {
-    Ballot ballot = new Ballot(Membership.createInitial(List.of(1, 2, 3, 4, 5)));
+    Ballot ballot = new Ballot(FIVE_VOTERS, CANDIDATE_LAST);
     addGrants(ballot, grants);
 
     assertThat(ballot.isWon()).isEqualTo(expectedWon);
@@ -27,17 +39,45 @@ class BallotTest {
       "RRLRRLL., false, 0", "RRRRRRRR, true, 7"})
   void needsBothVoterSetsOfJointMembership(String grants, boolean expectedWon, int expectedNonceCount) {
     Ballot ballot = new Ballot(
-        new Membership(9, 1, 1, List.of(1, 2, 3, 4, 5), List.of(3, 4, 5, 6, 7), true, List.of(8)));
+        new Membership(9, 1, 1, List.of(1, 2, 3, 4, 5), List.of(3, 4, 5, 6, 7), true, List.of(8)), CANDIDATE_LAST);
     addGrants(ballot, grants);
 
     assertThat(ballot.isWon()).isEqualTo(expectedWon);
     assertThat(ballot.getUnanimousNonces()).hasSize(expectedNonceCount);
   }
 
+  /** A rolled-back voter had a newer log than the candidate (N), or no newer one (O). */
+  @ParameterizedTest
+  @CsvSource({"NNRRR, true", "NNNAA, false", "NNNNR, false", "NNLRR, false", "OOOAA, true", "NNOAA, true",
+      "NNNNN, true", "NNNNO, true", "NNNN., false"})
+  void countsRolledBackVoterAsLostUnlessCandidateHasItsEntriesOrAllWereRestored(String grants, boolean expectedWon) {
+    Ballot ballot = new Ballot(FIVE_VOTERS, CANDIDATE_LAST);
+    addGrants(ballot, grants);
+
+    assertThat(ballot.isWon()).isEqualTo(expectedWon);
+  }
+
+  /** T is the vote of a trusted disk. */
+  @ParameterizedTest
+  @CsvSource({"AAA, 4", "NNNNN, 4", "AAT, 1000000"})
+  void startsNewHistoryOnlyForTrustedDisks(String grants, long expectedTerm) {
+    Ballot ballot = new Ballot(FIVE_VOTERS, CANDIDATE_LAST);
+    addGrants(ballot, grants);
+
+    assertThat(ballot.computeMinimumTerm()).isEqualTo(expectedTerm);
+  }
+
   private static void addGrants(Ballot ballot, String grants) {
     for (int index = 0; index < grants.length(); index++) {
-      if (grants.charAt(index) != '.') {
-        ballot.addGrant(index + 1, 100 + index, grants.charAt(index) == 'A', grants.charAt(index) == 'L');
+      char kind = grants.charAt(index);
+      if (kind != '.') {
+        boolean active = kind == 'A' || kind == 'T';
+        var decision =
+            new LogRequest.Control(1, 100 + index, "alice", new Command.RecordTrustedDisk(index + 1, "test"));
+        var envelope = new PeerMessage.Consensus(1, 100 + index, active, 4, new ConsensusMessage.StaleTerm(),
+            Optional.empty(), Optional.of(decision).filter(_ -> kind == 'T'));
+        ballot.addGrant(index + 1,
+            new Ballot.Grant(envelope, active, kind == 'L', Optional.ofNullable(ROLLBACKS.get(kind))));
       }
     }
   }

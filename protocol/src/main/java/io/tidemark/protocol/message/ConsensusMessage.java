@@ -1,10 +1,12 @@
 package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.Activation;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The body of a {@link PeerMessage.Consensus}. Messages may be lost, repeated and reordered. */
 public sealed interface ConsensusMessage {
@@ -25,11 +27,10 @@ public sealed interface ConsensusMessage {
   @WireTag(1)
   record PreVoteRequest(long round, long lastIndex, long lastTerm, boolean transfer) implements ConsensusMessage {}
 
-  /** {@code voteToken} changes whenever the sender votes. */
+  /** {@code voteToken} changes whenever the sender votes. {@code rollback} is as in {@link Vote}. */
   @WireTag(2)
-  record PreVoteReply(long candidateNonce, long round, boolean granted, boolean lost, long voteToken)
-      implements
-        ConsensusMessage {}
+  record PreVoteReply(long candidateNonce, long round, boolean granted, boolean lost, long voteToken,
+      Optional<LogPosition> rollback) implements ConsensusMessage {}
 
   /**
    * Only the replica with {@code voterNonce} may answer.
@@ -42,9 +43,13 @@ public sealed interface ConsensusMessage {
       implements
         ConsensusMessage {}
 
-  /** A granted vote, valid only for the replica with {@code candidateNonce}. */
+  /**
+   * A granted vote, valid only for the replica with {@code candidateNonce}.
+   *
+   * @param rollback what the sender had reported as durable, if its disk has been replaced by another since
+   */
   @WireTag(4)
-  record Vote(long candidateNonce, boolean lost) implements ConsensusMessage {}
+  record Vote(long candidateNonce, boolean lost, Optional<LogPosition> rollback) implements ConsensusMessage {}
 
   /** The payload holds the entries that follow {@code previous}; it may be empty. */
   @WireTag(5)
@@ -60,9 +65,13 @@ public sealed interface ConsensusMessage {
       implements
         FromLeader {}
 
-  /** Replaces the follower's log with the encoded state checkpoint. */
+  /**
+   * Replaces the follower's log with the encoded state checkpoint.
+   *
+   * @param activations the newest activation of each node that the leader knows, in place of the skipped entries
+   */
   @WireTag(7)
-  record InstallCheckpoint(byte[] checkpoint) implements FromLeader {}
+  record InstallCheckpoint(byte[] checkpoint, Map<Integer, Activation> activations) implements FromLeader {}
 
   /** Tells the follower to campaign now. */
   @WireTag(8)

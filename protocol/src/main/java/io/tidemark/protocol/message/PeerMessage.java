@@ -1,6 +1,7 @@
 package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.Activation;
 import io.tidemark.protocol.model.NodeInfo;
 import java.util.List;
 import java.util.Map;
@@ -39,11 +40,18 @@ public sealed interface PeerMessage extends Message {
    *
    * @param senderNonce identifies one run of the sender's replica, from its start to its stop
    * @param senderActive whether the sender counts toward quorums
+   * @param senderActivation what {@code senderActive} rests on; absent from release 1
+   * @param trustDecision the command that records an operator's trust in the sender's disk, while that is its only
+   *        proof
    */
   @WireTag(201)
-  record Consensus(long logId, long senderNonce, boolean senderActive, long term, ConsensusMessage body)
-      implements
-        PeerMessage {}
+  record Consensus(long logId, long senderNonce, boolean senderActive, long term, ConsensusMessage body,
+      Optional<Activation> senderActivation, Optional<LogRequest.Control> trustDecision) implements PeerMessage {
+    /** Creates a message as release 1 sends it. */
+    public Consensus(long logId, long senderNonce, boolean senderActive, long term, ConsensusMessage body) {
+      this(logId, senderNonce, senderActive, term, body, Optional.empty(), Optional.empty());
+    }
+  }
 
   /** A message for the receiver's replica that the receiver also forwards, as {@link Relayed}, to {@code targetIds}. */
   @WireTag(202)

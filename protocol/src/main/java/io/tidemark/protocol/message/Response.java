@@ -208,11 +208,12 @@ public sealed interface Response extends Message
    * @param warmingUp whether the JVM is compiling the code of a leader, which slows the node
    * @param clusterUuid the UUID that the node has, proposes or has heard from a peer; otherwise empty
    * @param formatVersion the newest format that the node reads, or 0 from release 0.1.0
+   * @param bootNonce identifies the node's witnesses until its host reboots, or 0; the creation of a log names it
    */
   @WireTag(180)
   record NodeDescription(String clusterId, NodeInfo node, long processNonce, long capacityBytes,
       LogLocation metadataLog, Optional<Membership> metadataMembership, boolean warmingUp, int formatVersion,
-      Founding founding, String clusterUuid) implements Response {
+      Founding founding, String clusterUuid, long bootNonce) implements Response {
     /** What the node knows about the cluster's past. */
     public enum Founding {
       /** The metadata log has had a leader, or the node is of a release that does not tell. */

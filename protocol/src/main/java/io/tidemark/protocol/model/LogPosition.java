@@ -15,4 +15,14 @@ public record LogPosition(long index, long term, long endOffset) {
   public LogPosition min(LogPosition other) {
     return index <= other.index ? this : other;
   }
+
+  /** Returns whether a log that ends here is more complete, in the order by which elections compare logs. */
+  public boolean isNewerThan(LogPosition other) {
+    return term > other.term || (term == other.term && index > other.index);
+  }
+
+  /** Returns the end of the more complete of two logs. */
+  public LogPosition chooseNewer(LogPosition other) {
+    return other.isNewerThan(this) ? other : this;
+  }
 }

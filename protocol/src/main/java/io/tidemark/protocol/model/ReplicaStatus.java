@@ -1,5 +1,7 @@
 package io.tidemark.protocol.model;
 
+import java.util.Optional;
+
 /**
  * One replica's own view of its log. It has passed no barrier, so it may be out of date. Offsets are exclusive.
  *
@@ -7,15 +9,24 @@ package io.tidemark.protocol.model;
  * @param leaderId the leader that the replica is in contact with, or 0
  * @param usedBytes the size of the entries that the replica stores
  * @param waitingFor what keeps the replica from serving, and what to do about it; empty if nothing does
+ * @param lastPosition the end of the replica's log; absent if the replica is not running, and from release 1
  */
 public record ReplicaStatus(int nodeId, long nonce, State state, long term, int leaderId, long durableOffset,
     long commitOffset, long visibleOffset, long floorOffset, long firstStoredOffset, long usedBytes,
-    String waitingFor, MembershipStatus membership) {
+    String waitingFor, MembershipStatus membership, Optional<LogPosition> lastPosition) {
+  /** Creates a status without a {@code lastPosition}. */
+  public ReplicaStatus(int nodeId, long nonce, State state, long term, int leaderId, long durableOffset,
+      long commitOffset, long visibleOffset, long floorOffset, long firstStoredOffset, long usedBytes,
+      String waitingFor, MembershipStatus membership) {
+    this(nodeId, nonce, state, term, leaderId, durableOffset, commitOffset, visibleOffset, floorOffset,
+        firstStoredOffset, usedBytes, waitingFor, membership, Optional.empty());
+  }
+
   /** Whether a replica counts toward quorums. */
   public enum State {
     /** Votes, counts toward commit and serves reads. */
     ACTIVE,
-    /** Has restarted and not yet proved that its disk is current. */
+    /** Has restarted and not yet proved that its disk is current, or lacks a stored snapshot. */
     RECOVERING,
     /** Is recovering after a start with an empty or unreadable disk. */
     LOST,

@@ -17,6 +17,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.LogPosition;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -91,7 +92,7 @@ class FrameCodecTest {
 
   @Test
   void exemptsOnlyAStateCheckpointFromTheRequestLimit() {
-    var checkpoint = new ConsensusMessage.InstallCheckpoint(new byte[1 << 20]);
+    var checkpoint = new ConsensusMessage.InstallCheckpoint(new byte[1 << 20], Map.of());
     var heartbeat = new ConsensusMessage.Heartbeat(new LogPosition(0, 0, 0), 0, false,
         IntStream.range(0, 20_000).boxed().collect(Collectors.toMap(nodeId -> nodeId, nodeId -> 0L)));
     Message response =

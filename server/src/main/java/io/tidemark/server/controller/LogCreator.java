@@ -14,6 +14,7 @@ import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.server.metadata.CatalogRecord;
 import io.tidemark.server.metadata.LogEntry;
 import io.tidemark.server.metadata.MetadataLocator;
+import io.tidemark.server.metadata.NodeEntry;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Places new logs, reserves their space and records them. Creations beyond a limit wait in a queue. */
 public final class LogCreator {
@@ -145,11 +147,19 @@ public final class LogCreator {
         throw TidemarkException.of(ErrorCode.OVERLOADED, "only " + nonces.size() + " of the nodes " + voters
             + " that would hold log '" + request.name() + "' answer");
       }
+      List<Long> foundingNonces = Stream.concat(nonces.stream(), listBootNonces(voters).stream()).toList();
       return budgets.reserveSpace(request.name(), voters, settings.maxBytes())
           .thenCompose(budgetBytes -> context.appendRecord(
-              new CatalogRecord.LogCreated(request.name(), request.token(), voters, nonces, settings, budgetBytes,
+              new CatalogRecord.LogCreated(request.name(), request.token(), voters, foundingNonces, settings,
+                  budgetBytes,
                   context.logIdBase)));
     });
+  }
+
+  /** The probes have just recorded those of the voters that answer. */
+  private List<Long> listBootNonces(List<Integer> voters) {
+    return voters.stream().flatMap(nodeId -> nodes.findEntry(nodeId).stream()).map(NodeEntry::bootNonce)
+        .filter(nonce -> nonce != 0).toList();
   }
 
   private LogEntry getOwnLog(NodeRequest.CreateLog request) {

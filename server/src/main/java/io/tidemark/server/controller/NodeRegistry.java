@@ -82,7 +82,7 @@ final class NodeRegistry {
   /** Founders are members before they have ever run, so that the first logs get all their voters. */
   void addFounders() {
     context.config.nodes().stream().filter(node -> !entries.containsKey(node.nodeId()))
-        .forEach(node -> writeEntry(new NodeEntry(node, 0, NodeState.ACTIVE, 0), ""));
+        .forEach(node -> writeEntry(new NodeEntry(node, 0, NodeState.ACTIVE, 0, 0), ""));
   }
 
   CompletableFuture<?> registerNode(NodeInfo node) {
@@ -215,7 +215,8 @@ final class NodeRegistry {
   private CompletableFuture<?> recordAnswer(Response.NodeDescription description) {
     NodeInfo node = description.node();
     NodeEntry known = entries.get(node.nodeId());
-    if (known != null && (known.state() == NodeState.REMOVED || known.describes(node, description.capacityBytes()))) {
+    if (known != null && (known.state() == NodeState.REMOVED
+        || known.describes(node, description.capacityBytes(), description.bootNonce()))) {
       return CompletableFuture.completedFuture(null);
     }
     if (known == null || !known.isUp()) {
@@ -223,7 +224,7 @@ final class NodeRegistry {
     }
     probes.computeIfPresent(node.nodeId(), (_, probe) -> probe.answer().isDone() ? null : probe);
     return writeEntry(new NodeEntry(node, description.capacityBytes(), known == null ? NodeState.ACTIVE : known.state(),
-        0), "");
+        0, description.bootNonce()), "");
   }
 
   /** The node may have registered anew while the probe of {@code probed} was under way. */
@@ -232,7 +233,7 @@ final class NodeRegistry {
       LOGGER.warn("node {} at {} is down; unless it returns, its replicas are rebuilt elsewhere after repair-delay",
           probed.getNodeId(), probed.node().address());
       writeEntry(new NodeEntry(probed.node(), probed.capacityBytes(), probed.state(),
-          Math.max(1, context.eventLoop.getTimeMillis())), "");
+          Math.max(1, context.eventLoop.getTimeMillis()), probed.bootNonce()), "");
     }
   }
 

@@ -16,7 +16,8 @@ public sealed interface CatalogRecord {
   /**
    * Creates a log whose id is the record's offset plus 1 plus {@code idBase}, unless the name is taken.
    *
-   * @param foundingNonces the process nonces of the voters that were running; replaying the record founds nothing
+   * @param foundingNonces the process nonces of the voters that were running, and the boot nonces of all voters;
+   *        replaying the record founds no replica twice
    * @param idBase from {@link LogDescriptor#drawIdBase}; ignored in format 1
    */
   @WireTag(1)

@@ -25,9 +25,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides which cluster a node belongs to, and stores that. Provisioning scripts format every empty disk, so formatting
- * proves nothing: a formatted voter of the metadata log founds a cluster only if no other founder knows of one. The first
- * election needs all these voters, so none of them can take a cluster that it is founding for an old one. Runs on the
- * metadata log's event loop.
+ * proves nothing: a formatted voter of the metadata log founds a cluster only if no other founder knows of one. The
+ * first election needs all these voters, so none of them can take a cluster that it is founding for an old one. Runs on
+ * the metadata log's event loop.
  */
 public final class ClusterFounding {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterFounding.class);
@@ -169,6 +169,8 @@ public final class ClusterFounding {
     lastWrite = lastWrite.thenRunAsync(() -> {
       try {
         if (!dataDirectory.listLogIds().contains(LogDescriptor.METADATA_LOG_ID)) {
+          // An earlier cluster with the same cluster-id may have left one.
+          replicas.deleteWitness(LogDescriptor.METADATA_LOG_ID);
           dataDirectory.createReplica(MetadataLocator.describeMetadataLog(config.nodes()), HardState.FOUNDING);
         }
         file.writeValue(state);

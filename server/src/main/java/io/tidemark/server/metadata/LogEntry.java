@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  *
  * @param descriptor with the newest membership that is recorded as committed
  * @param token that of the request that created the log
- * @param foundingNonces the process nonces of the voters that were running then; emptied by the first move
+ * @param foundingNonces the process and boot nonces that its creation named; emptied by the first move
  * @param version the offset of the last record that changed the log's hosts, plus 1, or more after an adoption;
  *        0 if none has
  */

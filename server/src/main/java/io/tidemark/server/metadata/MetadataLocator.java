@@ -10,6 +10,7 @@ import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.replica.FoundingProof;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.shard.NodeDirectory;
 import io.tidemark.server.shard.Shard;
@@ -100,7 +101,7 @@ public final class MetadataLocator {
   /** Starts this node's replica without the catalog, which cannot be read if the log needs that replica's vote. */
   void startOwnReplica() {
     if (membership != null && isLocalReplica() && !directory.getIdentity().getState().founding()) {
-      replicas.startReplica(describeMetadataLog(membership), false);
+      replicas.startReplica(describeMetadataLog(membership), FoundingProof.NONE);
     }
   }
 

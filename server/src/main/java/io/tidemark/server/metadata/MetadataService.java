@@ -51,6 +51,7 @@ public final class MetadataService {
   private final NodeDirectory nodeDirectory;
   private final EventLoop eventLoop;
   private final long processNonce;
+  private final long bootNonce;
   private final long capacityBytes;
   private final int formatVersion;
   private final WarmUpControl warmUp;
@@ -81,6 +82,7 @@ public final class MetadataService {
     onFatalError = environment.onFatalError();
     formatVersion = environment.formatVersion();
     processNonce = environment.random().nextLong() | 1;
+    bootNonce = replicas.getBootNonce();
     capacityBytes = config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes();
     locator = new MetadataLocator(replicas);
     accessStore = new AccessStore(environment.storage(), config.dataDirectory());
@@ -195,7 +197,7 @@ public final class MetadataService {
       case NodeRequest.DescribeNode _ -> CompletableFuture.completedFuture(new Response.NodeDescription(
           config.clusterId(), config.getOwnNode(), processNonce, capacityBytes, locator.getAdvertisedLocation(),
           locator.getMembership(), warmUp.isRunning(), formatVersion, founding.describeFounding(),
-          nodeDirectory.getIdentity().suggestUuid()));
+          nodeDirectory.getIdentity().suggestUuid(), bootNonce));
       case NodeRequest.ResolveLog resolve ->
           logLookup.resolveLog(Names.requireValidLogName("log name", resolve.name()), resolve.requiresConfirmation());
       case NodeRequest.ListLogs list -> logLookup.listLogs(list);

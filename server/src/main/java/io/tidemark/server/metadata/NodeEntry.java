@@ -8,8 +8,9 @@ import io.tidemark.protocol.model.NodeState;
  *
  * @param capacityBytes the disk space that its logs may use together, or 0 for a founder that has never answered
  * @param downSinceMillis when the controller found it unreachable, or 0 if it is up
+ * @param bootNonce identifies the node's witnesses when it last answered, or 0
  */
-public record NodeEntry(NodeInfo node, long capacityBytes, NodeState state, long downSinceMillis) {
+public record NodeEntry(NodeInfo node, long capacityBytes, NodeState state, long downSinceMillis, long bootNonce) {
   /** A capacity that is taken from the file system differs a little after every restart. */
   private static final int CAPACITY_TOLERANCE_DIVISOR = 128;
 
@@ -27,12 +28,12 @@ public record NodeEntry(NodeInfo node, long capacityBytes, NodeState state, long
   }
 
   /** Returns whether this entry needs no update for a running node with these properties. */
-  public boolean describes(NodeInfo runningNode, long runningCapacityBytes) {
-    return isUp() && node.equals(runningNode)
+  public boolean describes(NodeInfo runningNode, long runningCapacityBytes, long runningBootNonce) {
+    return isUp() && node.equals(runningNode) && bootNonce == runningBootNonce
         && Math.abs(capacityBytes - runningCapacityBytes) <= runningCapacityBytes / CAPACITY_TOLERANCE_DIVISOR;
   }
 
   public NodeEntry withState(NodeState newState) {
-    return new NodeEntry(node, capacityBytes, newState, downSinceMillis);
+    return new NodeEntry(node, capacityBytes, newState, downSinceMillis, bootNonce);
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.client.internal.Failures;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.placement.NodeRing;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.NodeInfo;
@@ -34,6 +35,7 @@ final class NodeReporter {
 
   private final NodeInfo ownNode;
   private final long capacityBytes;
+  private final long bootNonce;
   private final MetadataLog metadataLog;
   private final PeerMonitor peerMonitor;
   private final EventLoop eventLoop;
@@ -51,6 +53,7 @@ final class NodeReporter {
     this.capacityBytes = capacityBytes;
     this.onFatalError = onFatalError;
     ownNode = replicas.getConfig().getOwnNode();
+    bootNonce = replicas.getBootNonce();
     peerMonitor = replicas.getPeerMonitor();
     eventLoop = replicas.getShard(LogDescriptor.METADATA_LOG_ID).eventLoop();
     lastSilenceCheckNanos = eventLoop.getNanoTime();
@@ -72,7 +75,11 @@ final class NodeReporter {
       }
       return;
     }
-    if (!registering && ownEntry.filter(entry -> entry.describes(ownNode, capacityBytes)).isEmpty()) {
+    // A controller of format 1 does not record the boot nonce.
+    boolean comparesNonce = metadataLog.getCatalog().getFormatVersion() >= FormatVersion.V2;
+    if (!registering && ownEntry
+        .filter(entry -> entry.describes(ownNode, capacityBytes, comparesNonce ? bootNonce : entry.bootNonce()))
+        .isEmpty()) {
       registerNode();
     }
     if (eventLoop.getNanoTime() - lastSilenceCheckNanos >= SILENCE_CHECK_INTERVAL_NANOS && ownEntry.isPresent()) {

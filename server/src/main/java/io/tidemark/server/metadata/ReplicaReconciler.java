@@ -2,6 +2,7 @@ package io.tidemark.server.metadata;
 
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.replica.FoundingProof;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.transport.EventLoop;
 import java.util.Collection;
@@ -55,6 +56,13 @@ final class ReplicaReconciler {
     }
   }
 
+  private FoundingProof findFounding(LogEntry log) {
+    if (log.foundingNonces().contains(processNonce)) {
+      return FoundingProof.BY_PROCESS;
+    }
+    return log.foundingNonces().contains(replicas.getBootNonce()) ? FoundingProof.BY_BOOT : FoundingProof.NONE;
+  }
+
   private void reconcileLog(long logId) {
     Optional<LogEntry> log = catalog.findById(logId);
     if (retiringLogIds.contains(logId)) {
@@ -71,7 +79,7 @@ final class ReplicaReconciler {
       }
     } else if (log.get().listHosts().contains(replicas.getConfig().nodeId())) {
       localLogIds.add(logId);
-      replicas.startReplica(log.get().descriptor(), log.get().foundingNonces().contains(processNonce));
+      replicas.startReplica(log.get().descriptor(), findFounding(log.get()));
     } else if (localLogIds.contains(logId) && log.get().descriptor().membership().index() > 0) {
       retiringLogIds.add(logId);
       replicas.retireReplica(logId, log.get().descriptor().membership()).whenCompleteAsync((_, _) -> {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.Witness;
 import io.tidemark.core.log.WitnessStore;
 import io.tidemark.core.replica.Proposal;
 import io.tidemark.core.replica.Replica;
@@ -12,6 +13,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.ReplicaStatus;
@@ -54,6 +56,7 @@ public final class LogReplica {
   private final LogDescriptor descriptor;
   private final NodeSpace.Account spaceAccount;
   private final FullDiskStatus fullDisk;
+  private final BootNonce bootNonce;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
   private @Nullable ReplicaRun run;
@@ -65,7 +68,8 @@ public final class LogReplica {
   private volatile int leaderId;
 
   LogReplica(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory, Shard shard,
-      LogDescriptor descriptor, NodeSpace.Account spaceAccount) {
+      LogDescriptor descriptor, NodeSpace.Account spaceAccount, BootNonce bootNonce) {
+    this.bootNonce = bootNonce;
     this.config = config;
     this.environment = environment;
     this.dataDirectory = dataDirectory;
@@ -168,8 +172,9 @@ public final class LogReplica {
     submit(current -> current.getReplica().getRaft().onPeerDisconnected(nodeId), () -> {});
   }
 
-  void start(boolean founding) {
-    eventLoop.execute(() -> openStore(founding && descriptor.membership().isFounder(config.nodeId())));
+  void start(FoundingProof founding) {
+    eventLoop
+        .execute(() -> openStore(descriptor.membership().isFounder(config.nodeId()) ? founding : FoundingProof.NONE));
   }
 
   CompletableFuture<Void> stop() {
@@ -259,7 +264,9 @@ public final class LogReplica {
 
   private boolean writeTombstone(Membership removal) {
     try {
-      environment.witnessStores().apply(descriptor.logId()).deleteWitness();
+      // A restored disk has no tombstone, and former voters must not elect a leader of the outdated membership.
+      environment.witnessStores().apply(descriptor.logId())
+          .writeWitness(Witness.createRollback(new LogPosition(removal.index(), removal.term(), 0)));
       dataDirectory.retireReplica(descriptor.logId(), removal);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -268,7 +275,7 @@ public final class LogReplica {
     return true;
   }
 
-  private void openStore(boolean founding) {
+  private void openStore(FoundingProof permission) {
     if (stopping) {
       return;
     }
@@ -280,10 +287,13 @@ public final class LogReplica {
           dataDirectory.deleteReplica(descriptor.logId());
           discardingFiles = false;
         }
+        WitnessStore witnessStore = environment.witnessStores().apply(descriptor.logId());
+        boolean neverRan = bootNonce.checkNeverRan(witnessStore);
+        boolean founding = permission == FoundingProof.BY_PROCESS
+            || (permission == FoundingProof.BY_BOOT && neverRan && !dataDirectory.containsReplica(descriptor.logId()));
         if (founding) {
           dataDirectory.createReplica(descriptor, HardState.FOUNDING);
         }
-        WitnessStore witnessStore = environment.witnessStores().apply(descriptor.logId());
         ReplicaStore store = dataDirectory.openReplica(descriptor, events, events);
         events.execute(() -> startRun(store, witnessStore, events, founding));
       } catch (DiskFullException e) {
@@ -322,7 +332,7 @@ public final class LogReplica {
     if (stopping) {
       stopped.complete(null);
     } else {
-      eventLoop.schedule(REOPEN_DELAY_NANOS, () -> openStore(false));
+      eventLoop.schedule(REOPEN_DELAY_NANOS, () -> openStore(FoundingProof.NONE));
     }
   }
 

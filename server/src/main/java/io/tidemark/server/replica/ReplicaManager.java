@@ -39,6 +39,7 @@ public final class ReplicaManager {
   private final List<Shard> shards;
   private final LoopLayout layout;
   private final NodeSpace space;
+  private final BootNonce bootNonce;
   private final Map<Long, LogReplica> replicas = new ConcurrentHashMap<>();
   private final Map<Shard, Map<Long, LogReplica>> replicasByShard = new HashMap<>();
   private final Map<Long, String> logNames = new ConcurrentHashMap<>();
@@ -54,6 +55,7 @@ public final class ReplicaManager {
     layout = new LoopLayout(shards.size());
     space =
         new NodeSpace(config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes());
+    bootNonce = new BootNonce(environment);
     shards.forEach(shard -> replicasByShard.put(shard, new ConcurrentHashMap<>()));
   }
 
@@ -101,21 +103,27 @@ public final class ReplicaManager {
     return replicas.get(logId);
   }
 
-  /**
-   * Starts a replica unless it exists.
-   *
-   * @param founding whether the log was created for this process, so that an empty replica has lost nothing
-   */
-  public synchronized void startReplica(LogDescriptor descriptor, boolean founding) {
+  /** Returns what identifies this node's witnesses until its host reboots, or 0. */
+  public long getBootNonce() {
+    return bootNonce.getValue();
+  }
+
+  /** Starts a replica unless it exists. */
+  public synchronized void startReplica(LogDescriptor descriptor, FoundingProof founding) {
     if (!stopped && !replicas.containsKey(descriptor.logId()) && !deletedLogIds.contains(descriptor.logId())
         && !dataDirectory.isRetired(descriptor)) {
       LogReplica replica = new LogReplica(config, environment, dataDirectory, getShard(descriptor.logId()), descriptor,
-          space.openAccount(dataDirectory.getInitialBytes(descriptor.logId())));
+          space.openAccount(dataDirectory.getInitialBytes(descriptor.logId())), bootNonce);
       logNames.put(descriptor.logId(), descriptor.name());
       replicas.put(descriptor.logId(), replica);
       Objects.requireNonNull(replicasByShard.get(getShard(descriptor.logId()))).put(descriptor.logId(), replica);
       replica.start(founding);
     }
+  }
+
+  /** Deletes the witness of a log that has no running replica. Blocks. */
+  public void deleteWitness(long logId) {
+    environment.witnessStores().apply(logId).deleteWitness();
   }
 
   /** Stops the replica of a deleted log and removes its files. Damaged files may exist without a replica. */
@@ -127,8 +135,8 @@ public final class ReplicaManager {
     CompletableFuture<Void> closed = replica == null ? CompletableFuture.completedFuture(null) : replica.stop();
     closed.thenRunAsync(() -> {
       try {
+        deleteWitness(logId);
         if (replica != null) {
-          environment.witnessStores().apply(logId).deleteWitness();
           LOGGER.info("removing the files of the deleted log with id {}", logId);
         }
         dataDirectory.deleteReplica(logId);

@@ -259,6 +259,16 @@ final class ReplicaRun implements ReplicaHost {
   }
 
   @Override
+  public void restartReplica(String reason) {
+    owner.restart(reason);
+  }
+
+  @Override
+  public void discardReplica(String reason) {
+    owner.discardFiles(reason);
+  }
+
+  @Override
   public void reportEvent(ReplicaEvent event, String details) {
     LOGGER.info("log {}: {}: {}", setup.descriptor().name(), event, details);
     setup.shard().meters().countEvent(event);

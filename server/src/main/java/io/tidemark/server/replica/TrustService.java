@@ -15,6 +15,7 @@ import io.tidemark.server.shard.Shard;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,11 +28,14 @@ final class TrustService implements ReplicaService {
   private final ReplicaContext context;
   private final RaftReplica raft;
   private LogRequest.@Nullable Control unrecordedDecision;
+  private boolean hasDecision;
   private boolean recording;
+  private long nextAttemptNanos;
 
   TrustService(ReplicaContext context) {
     this.context = context;
     raft = context.replica().getRaft();
+    nextAttemptNanos = context.eventLoop().getNanoTime();
   }
 
   @Override
@@ -40,8 +44,8 @@ final class TrustService implements ReplicaService {
       return false;
     }
     try {
-      trustDisk(Names.requireValidText("actor", trust.actor()), Names.requireValidText("reason", trust.reason()));
-      responder.respond(new Response.ReplicaReport(context.replica().getStatus()));
+      trustDisk(Names.requireValidText("actor", trust.actor()), Names.requireValidText("reason", trust.reason()))
+          .thenAccept(responder::respond);
     } catch (IllegalArgumentException e) {
       responder.respond(Failure.of(ErrorCode.INVALID_ARGUMENT, Objects.requireNonNull(e.getMessage())));
     }
@@ -51,9 +55,11 @@ final class TrustService implements ReplicaService {
   @Override
   public void onTick() {
     Optional<Duration> delay = context.config().trustDisksAfter();
-    if (delay.isPresent() && raft.getState() == ReplicaStatus.State.RECOVERING
-        && raft.getLeaderSilenceNanos() > delay.get().toNanos()) {
-      trustDisk(Shard.NODE_ACTOR_PREFIX + context.config().nodeId(),
+    long nowNanos = context.eventLoop().getNanoTime();
+    if (delay.isPresent() && (raft.getState() == ReplicaStatus.State.RECOVERING || raft.isTrusted())
+        && raft.getLeaderSilenceNanos() > delay.get().toNanos() && nowNanos - nextAttemptNanos >= 0) {
+      nextAttemptNanos = nowNanos + delay.get().toNanos();
+      var _ = trustDisk(Shard.NODE_ACTOR_PREFIX + context.config().nodeId(),
           "no leader for trust-disks-after=" + Units.formatDuration(delay.get()));
     }
     if (unrecordedDecision != null && !recording) {
@@ -78,18 +84,43 @@ final class TrustService implements ReplicaService {
     unrecordedDecision = null;
   }
 
-  private void trustDisk(String actor, String reason) {
-    // A replica that follows a leader is about to get its proof, and trusting a rolled-back disk can lose records.
-    boolean isRejoining = raft.getLeaderId() != 0 && !raft.isWaitingForSnapshots();
+  /** Completes with the replica's report, or with the reason why its disk cannot be trusted yet. */
+  private CompletableFuture<Response> trustDisk(String actor, String reason) {
+    if (!needsTrust()) {
+      return CompletableFuture.completedFuture(new Response.ReplicaReport(context.replica().getStatus()));
+    }
+    return VoterSurvey.queryVoters(context).thenApplyAsync(survey -> {
+      if (needsTrust()) {
+        Optional<String> obstacle = survey.findObstacle();
+        if (obstacle.isPresent()) {
+          return Failure.of(ErrorCode.REPLICA_UNAVAILABLE, "the disk of node " + context.config().nodeId()
+              + " is not trusted for log " + context.descriptor().name() + ": " + obstacle.get());
+        }
+        applyTrust(actor, reason, survey);
+      }
+      return new Response.ReplicaReport(context.replica().getStatus());
+    }, context.guardedExecutor());
+  }
+
+  /** A replica that follows a leader is about to get its proof, and trusting a rolled-back disk can lose records. */
+  private boolean needsTrust() {
     Membership.Role role = raft.getMembership().getRole(context.config().nodeId());
     boolean mayVote = role == Membership.Role.VOTER || role == Membership.Role.LEARNER;
-    if (raft.getState() == ReplicaStatus.State.ACTIVE || isRejoining || !mayVote) {
-      return;
+    return mayVote && (raft.getLeaderId() != 0
+        ? raft.isWaitingForSnapshots()
+        : raft.getState() != ReplicaStatus.State.ACTIVE || raft.isTrusted());
+  }
+
+  private void applyTrust(String actor, String reason, VoterSurvey survey) {
+    LOGGER.warn("log {}: {} trusts this disk without proof; the most complete reachable copy ends at offset {}: {}",
+        context.descriptor().name(), actor, survey.getNewestPosition().endOffset(), reason);
+    // A run has one decision, so its nonce makes the retries of this command take effect once.
+    LogRequest.Control decision = new LogRequest.Control(context.descriptor().logId(), context.replica().getNonce(),
+        actor, new Command.RecordTrustedDisk(context.config().nodeId(), reason));
+    if (!hasDecision) {
+      hasDecision = true;
+      unrecordedDecision = decision;
     }
-    LOGGER.warn("log {}: {} trusts this disk without proof: {}", context.descriptor().name(), actor, reason);
-    raft.trustDisk();
-    // A run is trusted at most once, so its nonce makes the retries of this command take effect once.
-    unrecordedDecision = new LogRequest.Control(context.descriptor().logId(), context.replica().getNonce(), actor,
-        new Command.RecordTrustedDisk(context.config().nodeId(), reason));
+    raft.trustDisk(decision, survey.getNewestPosition(), survey.getHighestTerm());
   }
 }

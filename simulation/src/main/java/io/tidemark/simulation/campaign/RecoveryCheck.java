@@ -13,7 +13,6 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.protocol.model.NodeSummary;
-import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedCluster;
@@ -27,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /**
  * After the faults have ended, and with no operator command but those that release the floor: every replica becomes
@@ -85,7 +83,6 @@ final class RecoveryCheck {
               new NodeRequest.SetNodeState(node.node().nodeId(), NodeState.ACTIVE, "operator"), TIMEOUT);
         }
       }
-      cluster.getCommittedLogs().stream().filter(this::needsOperator).forEach(other -> trustDisks(other.getLogId()));
       boolean isQuiet = moves.moves().isEmpty() && moves.pendingCount() == 0 && unsettled.isEmpty()
           && nodes.nodes().size() == cluster.getNodes().size();
       quietCount = isQuiet ? quietCount + 1 : 0;
@@ -192,32 +189,10 @@ final class RecoveryCheck {
             node -> node.getFileSystem().readDurable(node.getReplicaPath(logId).resolve("hard-state")).isEmpty()),
             TIMEOUT);
       } else {
-        BooleanSupplier hasRecovered = () -> other.isDeleted() || cluster.isStable(logId);
-        String goal = "the replicas of log " + logId + " to become active";
-        cluster.runUntil(goal, () -> hasRecovered.getAsBoolean() || needsOperator(other), TIMEOUT);
-        if (needsOperator(other)) {
-          trustDisks(logId);
-          cluster.runUntil(goal, hasRecovered, TIMEOUT);
-        }
+        cluster.runUntil("the replicas of log " + logId + " to become active",
+            () -> other.isDeleted() || cluster.isStable(logId), TIMEOUT);
       }
     }
-  }
-
-  /**
-   * Returns whether the log is in the one state that needs an operator: a majority of its voters had their disks
-   * damaged at different times, stopped before they created its files, and so take themselves to have lost them.
-   */
-  private boolean needsOperator(CommittedLog other) {
-    long logId = other.getLogId();
-    List<SimulatedNode> voters = cluster.getMembers(logId);
-    return other.getCommitIndex() == 0 && voters.stream().allMatch(node -> node.findReplica(logId).isPresent())
-        && voters.stream().filter(node -> node.getLastDamageNanos() >= 0
-            && node.findStatus(logId).orElseThrow().state() == ReplicaStatus.State.LOST).count() > voters.size() / 2;
-  }
-
-  private void trustDisks(long logId) {
-    cluster.getNodes().forEach(node -> client.getAsyncClient().callNode(node.getInfo(),
-        new LogRequest.TrustDisk(logId, "operator", "the log has no entries"), TIMEOUT));
   }
 
   private void checkDecisions() {

@@ -54,7 +54,7 @@ public final class SimulationRun {
               : random.drawNanos(1000, 5000)));
       workload.stop();
       RecoveryCheck recovery = new RecoveryCheck(cluster, log);
-      if (!isManaged && cluster.getNodes().size() == log.replicas().size() && random.drawChance(0.4)) {
+      if (!isManaged && cluster.getNodes().size() == log.replicas().size() && random.drawChance(0.9)) {
         List<SimulatedNode> majority = random.drawElements(cluster.getNodes(), cluster.getNodes().size() / 2 + 1);
         faults.healNodes(majority);
         if (majority.stream().noneMatch(faults::isCorrupted)) {

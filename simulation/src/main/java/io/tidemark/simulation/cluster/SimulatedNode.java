@@ -304,6 +304,19 @@ public final class SimulatedNode implements NodeDisk {
     fileSystem.restoreImage(image);
   }
 
+  /**
+   * Kills the process, and gives the next one other witnesses, as another host or {@code witness-directory} does.
+   * Returns the previous ones.
+   */
+  public Map<Long, WitnessStore> replaceWitnesses(Map<Long, WitnessStore> replacement) {
+    kill();
+    traceAction("has other witnesses");
+    Map<Long, WitnessStore> previous = Map.copyOf(witnessStores);
+    witnessStores.clear();
+    witnessStores.putAll(replacement);
+    return previous;
+  }
+
   public void flipBit(Path file, long position) {
     recordDamage("has a flipped bit in " + file + " at " + position);
     unrecoveredFiles.put(file, Optional.ofNullable(process));

@@ -55,10 +55,18 @@ final class CommitIsDurable extends Invariant {
     ByteBuf frame = entry.frame().slice(0, entry.getSize());
     return disk.getFileSystem().listFiles().stream().filter(file -> file.toString().endsWith(".wal"))
         .flatMap(file -> disk.getFileSystem().readDurable(file).stream()).map(Unpooled::wrappedBuffer)
-        .anyMatch(bytes -> {
-          int position = ByteBufUtil.indexOf(frame, bytes);
-          return position >= WAL_PREFIX_BYTES && bytes.getLong(position - WAL_PREFIX_BYTES) == logId;
-        });
+        .anyMatch(bytes -> containsFrame(bytes, logId, frame));
+  }
+
+  /** Two logs can have equal frames, so every match is examined. */
+  private static boolean containsFrame(ByteBuf bytes, long logId, ByteBuf frame) {
+    for (int position = ByteBufUtil.indexOf(frame, bytes); position >= 0; position = ByteBufUtil.indexOf(frame,
+        bytes.readerIndex(position + 1))) {
+      if (position >= WAL_PREFIX_BYTES && bytes.getLong(position - WAL_PREFIX_BYTES) == logId) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.tidemark.simulation.disk.SimulatedFileSystem;
 import io.tidemark.simulation.network.MessageRule;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -182,6 +183,35 @@ class RestartTest extends Scenario {
   }
 
   @Test
+  void resumesLogThatWasCreatedWhileTwoNodesWereDown() {
+    cluster.runFor(RECONNECT_TIME);
+    List.of(nodeD, nodeE).forEach(SimulatedNode::kill);
+    cluster.runFor(OBSERVATION_TIME);
+    Response.LogLocation newLog = cluster.awaitResult(client.getAsyncClient().createLog("payments", Map.of(), TIMEOUT));
+    Producer newProducer = new Producer(cluster, client, newLog);
+    newProducer.appendRecord();
+    cluster.runFor(RECONNECT_TIME);
+
+    nodeA.kill();
+    nodeD.start();
+    nodeE.start();
+
+    assertThat(cluster.awaitResult(newProducer.startAppend())).isEqualTo(1);
+  }
+
+  @Test
+  void foundsNoReplicaAgainAfterItsDiskIsEmptied() {
+    filter.isolateNodes(nodeC);
+    nodeC.eraseDisk();
+    startNode(nodeC);
+    nodeC.eraseDisk();
+
+    startNode(nodeC);
+
+    assertThat(getStatus(nodeC).state()).isEqualTo(ReplicaStatus.State.LOST);
+  }
+
+  @Test
   void waitsForMissingNodeAfterThreeRebootsUntilOperatorTrustsDisks() {
     producer.appendRecord();
     List<SimulatedNode> rebooted = List.of(nodeA, nodeB, nodeC);
@@ -245,6 +275,28 @@ class RestartTest extends Scenario {
 
     assertThat(response).isInstanceOfSatisfying(Response.ReplicaReport.class,
         report -> assertThat(report.status().state()).isEqualTo(ReplicaStatus.State.RECOVERING));
+  }
+
+  @Test
+  void reportsReplicaAsRecoveringUntilItHoldsSnapshotsAfterUnanimousElection() {
+    cluster.awaitResult(client.uploadSnapshot(log, 0, "ledger", new byte[1000]));
+    MessageRule chunkReads =
+        cluster.getNetwork().addRule(frame -> frame.message() instanceof LogRequest.ReadBlobChunk);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    nodeC.eraseDisk();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runUntil("the activation", () -> nodeC.isActive(logId));
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(getStatus(nodeC).state()).isEqualTo(ReplicaStatus.State.RECOVERING);
+    assertThat(getStatus(nodeC).waitingFor()).contains("stored snapshots");
+    restartNode(nodeC);
+    cluster.runFor(ofSeconds(1));
+    assertThat(getStatus(nodeC).state()).isEqualTo(ReplicaStatus.State.RECOVERING);
+
+    chunkReads.remove();
+    runUntil("the end of the recovery", () -> getStatus(nodeC).waitingFor().isEmpty());
+    assertThat(nodeC.holdsBlobs(getCommittedLog())).isTrue();
   }
 
   /** It watches the metadata log, because emptied nodes learn of other logs only from that one. */

@@ -1,0 +1,88 @@
+package io.tidemark.client;
+
+import io.tidemark.client.internal.Failures;
+import io.tidemark.client.internal.LogStatusQuery;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** One call of {@link TidemarkAdmin#trustDisks}. */
+final class TrustCommand {
+  private final BlockingClient client;
+  private final Response.LogLocation location;
+  private final LogRequest.TrustDisk request;
+  private final List<Integer> nodeIds;
+  private final Map<Integer, ReplicaStatus> trustedByNodeId = new LinkedHashMap<>();
+  /** Why selected replicas were not trusted in the last attempt. */
+  private final List<String> problems = new ArrayList<>();
+
+  TrustCommand(BlockingClient client, Response.LogLocation location, LogRequest.TrustDisk request,
+      List<Integer> nodeIds) {
+    this.client = client;
+    this.location = location;
+    this.request = request;
+    this.nodeIds = nodeIds;
+  }
+
+  /** Repeats the attempt while the log has no majority: a replica may be starting, or follow a leader that has none. */
+  List<ReplicaStatus> trustReplicas() {
+    long deadlineNanos = System.nanoTime() + client.timeout.toNanos();
+    while (true) {
+      sendRequests();
+      if ((!trustedByNodeId.isEmpty() && problems.isEmpty())
+          || client.await(LogStatusQuery.getStatus(client.async, location)).confirmed()) {
+        return List.copyOf(trustedByNodeId.values());
+      }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        if (!trustedByNodeId.isEmpty()) {
+          return List.copyOf(trustedByNodeId.values());
+        }
+        throw TidemarkException.of(ErrorCode.NO_QUORUM, "log " + Names.quote(location.name())
+            + " has no leader, and no disk was trusted: " + (problems.isEmpty()
+                ? "no selected replica is recovering beside a copy of the log; see 'log status'"
+                : problems.stream().distinct().collect(Collectors.joining("; "))));
+      }
+    }
+  }
+
+  private void sendRequests() {
+    problems.clear();
+    List<LogStatus.Replica> replicas = client.await(LogStatusQuery.describeReplicas(client.async, location));
+    boolean hasCopy = replicas.stream().flatMap(replica -> replica.status().stream()).anyMatch(
+        status -> status.state() == ReplicaStatus.State.ACTIVE || status.state() == ReplicaStatus.State.RECOVERING);
+    Map<LogStatus.Replica, CompletableFuture<Response>> calls = new LinkedHashMap<>();
+    for (LogStatus.Replica replica : replicas) {
+      // An active replica is asked too: if it was trusted earlier, it may wait for a copy that has gone since.
+      if (nodeIds.isEmpty() ? hasCopy && replica.status().isPresent() : nodeIds.contains(replica.node().nodeId())) {
+        calls.put(replica, client.async.callNode(replica.node(), request, client.timeout));
+      }
+    }
+    calls.forEach((replica, call) -> recordResponse(replica, client.await(call)));
+  }
+
+  private void recordResponse(LogStatus.Replica before, Response response) {
+    if (response instanceof Failure failure && Failures.isTransient(failure)) {
+      problems.add(failure.message());
+      return;
+    }
+    ReplicaStatus status = Failures.castResponse(response, Response.ReplicaReport.class).status();
+    if (!isServing(status)) {
+      problems.add("node " + status.nodeId() + " is " + status.waitingFor());
+    } else if (before.status().filter(TrustCommand::isServing).isEmpty()) {
+      trustedByNodeId.put(status.nodeId(), status);
+    }
+  }
+
+  private static boolean isServing(ReplicaStatus status) {
+    return status.state() == ReplicaStatus.State.ACTIVE || status.state() == ReplicaStatus.State.READ_REPLICA;
+  }
+}

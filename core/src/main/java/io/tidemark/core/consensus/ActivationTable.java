@@ -1,0 +1,63 @@
+package io.tidemark.core.consensus;
+
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.model.Activation;
+import io.tidemark.protocol.model.Membership;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Recognizes a run that a later run of the same node has superseded: a process that was paused while its host was
+ * replaced, or one that started with an outdated witness. Such a run takes itself to be active, although it lacks what
+ * the later one has reported. The later run's rejoin entry is on a majority of the other voters, so every candidate
+ * that can win and every leader knows it.
+ *
+ * <p>
+ * The table is part of the hard state, and is stored before the entry that changes it. Truncation does not undo it: a
+ * run that an uncommitted entry supersedes merely has to rejoin.
+ */
+final class ActivationTable {
+  /** Beyond this size, the nodes that are not members are dropped. One that is added again has to rejoin. */
+  private static final int PRUNING_SIZE = 4 * Membership.MAX_VOTER_COUNT;
+
+  private final ReplicaLog log;
+
+  ActivationTable(ReplicaLog log) {
+    this.log = log;
+  }
+
+  Map<Integer, Activation> getActivations() {
+    return log.getHardState().activations();
+  }
+
+  /** Returns whether the sender of {@code envelope} counts toward quorums. */
+  boolean isCounted(int senderId, PeerMessage.Consensus envelope) {
+    Activation known = log.getHardState().getActivation(senderId);
+    Activation claimed = envelope.senderActivation().orElse(known);
+    return envelope.senderActive()
+        && (claimed.nonce() == known.nonce() || claimed.isNewerThan(known) || envelope.trustDecision().isPresent());
+  }
+
+  /** Returns whether the table names the activation of the sender of {@code envelope}, or the sender reports none. */
+  boolean isRecorded(int senderId, PeerMessage.Consensus envelope) {
+    Activation known = log.getHardState().getActivation(senderId);
+    return envelope.senderActivation().orElse(known).nonce() == known.nonce();
+  }
+
+  /** Stores those of {@code activations} that are newer than the known ones. */
+  void mergeActivations(Map<Integer, Activation> activations) {
+    Map<Integer, Activation> merged = new TreeMap<>(getActivations());
+    activations.forEach((nodeId, activation) -> {
+      if (activation.isNewerThan(log.getHardState().getActivation(nodeId))) {
+        merged.put(nodeId, activation);
+      }
+    });
+    if (merged.size() > PRUNING_SIZE) {
+      merged.keySet().removeIf(
+          nodeId -> !activations.containsKey(nodeId) && log.getMembership().getRole(nodeId) == Membership.Role.NONE);
+    }
+    if (!merged.equals(getActivations())) {
+      log.saveHardState(log.getHardState().withActivations(merged));
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package io.tidemark.simulation.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.ReplicaStatus;
+import io.tidemark.simulation.cluster.SimulatedNode;
+import io.tidemark.simulation.disk.SimulatedFileSystem;
+import io.tidemark.simulation.network.MessageRule;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults of three disks, which are beyond the fault model, and the operator's recovery from them. */
+class LostMajorityTest extends Scenario {
+  private final List<SimulatedNode> majority = List.of(nodeA, nodeB, nodeC);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "restore", "reboot"})
+  void electsNoLeaderWhenWitnessesShowThatMajorityWasRolledBack(String laterFault) {
+    Map<SimulatedNode, SimulatedFileSystem.Image> oldDisks = copyDisks();
+    filter.isolateNodes(nodeD, nodeE);
+    producer.appendRecord();
+    Map<SimulatedNode, SimulatedFileSystem.Image> currentDisks = copyDisks();
+    filter.isolateGroups(cluster.getNodes().stream().map(List::of).toList());
+    restoreDisks(oldDisks);
+    cluster.runFor(ofSeconds(1));
+    if (laterFault.equals("restore")) {
+      restoreDisks(oldDisks);
+    } else if (laterFault.equals("reboot")) {
+      majority.forEach(SimulatedNode::losePower);
+    }
+
+    removeFaults();
+
+    assertNoneIsElected(nodeA, nodeB, nodeC, nodeD, nodeE);
+    assertThat(getStatus(nodeA).waitingFor()).contains("tidemark log trust-disks orders");
+    restoreDisks(currentDisks);
+  }
+
+  @Test
+  void recoversByItselfWhenIntactVoterHoldsWhatRolledBackMajorityHad() {
+    Map<SimulatedNode, SimulatedFileSystem.Image> oldDisks = copyDisks();
+    producer.appendRecord();
+    cluster.awaitConvergence(logId);
+
+    restoreDisks(oldDisks);
+
+    assertThat(cluster.awaitResult(producer.startAppend())).isEqualTo(1);
+  }
+
+  @Test
+  void trustedOldCopiesElectOnlyMostCompleteReachableVoter() {
+    Map<SimulatedNode, SimulatedFileSystem.Image> oldDisks = copyDisks();
+    producer.appendRecord();
+    cluster.awaitConvergence(logId);
+    nodeE.kill();
+    nodeD.losePower();
+    restoreDisks(oldDisks);
+    MessageRule preVotes = filter.holdMessagesFrom(nodeD, ConsensusMessage.PreVoteRequest.class);
+    startNode(nodeD);
+    cluster.runFor(OBSERVATION_TIME);
+
+    majority.forEach(this::trustDisk);
+
+    assertNoneIsElected(nodeA, nodeB, nodeC);
+    preVotes.remove();
+    assertThat(cluster.awaitResult(producer.startAppend())).isEqualTo(1);
+  }
+
+  @Test
+  void trustsNoDiskWhileReachableVoterHasNotReadItsOwn() {
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    majority.forEach(this::startNode);
+    nodeD.start();
+    nodeD.stallMaintenance();
+    cluster.runFor(OBSERVATION_TIME);
+
+    assertThat(trustDisk(nodeA)).isInstanceOfSatisfying(Failure.class,
+        failure -> assertThat(failure.message()).contains("node " + nodeD.getNodeId() + " may hold more"));
+    assertThat(getStatus(nodeA).state()).isEqualTo(ReplicaStatus.State.RECOVERING);
+  }
+
+  @Test
+  void recordsTrustOfReplicaThatCannotSendItsDecision() {
+    nodeD.kill();
+    majority.forEach(SimulatedNode::losePower);
+    majority.forEach(this::startNode);
+    cluster.runFor(OBSERVATION_TIME);
+    MessageRule decisions = cluster.getNetwork().addRule(frame -> frame.message() instanceof LogRequest.Control control
+        && control.command() instanceof Command.RecordTrustedDisk);
+
+    List.of(nodeA, nodeB).forEach(this::trustDisk);
+    producer.appendRecord();
+
+    assertThat(getCommittedLog().getDecisions()).extracting(Decision::type)
+        .containsExactly(Decision.Type.DISK_TRUSTED, Decision.Type.DISK_TRUSTED);
+    decisions.remove();
+  }
+
+  @Test
+  void advisesNoTrustWhileActiveMajorityAnswers() {
+    filter.holdMessagesTo(nodeC, ConsensusMessage.FromLeader.class);
+    nodeC.losePower();
+    startNode(nodeC);
+    assertThat(getStatus(nodeC).waitingFor()).doesNotContain("trust-disks");
+
+    cluster.runFor(OBSERVATION_TIME);
+
+    assertThat(getStatus(nodeC).waitingFor()).contains("waiting for a leader").doesNotContain("trust-disks");
+  }
+
+  private Response trustDisk(SimulatedNode node) {
+    // A connection from before a power loss would lose the request.
+    cluster.getNetwork().resetConnections(client.getHostId(), node.getNodeId());
+    cluster.runFor(ofSeconds(1));
+    return callNode(node, new LogRequest.TrustDisk(logId, "alice", "three disks failed"));
+  }
+
+  private Map<SimulatedNode, SimulatedFileSystem.Image> copyDisks() {
+    return majority.stream().collect(Collectors.toMap(node -> node, node -> node.getFileSystem().copyImage()));
+  }
+
+  private void restoreDisks(Map<SimulatedNode, SimulatedFileSystem.Image> disks) {
+    majority.forEach(node -> node.restoreDisk(disks.get(node)));
+    majority.forEach(this::startNode);
+  }
+}

@@ -1,0 +1,68 @@
+package io.tidemark.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.log.WitnessStore;
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.model.ReplicaStatus;
+import io.tidemark.simulation.disk.SimulatedFileSystem;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Node C has run on a second host, and returns to the first, whose disk and witness match each other. */
+class SupersededRunTest extends Scenario {
+  private SimulatedFileSystem.Image firstDisk;
+  private Map<Long, WitnessStore> firstWitnesses;
+
+  @BeforeEach
+  void rejoinOnSecondHost() {
+    firstWitnesses = nodeC.replaceWitnesses(Map.of());
+    firstDisk = nodeC.getFileSystem().copyImage();
+    nodeC.eraseDisk();
+    startNode(nodeC);
+    cluster.awaitConvergence(logId);
+  }
+
+  @Test
+  void electsNoStaleCandidateWithVoteOfSupersededRun() {
+    filter.isolateNodes(nodeD, nodeE);
+    producer.appendRecord();
+    filter.isolateNodes(nodeA, nodeB);
+    List.of(nodeD, nodeE).forEach(this::restartNode);
+
+    returnToFirstHost();
+
+    assertNoneIsElected(nodeC, nodeD, nodeE);
+  }
+
+  @Test
+  void doesNotCountSupersededRunTowardCommit() {
+    filter.isolateNodes(nodeD, nodeE);
+    filter.allowCampaignsOnlyBy(nodeA);
+    returnToFirstHost();
+
+    CompletableFuture<Long> append = producer.startAppend();
+    cluster.runFor(OBSERVATION_TIME);
+
+    assertThat(append).isNotDone();
+  }
+
+  @Test
+  void rejectsWitnessOfAnotherActivationWhosePositionDiskHolds() {
+    filter.holdMessagesTo(nodeC, ConsensusMessage.FromLeader.class);
+
+    nodeC.replaceWitnesses(firstWitnesses);
+    startNode(nodeC);
+
+    assertThat(getStatus(nodeC).state()).isEqualTo(ReplicaStatus.State.RECOVERING);
+  }
+
+  private void returnToFirstHost() {
+    nodeC.replaceWitnesses(firstWitnesses);
+    nodeC.restoreDisk(firstDisk);
+    startNode(nodeC);
+  }
+}
