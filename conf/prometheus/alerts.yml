@@ -1,5 +1,6 @@
 # Each alert has a runbook in docs/monitoring.md. A job is one cluster, and TidemarkNodeDown expects it to be named
-# "tidemark". Alerts on a log drop the instance label, so they stay active when its leader changes.
+# "tidemark". Alerts on a log drop the instance label. Only a log's leader reports the log and consumer
+# series, so an alert on them keeps its state, through ALERTS, while the log has replicas but no scraped leader.
 groups:
   - name: tidemark
     rules:
@@ -24,6 +25,8 @@ groups:
           max by (job, log) (
             tidemark_log_healthy_voters < tidemark_log_voters
             and tidemark_log_healthy_voters <= floor(tidemark_log_voters / 2) + 1)
+          or max by (job, log) (ALERTS{alertname="TidemarkLogHasNoSpareVoter"})
+            and on (job, log) (tidemark_replica_term unless on (job, log) tidemark_log_voters)
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -31,7 +34,10 @@ groups:
           runbook: docs/monitoring.md#tidemarkloghasnosparevoter
 
       - alert: TidemarkLogUnderReplicated
-        expr: max by (job, log) (tidemark_log_voters - tidemark_log_healthy_voters) > 0
+        expr: |
+          max by (job, log) (tidemark_log_voters - tidemark_log_healthy_voters) > 0
+          or max by (job, log) (ALERTS{alertname="TidemarkLogUnderReplicated"})
+            and on (job, log) (tidemark_replica_term unless on (job, log) tidemark_log_voters)
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -39,14 +45,20 @@ groups:
           runbook: docs/monitoring.md#tidemarklogunderreplicated
 
       - alert: TidemarkAppendsRefused
-        expr: max by (job, log) (tidemark_log_refusing_appends) == 1
+        expr: |
+          max by (job, log) (tidemark_log_refusing_appends) == 1
+          or max by (job, log) (ALERTS{alertname="TidemarkAppendsRefused"})
+            and on (job, log) (tidemark_replica_term unless on (job, log) tidemark_log_voters)
         labels: {severity: critical}
         annotations:
           summary: Log {{ $labels.log }} has used its budget and refuses appends
           runbook: docs/monitoring.md#tidemarkappendsrefused
 
       - alert: TidemarkRefusalExpected
-        expr: min by (job, log) (tidemark_log_time_until_refusal_seconds) < 2 * 3600
+        expr: |
+          min by (job, log) (tidemark_log_time_until_refusal_seconds) < 2 * 3600
+          or max by (job, log) (ALERTS{alertname="TidemarkRefusalExpected"})
+            and on (job, log) (tidemark_replica_term unless on (job, log) tidemark_log_voters)
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -54,7 +66,10 @@ groups:
           runbook: docs/monitoring.md#tidemarkrefusalexpected
 
       - alert: TidemarkEvictionExpected
-        expr: min by (job, log) (tidemark_log_time_until_eviction_seconds) < 3600
+        expr: |
+          min by (job, log) (tidemark_log_time_until_eviction_seconds) < 3600
+          or max by (job, log) (ALERTS{alertname="TidemarkEvictionExpected"})
+            and on (job, log) (tidemark_replica_term unless on (job, log) tidemark_log_voters)
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -62,7 +77,10 @@ groups:
           runbook: docs/monitoring.md#tidemarkevictionexpected
 
       - alert: TidemarkConsumerEvicted
-        expr: max by (job, log, consumer) (tidemark_consumer_evicted) == 1
+        expr: |
+          max by (job, log, consumer) (tidemark_consumer_evicted) == 1
+          or max by (job, log, consumer) (ALERTS{alertname="TidemarkConsumerEvicted"})
+            and on (job, log) (tidemark_replica_term unless on (job, log) tidemark_log_voters)
         labels: {severity: warning}
         annotations:
           summary: Consumer {{ $labels.consumer }} of log {{ $labels.log }} was evicted
@@ -72,6 +90,8 @@ groups:
         expr: |
           max by (job, log, consumer) (
             tidemark_consumer_lag_seconds > 3600 unless tidemark_consumer_evicted == 1)
+          or max by (job, log, consumer) (ALERTS{alertname="TidemarkConsumerLagging"})
+            and on (job, log) (tidemark_replica_term unless on (job, log) tidemark_log_voters)
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -103,8 +123,9 @@ groups:
 
       - alert: TidemarkRecoveryStalled
         expr: |
-          max by (job, instance, log) (tidemark_replica_state{state=~"recovering|lost|failed"})
-          and on (job, instance, log) changes(tidemark_replica_durable_offset[5m]) == 0
+          max by (job, instance, log) (tidemark_replica_state{state="failed"})
+          or max by (job, instance, log) (tidemark_replica_state{state=~"recovering|lost"})
+            and on (job, instance, log) changes(tidemark_replica_durable_offset[5m]) == 0
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -304,3 +304,42 @@ tests:
             exp_annotations:
               summary: The certificate of a expires within 14 days
               runbook: docs/monitoring.md#tidemarkcertificateexpiring
+
+  - name: An alert on a log survives a change of its leader, and ends with the log
+    interval: 30s
+    input_series:
+      - series: tidemark_replica_term{job="tidemark",log="orders",instance="b"}
+        values: 1x40 stale
+      - series: tidemark_log_voters{job="tidemark",log="orders",instance="a"}
+        values: 5x9 stale
+      - series: tidemark_log_healthy_voters{job="tidemark",log="orders",instance="a"}
+        values: 4x9 stale
+      - series: tidemark_log_voters{job="tidemark",log="orders",instance="b"}
+        values: _x12 5x28 stale
+      - series: tidemark_log_healthy_voters{job="tidemark",log="orders",instance="b"}
+        values: _x12 4x28 stale
+    alert_rule_test:
+      - alertname: TidemarkLogUnderReplicated
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {job: tidemark, severity: warning, log: orders}
+            exp_annotations:
+              summary: Log orders has lacked a voter for 15 minutes
+              runbook: docs/monitoring.md#tidemarklogunderreplicated
+      - {alertname: TidemarkLogUnderReplicated, eval_time: 22m, exp_alerts: []}
+
+  - name: TidemarkRecoveryStalled fires for a replica that keeps reopening on a full disk
+    interval: 2m
+    input_series:
+      - series: tidemark_replica_state{job="tidemark",instance="a",log="orders",state="failed"}
+        values: 1x7
+      - series: tidemark_replica_durable_offset{job="tidemark",instance="a",log="orders"}
+        values: 70 0 70 0 70 0 70 0
+    alert_rule_test:
+      - alertname: TidemarkRecoveryStalled
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: tidemark, severity: warning, instance: a, log: orders}
+            exp_annotations:
+              summary: The replica of log orders on a is not recovering
+              runbook: docs/monitoring.md#tidemarkrecoverystalled

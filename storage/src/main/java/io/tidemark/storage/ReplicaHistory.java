@@ -4,8 +4,8 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.storage.fs.FileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Tells a replica that a data directory never had from one that it has lost, by the log ids that it has held. Without
@@ -17,15 +17,23 @@ import java.util.List;
 final class ReplicaHistory {
   private static final FileFormat<Content> FORMAT = new FileFormat<>("TMRH", Content.class);
   private static final long UNKNOWN = Long.MAX_VALUE;
-  /** Bounds the file. An id that is dropped counts as held, which is the safe error. */
-  private static final int MAX_SKIPPED_COUNT = 256;
+  /** Bounds the file. Each opened log adds at most one range. A dropped one counts as held, which is the safe error. */
+  private static final int MAX_RANGE_COUNT = 16_384;
+
+  /** The ids from {@code firstLogId} to {@code lastLogId}, inclusive. */
+  record Range(long firstLogId, long lastLogId) {}
 
   /**
    * Replicas open in any order, and a crash or a full disk can prevent some from opening.
    *
-   * @param skippedLogIds the ids below {@code highestLogId} whose replicas have never run here, in ascending order
+   * @param skippedLogIds how the first release stored {@code skippedRanges}; empty once the file is rewritten
+   * @param skippedRanges the ids below {@code highestLogId} whose replicas have never run here, in ascending order
    */
-  record Content(long highestLogId, List<Long> skippedLogIds) {}
+  record Content(long highestLogId, List<Long> skippedLogIds, List<Range> skippedRanges) {
+    Stream<Range> streamSkipped() {
+      return Stream.concat(skippedLogIds.stream().map(logId -> new Range(logId, logId)), skippedRanges.stream());
+    }
+  }
 
   private final FileSystem fileSystem;
   private final Path file;
@@ -36,18 +44,19 @@ final class ReplicaHistory {
   ReplicaHistory(FileSystem fileSystem, Path file) throws IOException {
     this.fileSystem = fileSystem;
     this.file = file;
-    content = FORMAT.readFile(fileSystem, file).orElse(new Content(UNKNOWN, List.of()));
+    content = FORMAT.readFile(fileSystem, file).orElse(new Content(UNKNOWN, List.of(), List.of()));
   }
 
   /** Returns whether no replica of the log has ever run on this directory. */
   synchronized boolean isNew(long logId) {
-    return logId > content.highestLogId() || content.skippedLogIds().contains(logId);
+    return logId > content.highestLogId()
+        || content.streamSkipped().anyMatch(range -> range.firstLogId() <= logId && logId <= range.lastLogId());
   }
 
   /** Records that every log with a higher id is created after this process has started. */
   synchronized void recordFounding(long logId) throws IOException {
     if (content.highestLogId() == UNKNOWN) {
-      writeContent(new Content(Math.max(logId, highestOpenedLogId), List.of()));
+      writeContent(new Content(Math.max(logId, highestOpenedLogId), List.of(), List.of()));
     }
   }
 
@@ -57,13 +66,12 @@ final class ReplicaHistory {
     if (!isNew(logId)) {
       return;
     }
-    List<Long> skippedLogIds = new ArrayList<>(content.skippedLogIds());
-    skippedLogIds.remove(Long.valueOf(logId));
-    for (long id = Math.max(content.highestLogId() + 1, logId - MAX_SKIPPED_COUNT); id < logId; id++) {
-      skippedLogIds.add(id);
-    }
-    writeContent(new Content(Math.max(content.highestLogId(), logId),
-        skippedLogIds.stream().skip(Math.max(0, skippedLogIds.size() - MAX_SKIPPED_COUNT)).toList()));
+    List<Range> ranges = Stream.concat(content.streamSkipped(), Stream.of(new Range(content.highestLogId() + 1, logId)))
+        .flatMap(range -> Stream.of(new Range(range.firstLogId(), Math.min(range.lastLogId(), logId - 1)),
+            new Range(Math.max(range.firstLogId(), logId + 1), range.lastLogId())))
+        .filter(range -> range.firstLogId() <= range.lastLogId()).toList();
+    writeContent(new Content(Math.max(content.highestLogId(), logId), List.of(),
+        ranges.subList(Math.max(0, ranges.size() - MAX_RANGE_COUNT), ranges.size())));
   }
 
   private void writeContent(Content newContent) throws IOException {

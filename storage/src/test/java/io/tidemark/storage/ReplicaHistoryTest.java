@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.storage.fs.RealFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +39,19 @@ class ReplicaHistoryTest {
     assertThat(history.isNew(4)).isFalse();
     assertThat(history.isNew(6)).isFalse();
     assertThat(history.isNew(7)).isTrue();
+  }
+
+  @Test
+  void keepsEverySkippedLogNewHoweverManyIdsLieBetween() throws IOException {
+    ReplicaHistory history = openHistory();
+    history.recordFounding(0);
+    for (long logId : List.of(1_000L, 5_000_000L, 500L)) {
+      history.recordOpening(logId);
+    }
+
+    history = openHistory();
+    assertThat(List.of(1L, 499L, 501L, 999L, 1_001L, 4_999_999L)).allMatch(history::isNew);
+    assertThat(List.of(0L, 500L, 1_000L, 5_000_000L)).noneMatch(history::isNew);
   }
 
   private ReplicaHistory openHistory() throws IOException {

@@ -45,6 +45,7 @@ public final class SnapshotDownload {
   private final NodeRotation rotation;
   private final CompletableFuture<SnapshotInfo> result = new CompletableFuture<>();
   private final Set<Address> excludedReplicas = new HashSet<>();
+  private final Map<Long, byte[]> earlyChunks = new HashMap<>();
   private final MessageDigest digest = Checksums.createSha256();
   /** The bytes below this position have been passed to {@code ioExecutor}. */
   private long receivedPosition;
@@ -110,19 +111,31 @@ public final class SnapshotDownload {
 
   private final class Attempt {
     private final Address address;
-    private final Map<Long, byte[]> earlyChunks = new HashMap<>();
     private long requestPosition = receivedPosition;
+    private int unansweredCount;
+    /** The refusal after which the attempt only awaits the chunks that the replica has accepted. */
+    private @Nullable Failure overload;
 
     Attempt(Address address) {
       this.address = address;
     }
 
     void advance() {
+      if (overload != null) {
+        if (unansweredCount == 0) {
+          handleFailure(overload);
+        }
+        return;
+      }
       long windowBytes = (long) (SnapshotChunks.WINDOW_CHUNKS - unwrittenCount) * SnapshotChunks.CHUNK_BYTES;
       while (!result.isDone() && requestPosition < Math.min(snapshot.sizeBytes(), receivedPosition + windowBytes)) {
         long position = requestPosition;
         int length = SnapshotChunks.getChunkLength(position, snapshot.sizeBytes());
         requestPosition += length;
+        if (position < receivedPosition || earlyChunks.containsKey(position)) {
+          continue;
+        }
+        unansweredCount++;
         new SingleCall(client.getContext(), address,
             new LogRequest.ReadSnapshotChunk(location.logId(), snapshot.snapshotId(), position, length), List.of(),
             timeout, (response, payload) -> handleResponse(position, length, response, payload)).submit();
@@ -136,7 +149,11 @@ public final class SnapshotDownload {
       if (attempt != this) {
         return;
       }
-      if (response instanceof Failure failure) {
+      unansweredCount--;
+      if (response instanceof Failure failure && failure.code() == ErrorCode.OVERLOADED) {
+        overload = failure;
+        advance();
+      } else if (response instanceof Failure failure) {
         handleFailure(failure);
       } else if (payload.readableBytes() != length) {
         handleFailure(Failure.of(ErrorCode.CORRUPT_DATA, "node at " + address + " sent " + payload.readableBytes()
@@ -150,6 +167,9 @@ public final class SnapshotDownload {
           receivedPosition += chunk.length;
           unwrittenCount++;
           ioExecutor.execute(() -> writeChunk(chunkPosition, chunk));
+        }
+        if (overload != null) {
+          advance();
         }
       }
     }

@@ -14,6 +14,7 @@ import io.tidemark.transport.netty.NettyNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -29,6 +30,7 @@ public final class NodeProcess implements AutoCloseable {
   /** A stalled disk must not keep the process alive; an unfinished stop is as safe as a crash. */
   private static final long STOP_TIMEOUT_SECONDS = 10;
   private static final long HANDOVER_TIMEOUT_SECONDS = 10;
+  private static final Duration HALT_LOG_TIMEOUT = Duration.ofSeconds(2);
 
   private final int nodeId;
   private final Node node;
@@ -151,7 +153,13 @@ public final class NodeProcess implements AutoCloseable {
   /** Skips the shutdown hooks: after a failed flush or a violated invariant, nothing more may be written or sent. */
   private static void haltProcess(NodeConfig config, Throwable failure) {
     try {
-      LOGGER.error("node {} halts after a fatal error; remove the cause and start it again", config.nodeId(), failure);
+      // Blocked log output must not keep the process alive.
+      Thread.ofPlatform()
+          .start(() -> LOGGER.error("node {} halts after a fatal error; remove the cause and start it again",
+              config.nodeId(), failure))
+          .join(HALT_LOG_TIMEOUT);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     } finally {
       Runtime.getRuntime().halt(1);
     }

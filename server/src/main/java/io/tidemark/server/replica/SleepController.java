@@ -170,7 +170,7 @@ final class SleepController {
     }
     if (announcedNodeIds.isEmpty()) {
       announcedNodeIds = watchedNodeIds;
-      monitor.announceSleep(config.logId(), term, announcedNodeIds);
+      monitor.announceSleep(config.logId(), term, announcedNodeIds, eventLoop, () -> watcher.onPeersChanged(false));
     }
     return true;
   }
@@ -225,7 +225,7 @@ final class SleepController {
 
   private void withdrawAnnouncement() {
     if (!announcedNodeIds.isEmpty()) {
-      monitor.announceSleep(config.logId(), 0, announcedNodeIds);
+      monitor.withdrawSleep(config.logId(), announcedNodeIds);
       announcedNodeIds = Set.of();
     }
   }

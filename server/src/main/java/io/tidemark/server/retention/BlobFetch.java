@@ -3,6 +3,7 @@ package io.tidemark.server.retention;
 import io.netty.buffer.Unpooled;
 import io.tidemark.core.retention.BlobNames;
 import io.tidemark.protocol.Checksums;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -16,6 +17,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
@@ -25,12 +27,13 @@ import java.util.function.Consumer;
  */
 final class BlobFetch {
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(5);
+  private static final long OVERLOAD_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
   private final ReplicaAccess replica;
   private final String name;
   private final Optional<SnapshotInfo> manifest;
   private final List<NodeInfo> peers;
-  private final Consumer<Boolean> onDone;
+  private final Consumer<OptionalInt> onDone;
   private final BlobStore.Writer writer;
   /** An archive has no digest in the state. It is verified against the hash chain whenever it is read. */
   private final MessageDigest archiveDigest = Checksums.createSha256();
@@ -38,8 +41,11 @@ final class BlobFetch {
   private int peerIndex;
   private int consecutiveFailureCount;
 
-  /** {@code onDone} is told whether the blob is now durable here. */
-  BlobFetch(ReplicaAccess replica, String name, Consumer<Boolean> onDone) {
+  /**
+   * Begins at {@code preferredPeerId}, if that is a peer. Once the blob is durable here, {@code onDone} gets the peer
+   * that supplied its end; after a failure it gets nothing.
+   */
+  BlobFetch(ReplicaAccess replica, String name, int preferredPeerId, Consumer<OptionalInt> onDone) {
     this.replica = replica;
     this.name = name;
     this.onDone = onDone;
@@ -49,14 +55,16 @@ final class BlobFetch {
         : Optional.empty();
     // The leader is asked last, since it has the most other work.
     int leaderId = replica.getRaft().getLeaderId();
-    peers = replica.listPeers().stream().sorted(Comparator.comparing(peer -> peer.nodeId() == leaderId)).toList();
+    peers =
+        replica.listPeers().stream().sorted(Comparator.comparing((NodeInfo peer) -> peer.nodeId() != preferredPeerId)
+            .thenComparing(peer -> peer.nodeId() == leaderId)).toList();
     writer = replica.getBlobStore().createWriter(name);
   }
 
   void requestChunk() {
     if (consecutiveFailureCount >= peers.size() || replica.isBlobObsolete(name)) {
       writer.abort();
-      onDone.accept(false);
+      onDone.accept(OptionalInt.empty());
       return;
     }
     replica.callPeer(peers.get(peerIndex), new LogRequest.ReadBlobChunk(replica.getLogId(), name, position), List.of(),
@@ -64,10 +72,12 @@ final class BlobFetch {
   }
 
   private void handleResponse(Response response, byte[] chunk) {
-    if (response instanceof Failure) {
-      consecutiveFailureCount++;
+    if (response instanceof Failure failure) {
+      // An overloaded peer has the blob, so the bytes that are already here stay.
+      boolean isOverloaded = failure.code() == ErrorCode.OVERLOADED;
+      consecutiveFailureCount = isOverloaded ? 0 : consecutiveFailureCount + 1;
       peerIndex = (peerIndex + 1) % peers.size();
-      requestChunk();
+      replica.scheduleTask(isOverloaded ? OVERLOAD_DELAY_NANOS : 0, this::requestChunk);
       return;
     }
     consecutiveFailureCount = 0;
@@ -82,6 +92,7 @@ final class BlobFetch {
   private void commitBlob() {
     byte[] sha256 = manifest.map(snapshot -> HexFormat.of().parseHex(snapshot.sha256()))
         .orElseGet(archiveDigest::digest);
-    writer.commit(sha256, result -> onDone.accept(result == BlobStore.CommitResult.COMMITTED));
+    writer.commit(sha256, result -> onDone.accept(result == BlobStore.CommitResult.COMMITTED
+        ? OptionalInt.of(peers.get(peerIndex).nodeId()) : OptionalInt.empty()));
   }
 }

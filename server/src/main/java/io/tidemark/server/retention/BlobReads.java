@@ -31,7 +31,7 @@ record BlobReads(ReplicaAccess replica, BlobReconciler reconciler, TransferPacer
           + " must be in [0, " + snapshot.sizeBytes() + "] and length=" + request.length() + " in [0, "
           + Limits.MAX_SNAPSHOT_CHUNK_BYTES + "] for " + subject));
     } else {
-      sendRange(name, request.position(), request.length(), responder);
+      sendRange(name, request.position(), request.length(), false, responder);
     }
   }
 
@@ -40,25 +40,29 @@ record BlobReads(ReplicaAccess replica, BlobReconciler reconciler, TransferPacer
       responder.respond(
           replica.createFailure(ErrorCode.INVALID_ARGUMENT, "position=" + request.position() + " is negative"));
     } else {
-      sendRange(request.name(), request.position(), Limits.MAX_SNAPSHOT_CHUNK_BYTES, responder);
+      sendRange(request.name(), request.position(), Limits.MAX_SNAPSHOT_CHUNK_BYTES, true, responder);
     }
   }
 
-  private void sendRange(String name, long position, int maxBytes, Responder responder) {
+  private void sendRange(String name, long position, int maxBytes, boolean isForPeer, Responder responder) {
     if (!replica.getBlobStore().containsBlob(name)) {
       responder.respond(replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE, Names.quote(name) + " is not here"));
-    } else if (pacer.isSaturated()) {
+    } else if (!isForPeer && pacer.isSaturated()) {
       responder.respond(replica.createFailure(ErrorCode.OVERLOADED, "too many snapshot transfers; retry later"));
     } else {
-      boolean isArchive = BlobNames.parseArchiveIndex(name).isPresent();
-      pacer.scheduleTransfer(isArchive ? 0 : maxBytes, () -> reconciler.readBlob(name, position, maxBytes, content -> {
+      Runnable transfer = () -> reconciler.readBlob(name, position, maxBytes, content -> {
         if (content.isPresent()) {
           responder.respond(Response.DONE, List.of(content.get().retain()));
         } else {
           responder.respond(replica.createFailure(ErrorCode.CORRUPT_DATA,
               name + " is damaged or removed at position " + position + "; read it from another replica"));
         }
-      }));
+      });
+      if (isForPeer) {
+        pacer.scheduleRepair(BlobNames.parseArchiveIndex(name).isPresent() ? 0 : maxBytes, transfer);
+      } else {
+        pacer.scheduleTransfer(maxBytes, transfer);
+      }
     }
   }
 }

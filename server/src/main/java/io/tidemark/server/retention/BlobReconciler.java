@@ -37,6 +37,8 @@ final class BlobReconciler {
   private long nextReconcileNanos;
   private long nextFetchNanos;
   private boolean fetching;
+  /** The peer that supplied the last blob. The next fetch begins there, so that a dead peer costs only one timeout. */
+  private int sourceNodeId;
 
   BlobReconciler(ReplicaAccess replica, SnapshotReceiver receiver, SpaceService space) {
     this.space = space;
@@ -126,9 +128,10 @@ final class BlobReconciler {
     }
     fetchQueue.stream().filter(name -> !isArriving(name)).findFirst().ifPresent(name -> {
       fetching = true;
-      new BlobFetch(replica, name, succeeded -> {
+      new BlobFetch(replica, name, sourceNodeId, source -> {
         fetching = false;
-        if (succeeded) {
+        sourceNodeId = source.orElse(0);
+        if (source.isPresent()) {
           damagedNames.remove(name);
         } else if (fetchQueue.remove(name)) {
           // A blob that no peer can supply goes to the end, so that it does not block the others.

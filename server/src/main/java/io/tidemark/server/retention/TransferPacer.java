@@ -14,11 +14,13 @@ final class TransferPacer {
   private final ReplicaAccess replica;
   private final AppendRateMeter appendRate;
   private long nextStartNanos;
+  private long nextRepairStartNanos;
 
   TransferPacer(ReplicaAccess replica, AppendRateMeter appendRate) {
     this.replica = replica;
     this.appendRate = appendRate;
     nextStartNanos = replica.getNanoTime();
+    nextRepairStartNanos = nextStartNanos;
   }
 
   /** Returns whether so many transfers wait that a new one should go to another replica. */
@@ -30,9 +32,21 @@ final class TransferPacer {
   void scheduleTransfer(int byteCount, Runnable task) {
     long now = replica.getNanoTime();
     long delayNanos = Math.max(0, nextStartNanos - now);
-    boolean isBusy = appendRate.getBytesPerSecond() >= BUSY_APPEND_BYTES_PER_SECOND;
-    nextStartNanos = now + delayNanos
-        + TimeUnit.SECONDS.toNanos(byteCount) / (isBusy ? BUSY_BYTES_PER_SECOND : IDLE_BYTES_PER_SECOND);
+    nextStartNanos = now + delayNanos + computeTransferNanos(byteCount);
     replica.scheduleTask(delayNanos, task);
+  }
+
+  /** Like {@link #scheduleTransfer} for a peer's copy, which waits only for other peers and delays the clients. */
+  void scheduleRepair(int byteCount, Runnable task) {
+    long now = replica.getNanoTime();
+    long delayNanos = Math.max(0, nextRepairStartNanos - now);
+    nextRepairStartNanos = now + delayNanos + computeTransferNanos(byteCount);
+    nextStartNanos = now + Math.max(0, nextStartNanos - now) + computeTransferNanos(byteCount);
+    replica.scheduleTask(delayNanos, task);
+  }
+
+  private long computeTransferNanos(int byteCount) {
+    boolean isBusy = appendRate.getBytesPerSecond() >= BUSY_APPEND_BYTES_PER_SECOND;
+    return TimeUnit.SECONDS.toNanos(byteCount) / (isBusy ? BUSY_BYTES_PER_SECOND : IDLE_BYTES_PER_SECOND);
   }
 }

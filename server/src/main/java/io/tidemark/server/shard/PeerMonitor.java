@@ -48,6 +48,7 @@ public final class PeerMonitor {
   private final Map<Object, Set<Integer>> nodeIdsByWatcher = new HashMap<>();
   private final Map<Long, Runnable> sleepListeners = new ConcurrentHashMap<>();
   private final Set<Integer> urgentNodeIds = new TreeSet<>();
+  private final LoopWatchdog loopWatchdog = new LoopWatchdog();
   private EventLoop.@Nullable Timer timer;
   private long timerDueNanos;
   private long nextHeartbeatNanos;
@@ -119,18 +120,32 @@ public final class PeerMonitor {
   }
 
   /**
-   * Tells followers that this node leads the log in {@code term} and sends no more heartbeats for it, or with 0 that
-   * they must expect them again. The first is sent at once, because their election timeouts are running.
+   * Tells followers that this node leads the log in {@code term} and sends no more heartbeats for it. It is sent at
+   * once, because their election timeouts are running.
+   *
+   * @param onWithdrawn runs on {@code logLoop} if the monitor has withdrawn the announcement, as that loop was blocked
    */
-  public void announceSleep(long logId, long term, Set<Integer> followerIds) {
+  public void announceSleep(long logId, long term, Set<Integer> followerIds, EventLoop logLoop, Runnable onWithdrawn) {
     eventLoop.execute(() -> {
       for (int nodeId : followerIds) {
         PeerState peer = getPeer(nodeId);
         peer.announceSleep(logId, term);
-        if (term != 0 && peer.isUp()) {
+        if (peer.isUp()) {
           requestHeartbeat(nodeId);
         }
       }
+      loopWatchdog.addAnnouncement(logLoop, logId, () -> {
+        followerIds.forEach(nodeId -> getPeer(nodeId).announceSleep(logId, 0));
+        logLoop.execute(onWithdrawn);
+      });
+    });
+  }
+
+  /** Tells followers that they must expect the log's own heartbeats again. */
+  public void withdrawSleep(long logId, Set<Integer> followerIds) {
+    eventLoop.execute(() -> {
+      followerIds.forEach(nodeId -> getPeer(nodeId).announceSleep(logId, 0));
+      loopWatchdog.removeAnnouncement(logId);
     });
   }
 
@@ -242,6 +257,7 @@ public final class PeerMonitor {
     boolean isHeartbeatDue = now - nextHeartbeatNanos >= 0;
     if (isHeartbeatDue) {
       nextHeartbeatNanos = now + computeDelayNanos();
+      loopWatchdog.checkLoops();
     }
     long delayNanos = nextHeartbeatNanos - now;
     for (var iterator = activePeers.entrySet().iterator(); iterator.hasNext();) {

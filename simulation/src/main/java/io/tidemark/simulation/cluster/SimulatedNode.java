@@ -37,7 +37,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,11 @@ public final class SimulatedNode implements NodeDisk {
   private final Map<Long, Long> recoveryNanosByLogId = new TreeMap<>();
   private boolean crashLosesPower;
   private long lastDamageNanos = -1;
+  private long lastReplacementNanos = -1;
+  /** When each file was last damaged. A replica's directory stands for its records in the write-ahead log. */
+  private final Map<Path, Long> damageNanosByPath = new TreeMap<>();
+  /** The files that were damaged while this process ran. In the write-ahead log, damage also hides later records. */
+  private final Set<Path> filesDamagedInProcess = new TreeSet<>();
 
   SimulatedNode(World world, NodeConfig config) {
     this.world = world;
@@ -118,7 +125,9 @@ public final class SimulatedNode implements NodeDisk {
 
   @Override
   public long getLastEntryLossNanos(long logId) {
-    return Math.max(lastDamageNanos, recoveryNanosByLogId.getOrDefault(logId, -1L));
+    long lossNanos = Math.max(lastReplacementNanos, recoveryNanosByLogId.getOrDefault(logId, -1L));
+    return damageNanosByPath.entrySet().stream().filter(damage -> damage.getKey().startsWith(getReplicaPath(logId)))
+        .mapToLong(Map.Entry::getValue).reduce(lossNanos, Math::max);
   }
 
   /** Returns whether the process exists. It ends by itself after a failed flush. */
@@ -256,6 +265,12 @@ public final class SimulatedNode implements NodeDisk {
     eventLoops.forEach(loop -> loop.setIterationTime(iterationTime));
   }
 
+  /** Like {@link #slowDownEventLoops}, for one loop. */
+  public void slowDownEventLoop(int loopIndex, Duration iterationTime) {
+    traceAction("has iterations of " + iterationTime + " on event loop " + loopIndex);
+    eventLoops.get(loopIndex).setIterationTime(iterationTime);
+  }
+
   /** Blocks all disk work except reads. */
   public void stallDisk() {
     traceAction("has a stalled disk");
@@ -294,6 +309,7 @@ public final class SimulatedNode implements NodeDisk {
   public void eraseDisk() {
     kill();
     recordDamage("has an emptied disk");
+    lastReplacementNanos = lastDamageNanos;
     fileSystem.erase();
   }
 
@@ -301,6 +317,7 @@ public final class SimulatedNode implements NodeDisk {
   public void restoreDisk(SimulatedFileSystem.Image image) {
     kill();
     recordDamage("has a rolled-back disk");
+    lastReplacementNanos = lastDamageNanos;
     fileSystem.restoreImage(image);
   }
 
@@ -319,7 +336,10 @@ public final class SimulatedNode implements NodeDisk {
 
   public void flipBit(Path file, long position) {
     recordDamage("has a flipped bit in " + file + " at " + position);
-    unrecoveredFiles.put(file, Optional.ofNullable(process));
+    recordDamagedFile(file);
+    if (process != null) {
+      filesDamagedInProcess.add(file);
+    }
     fileSystem.flipBit(file, position);
   }
 
@@ -330,7 +350,7 @@ public final class SimulatedNode implements NodeDisk {
     int sizeBytes = (int) fileSystem.getFileSize(file);
     int position = random.nextInt(sizeBytes + 1) >> random.nextInt(4);
     recordDamage("has a damaged file " + file + ": " + damage + " at " + position);
-    unrecoveredFiles.put(file, Optional.ofNullable(process));
+    recordDamagedFile(file);
     try (FileHandle handle = fileSystem.openFile(file, FileSystem.OpenOption.WRITE)) {
       switch (damage) {
         case DELETED -> fileSystem.delete(file);
@@ -427,14 +447,23 @@ public final class SimulatedNode implements NodeDisk {
           .removeIf(
               file -> file.getKey().startsWith(replicaPath) && !file.getValue().equals(Optional.ofNullable(process)));
     } else if (findStatus(logId).isPresent()
-        && unrecoveredFiles.keySet().stream().anyMatch(file -> file.startsWith(replicaPath) || isWriteAheadLog(file))) {
+        && unrecoveredFiles.keySet().stream().anyMatch(file -> file.startsWith(replicaPath))) {
       recoveryNanosByLogId.put(logId, world.scheduler().getNowNanos());
     }
   }
 
-  /** A file of the write-ahead log holds entries of every log, and can affect recoveries until it is deleted. */
-  private boolean isWriteAheadLog(Path file) {
-    return file.toString().endsWith(".wal") && fileSystem.listFiles().contains(file);
+  private void recordDamagedFile(Path file) {
+    recordDamagedPath(file);
+    recordLoggedReplicas(file);
+  }
+
+  private void recordLoggedReplicas(Path file) {
+    WalInspection.findLoggedLogIds(fileSystem, file).forEach(logId -> recordDamagedPath(getReplicaPath(logId)));
+  }
+
+  private void recordDamagedPath(Path path) {
+    unrecoveredFiles.put(path, Optional.ofNullable(process));
+    damageNanosByPath.put(path, world.scheduler().getNowNanos());
   }
 
   private static boolean isInjected(Throwable error) {
@@ -442,6 +471,8 @@ public final class SimulatedNode implements NodeDisk {
   }
 
   private void endProcess(boolean powerLoss) {
+    filesDamagedInProcess.forEach(this::recordLoggedReplicas);
+    filesDamagedInProcess.clear();
     if (process != null) {
       process.terminate();
     }

@@ -13,6 +13,6 @@ public interface NodeDisk {
   /** Returns when the disk last lost flushed data through an injected fault, or -1 if it never did. */
   long getLastDamageNanos();
 
-  /** Like {@link #getLastDamageNanos}, but also counts the first recovery of the log after one of its files' damage. */
+  /** Like {@link #getLastDamageNanos} for damage that can affect the log, including the first recovery after it. */
   long getLastEntryLossNanos(long logId);
 }

@@ -6,8 +6,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica on an undamaged disk restarts with every entry that it had reported as durable. Bytes that are on the disk
- * but that recovery does not find, such as records of the write-ahead log behind replaced ones, count as lost.
+ * A replica whose files are undamaged restarts with every entry that it had reported as durable. Bytes that are on the
+ * disk but that recovery does not find, such as records of the write-ahead log behind replaced ones, count as lost.
  */
 final class RecoveryKeepsDurable extends Invariant {
   private record ReplicaId(long logId, int nodeId) {}
@@ -23,7 +23,8 @@ final class RecoveryKeepsDurable extends Invariant {
   void onReplicaChanged(CommittedLog log, @Nullable ReplicaView previous, ReplicaView current) {
     Long durableIndex =
         durableIndexes.put(new ReplicaId(log.getLogId(), current.nodeId()), current.durable().getIndex());
-    if (previous != null || durableIndex == null || disks.get(current.nodeId() - 1).getLastDamageNanos() >= 0) {
+    if (previous != null || durableIndex == null
+        || disks.get(current.nodeId() - 1).getLastEntryLossNanos(log.getLogId()) >= 0) {
       return;
     }
     // A node that was removed from the log and added again starts with an empty replica.

@@ -1,0 +1,68 @@
+package io.tidemark.simulation.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.internal.AsyncClient;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.simulation.cluster.SimulatedCluster;
+import io.tidemark.simulation.cluster.SimulatedNode;
+import io.tidemark.simulation.network.MessageRule;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Copies of a stored snapshot continue when a source is overloaded or silent. */
+class SnapshotContentionTest {
+  private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(3).seed(1).start();
+  private final Response.LogLocation log = cluster.createLog("orders", Map.of());
+
+  @Test
+  void recoveringReplicaCopiesSnapshotWhileClientsSaturateItsPeers() {
+    SnapshotInfo snapshot = uploadSnapshot("state", 4 << 20);
+    SimulatedNode emptied = eraseFollower();
+    AsyncClient client = cluster.getClient().getAsyncClient();
+    // The transfer rate is charged for the requested length, although the end of the snapshot has no bytes to send.
+    var request = new LogRequest.ReadSnapshotChunk(log.logId(), snapshot.snapshotId(), snapshot.sizeBytes(),
+        Limits.MAX_SNAPSHOT_CHUNK_BYTES);
+    for (int round = 0; round < 100; round++) {
+      int requestCount = round == 0 ? 600 : 10;
+      cluster.getNodes().stream().filter(node -> !node.equals(emptied)).forEach(node -> IntStream.range(0, requestCount)
+          .forEach(_ -> client.callNode(node.getInfo(), request, Duration.ofSeconds(5))));
+      cluster.runFor(Duration.ofMillis(30));
+      emptied.start();
+    }
+
+    assertThat(emptied.holdsBlobs(cluster.getCommittedLog(log.logId()))).isTrue();
+  }
+
+  @Test
+  void recoveringReplicaWaitsForSilentPeerOnlyOnce() {
+    IntStream.range(0, 6).forEach(index -> uploadSnapshot("kind-" + index, 100));
+    SimulatedNode emptied = eraseFollower();
+    int leaderId = cluster.awaitLeader(log.logId()).getNodeId();
+    MessageRule unanswered = cluster.getNetwork()
+        .addRule(
+            envelope -> envelope.message() instanceof LogRequest.ReadBlobChunk && envelope.receiverId() != leaderId);
+
+    emptied.start();
+
+    cluster.runUntil("the copy of all snapshots", () -> emptied.holdsBlobs(cluster.getCommittedLog(log.logId())),
+        Duration.ofSeconds(60));
+    assertThat(unanswered.getMatchCount()).isOne();
+  }
+
+  private SnapshotInfo uploadSnapshot(String kind, int sizeBytes) {
+    return cluster.awaitResult(cluster.getClient().uploadSnapshot(log, 0, kind, new byte[sizeBytes]));
+  }
+
+  private SimulatedNode eraseFollower() {
+    cluster.runFor(Duration.ofSeconds(1));
+    SimulatedNode follower = cluster.getNode(cluster.awaitLeader(log.logId()).getNodeId() % 3 + 1);
+    follower.eraseDisk();
+    return follower;
+  }
+}
