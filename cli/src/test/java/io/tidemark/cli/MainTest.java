@@ -125,6 +125,13 @@ class MainTest {
     assertThat(parseOutput().get("error").asString()).isEqualTo("CORRUPT_DATA");
   }
 
+  @Test
+  void verifyDetectsMissingFirstDecisions() throws IOException {
+    assertThat(verifyExport(exportChain().split("\n", 2)[1])).isEqualTo(1);
+
+    assertThat(parseOutput().get("message").asString()).contains("decisions 1 to 1 are missing");
+  }
+
   private static String exportChain() {
     var export = new ByteArrayOutputStream();
     var output = new Output(export, System.err, true);

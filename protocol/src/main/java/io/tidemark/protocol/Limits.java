@@ -34,5 +34,8 @@ public final class Limits {
   /** The longest free text: an actor, owner, reason or URI. */
   public static final int MAX_TEXT_LENGTH = 2048;
 
+  /** Ends the message of a {@code LIMIT_EXCEEDED} that passes by itself. Old clients know no better code for that. */
+  public static final String UPLOAD_LIMIT_ADVICE = "retry when one has finished";
+
   private Limits() {}
 }

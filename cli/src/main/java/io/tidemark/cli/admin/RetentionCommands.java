@@ -107,7 +107,7 @@ public final class RetentionCommands {
     protected void run() throws IOException {
       List<Decision> decisions = DecisionFile.readDecisions(file);
       Decision last = decisions.getLast();
-      Optional<String> defect = DecisionChain.findDefect(decisions);
+      Optional<String> defect = DecisionChain.findDefect(decisions).or(() -> DecisionChain.findMissingStart(decisions));
       if (defect.isEmpty() && expectedLastHash != null && !expectedLastHash.equalsIgnoreCase(last.hash())) {
         defect = Optional.of("the last record, decision " + last.decisionId() + ", has the hash " + last.hash()
             + ", not " + Names.quote(expectedLastHash));

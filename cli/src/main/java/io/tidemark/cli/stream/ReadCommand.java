@@ -9,12 +9,15 @@ import io.tidemark.client.LogRecord;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.RecordBatch;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.ErrorCode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -75,12 +78,25 @@ public final class ReadCommand extends LogCommand {
     var printer = new RecordPrinter(getOutput(), base64, valuesOnly);
     if (commit) {
       var delivery = new OutputDelivery(getOutput());
-      consumeRecords(client.openConsumer(logName, options), printer, delivery);
+      consumeRecords(openThroughOutage(() -> client.openConsumer(logName, options)), printer, delivery);
     } else {
-      LogReader reader = client.openReader(logName, options);
+      LogReader reader = openThroughOutage(() -> client.openReader(logName, options));
       while (remainingCount > 0 && !reader.isAtEnd()) {
         printBatch(reader.poll(POLL_TIMEOUT), printer);
         getOutput().flush();
+      }
+    }
+  }
+
+  /** With {@code --follow}, repeats an opening that found no majority. A wrong address still fails. */
+  private <T> T openThroughOutage(Supplier<T> open) {
+    while (true) {
+      try {
+        return open.get();
+      } catch (TidemarkException e) {
+        if (!follow || e.getCode() != ErrorCode.NO_QUORUM && e.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+          throw e;
+        }
       }
     }
   }

@@ -24,6 +24,7 @@ public final class AsyncSubscription {
   private static final Logger LOGGER = LoggerFactory.getLogger(AsyncSubscription.class);
   private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_SILENCE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(24);
+  private static final long LOCAL_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final ClientContext context;
   private final Response.LogLocation location;
@@ -34,6 +35,7 @@ public final class AsyncSubscription {
   private final LeaderAvoidance leaderAvoidance;
   private final Alarm retryAlarm;
   private final Alarm timeoutAlarm;
+  private final Alarm idleAlarm;
   private final Operation operation = new Operation() {
     @Override
     public void start() {
@@ -56,7 +58,10 @@ public final class AsyncSubscription {
   private long stopOffset = Long.MAX_VALUE;
   private long silenceLimitNanos = NodeConnection.FAILOVER_SILENCE_NANOS;
   private long quietNanos;
+  private long lastVisibleOffset;
   private boolean awaitingBacklog;
+  /** Whether a local reader asks for a barrier nevertheless, so that a replica without a leader sends it elsewhere. */
+  private boolean requestsBarrier;
   private long startFrameCount;
   /** Whether the latest attempt that ended was refused by its node, rather than lost. */
   private boolean hasNodeAnswered;
@@ -75,6 +80,7 @@ public final class AsyncSubscription {
     leaderAvoidance = new LeaderAvoidance(context.random);
     retryAlarm = new Alarm(context.loop, this::sendSubscribe);
     timeoutAlarm = new Alarm(context.loop, this::handleTimeout);
+    idleAlarm = new Alarm(context.loop, this::findCurrentReplica);
   }
 
   /** Reports that delivered bytes were used, which lets the replica send more. Callable from any thread. */
@@ -144,7 +150,8 @@ public final class AsyncSubscription {
       return;
     }
     awaitingBacklog = false;
-    LogRequest request = new LogRequest.Subscribe(location.logId(), nextOffset, spec.local(), spec.consumerName(),
+    LogRequest request = new LogRequest.Subscribe(location.logId(), nextOffset, spec.local() && !requestsBarrier,
+        spec.consumerName(),
         window.resetCredit(), historyId);
     exchange = context.connections.send(address, spec.nodeId(), request, List.of(),
         (response, payload) -> handleResponse(address, response, payload))
@@ -176,6 +183,25 @@ public final class AsyncSubscription {
     }
   }
 
+  /** To a local reader, a replica that is cut off from its peers looks like an idle log. */
+  private void restartIdleAlarm() {
+    if (spec.local() && spec.follow() && spec.nodeId() == 0 && !requestsBarrier && !ended) {
+      idleAlarm.cancel();
+      idleAlarm.scheduleIfIdle(LOCAL_IDLE_NANOS);
+    }
+  }
+
+  private void findCurrentReplica() {
+    if (exchange != null && !awaitingBacklog && nextOffset >= lastVisibleOffset) {
+      requestsBarrier = true;
+      cancelExchange();
+      rotation.restart();
+      sendSubscribe();
+    } else {
+      restartIdleAlarm();
+    }
+  }
+
   private void handleSubscribed(Response.Subscribed subscribed) {
     if (exchange != null) {
       exchange.setQuietNanos(quietNanos);
@@ -197,6 +223,8 @@ public final class AsyncSubscription {
     if (!awaitingBacklog) {
       rotation.resetBackoff();
     }
+    lastVisibleOffset = subscribed.endOffset();
+    restartIdleAlarm();
     completeIfAtStop();
   }
 
@@ -217,6 +245,8 @@ public final class AsyncSubscription {
     long fromOffset = nextOffset;
     nextOffset = Math.min(endOffset, stopOffset);
     historyId = records.historyId();
+    lastVisibleOffset = records.visibleOffset();
+    restartIdleAlarm();
     listener.onHistory(historyId);
     listener.onRecords(payload, fromOffset, nextOffset, records.visibleOffset());
     completeIfAtStop();
@@ -266,7 +296,10 @@ public final class AsyncSubscription {
     cancelExchange();
     startTimeout();
     getRoute().refreshLocation();
-    retryAlarm.scheduleIfIdle(rotation.nextDelayNanos());
+    long delayNanos = rotation.nextDelayNanos();
+    // After a round in which no replica had a majority, the reader needs none again.
+    requestsBarrier &= delayNanos == 0;
+    retryAlarm.scheduleIfIdle(delayNanos);
   }
 
   private void grantCredit() {
@@ -298,6 +331,7 @@ public final class AsyncSubscription {
     cancelExchange();
     retryAlarm.cancel();
     timeoutAlarm.cancel();
+    idleAlarm.cancel();
     context.removeOperation(operation);
   }
 

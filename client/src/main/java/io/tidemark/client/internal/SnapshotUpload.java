@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -21,6 +22,8 @@ import java.util.concurrent.Executor;
 public final class SnapshotUpload {
   private static final int MIN_ATTEMPT_COUNT = 5;
   private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(2);
+  /** Each refused attempt is an entry of the log. */
+  private static final Duration UPLOAD_LIMIT_DELAY = Duration.ofMillis(200);
 
   /** The content of a snapshot. */
   @FunctionalInterface
@@ -65,6 +68,8 @@ public final class SnapshotUpload {
     call.submit().exceptionally(Failures::unwrapFailure).thenAccept(response -> {
       if (response instanceof Response.UploadOpened opened) {
         loop.execute(new Attempt(call.getTarget(), opened.snapshotId())::start);
+      } else if (response instanceof Failure failure && isUploadLimit(failure) && shouldRetry(failure)) {
+        loop.schedule(UPLOAD_LIMIT_DELAY.toNanos() + backoff.nextDelayNanos(), this::beginAttempt);
       } else {
         failUnpublished(Failures.toFailure(response));
       }
@@ -78,11 +83,15 @@ public final class SnapshotUpload {
         "the snapshot was not published: " + failure.message(), 0, failure.missingRange())));
   }
 
+  private static boolean isUploadLimit(Failure failure) {
+    return failure.code() == ErrorCode.LIMIT_EXCEEDED && failure.message().endsWith(Limits.UPLOAD_LIMIT_ADVICE);
+  }
+
   private boolean shouldRetry(Failure failure) {
     if (failureCount++ == 0) {
       firstFailureNanos = loop.getNanoTime();
     }
-    return (Failures.isTransient(failure) || failure.code() == ErrorCode.UNKNOWN_SNAPSHOT)
+    return (Failures.isTransient(failure) || failure.code() == ErrorCode.UNKNOWN_SNAPSHOT || isUploadLimit(failure))
         && (failureCount < MIN_ATTEMPT_COUNT || loop.getNanoTime() - firstFailureNanos < timeout.toNanos());
   }
 

@@ -125,6 +125,25 @@ class AsyncSubscriptionTest implements SubscriptionListener {
   }
 
   @Test
+  void idleLocalFollowerLooksForAReplicaWithAMajorityButNeedsNone() {
+    client.subscribe(ScriptedCluster.LOCATION, new SubscriptionSpec(0, true, true, 0, "", Duration.ZERO), this);
+    cluster.takeRequest(0).answer(new Response.Subscribed(0, 0, 0));
+
+    List<Boolean> localFlags = new ArrayList<>();
+    for (int millis = 0; millis < 3000 && !localFlags.contains(true); millis += 10) {
+      for (Request request : cluster.takeRequests(10)) {
+        if (request.message() instanceof LogRequest.Subscribe subscribe) {
+          localFlags.add(subscribe.local());
+          request.answer(Failure.of(ErrorCode.REPLICA_UNAVAILABLE, "no leader"));
+        }
+      }
+    }
+
+    assertThat(localFlags).hasSize(ScriptedCluster.LOCATION.replicas().size() + 1).containsOnlyOnce(true)
+        .endsWith(true);
+  }
+
+  @Test
   void staysOnAnIdleReplicaThatAnswersPings() {
     subscribe(SubscriptionSpec.followFrom(0), 0, 0);
     assertThat(cluster.takeRequests(60_000)).isEmpty();

@@ -8,7 +8,9 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.ScriptedCluster.Request;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.SnapshotInfo;
@@ -81,6 +83,18 @@ class SnapshotTransferTest {
 
     assertThat(((LogRequest.Control) abort.message()).command()).isEqualTo(new Command.AbortSnapshot(11));
     assertThat(result).isCompletedExceptionally();
+  }
+
+  @Test
+  void uploadWaitsForOneOfTheOpenUploadsToFinish() {
+    CompletableFuture<SnapshotInfo> result = new SnapshotUpload(client, ScriptedCluster.LOCATION,
+        new Command.BeginSnapshot(0, "ledger", 1), (position, chunk) -> {}, Runnable::run).start();
+
+    cluster.takeRequest(0).answer(Failure.of(ErrorCode.LIMIT_EXCEEDED, "16 uploads; " + Limits.UPLOAD_LIMIT_ADVICE));
+
+    assertThat(((LogRequest.Control) cluster.takeRequest(400).message()).command())
+        .isInstanceOf(Command.BeginSnapshot.class);
+    assertThat(result).isNotDone();
   }
 
   @Test

@@ -6,6 +6,7 @@ import static io.tidemark.core.retention.RefusedException.validateText;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Command;
@@ -27,7 +28,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
     String kind = validateManifest(command.offset(), command.kind(), command.sizeBytes());
     if (data.snapshots.listUploads().size() >= MAX_UPLOAD_COUNT) {
       throw new RefusedException(ErrorCode.LIMIT_EXCEEDED, "log '" + data.getLogName() + "' has the maximum of "
-          + MAX_UPLOAD_COUNT + " open snapshot uploads; retry when one has finished");
+          + MAX_UPLOAD_COUNT + " open snapshot uploads; " + Limits.UPLOAD_LIMIT_ADVICE);
     }
     long availableBytes = computeAvailableBytes(kind);
     if (command.sizeBytes() > availableBytes) {

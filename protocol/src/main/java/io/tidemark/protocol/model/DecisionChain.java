@@ -5,8 +5,11 @@ import io.tidemark.protocol.Names;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The hash chain of a log's decisions. It needs no cluster, so an exported chain verifies offline.
@@ -17,6 +20,9 @@ import java.util.TreeMap;
  * the order of its keys; a snapshot is its components.
  */
 public final class DecisionChain {
+  /** The text is part of the hash, so it never changes. */
+  private static final Pattern EXPIRY_REASON = Pattern.compile("decisions up to (\\d{1,18}) are removed");
+
   private DecisionChain() {}
 
   /** Returns the value that {@code decision.hash()} must have. */
@@ -60,6 +66,18 @@ public final class DecisionChain {
       previous = decision;
     }
     return Optional.empty();
+  }
+
+  /** Describes the decisions that are missing before {@code decisions}, unless one of these records their expiry. */
+  public static Optional<String> findMissingStart(List<Decision> decisions) {
+    long lastMissingId = decisions.get(0).decisionId() - 1;
+    long lastExpiredId = decisions.stream().filter(decision -> decision.type() == Decision.Type.DECISION_EXPIRY)
+        .map(decision -> EXPIRY_REASON.matcher(decision.reason())).filter(Matcher::find)
+        .mapToLong(matcher -> Long.parseLong(matcher.group(1))).max().orElse(0);
+    return lastMissingId > lastExpiredId
+        ? Optional.of("decisions " + (lastExpiredId + 1) + " to " + lastMissingId + " are missing, and no "
+            + "decision_expiry record accounts for them")
+        : Optional.empty();
   }
 
   private static void addFields(MessageDigest digest, Object... values) {
