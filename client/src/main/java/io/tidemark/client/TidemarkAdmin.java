@@ -82,8 +82,7 @@ public final class TidemarkAdmin {
 
   /** Deletes a log and its records. Fails with the code LOG_IN_USE while consumers are registered. */
   public void deleteLog(String logName) {
-    long logId = client.resolveConfirmedLog(logName).logId();
-    client.callAnyNode(new NodeRequest.DeleteLog(logId, getActor()), Response.Done.class);
+    client.await(client.async.deleteLog(client.resolveConfirmedLog(logName), client.timeout));
   }
 
   /** Returns a log's settings and byte budget. */

@@ -80,6 +80,12 @@ final class AnyNodeCall extends RetryingCall {
   }
 
   @Override
+  void onStamped() {
+    context.preferContact(Objects.requireNonNull(address));
+    rotation.restart();
+  }
+
+  @Override
   void onEnded(boolean answered) {
     if (answered && address != null) {
       context.preferContact(address);

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
@@ -95,6 +96,21 @@ public final class AsyncClient implements AutoCloseable {
         () -> new NodeRequest.CreateLog(name, settings, context.createToken(), context.options.getActor()), timeout,
         context::rankContacts).submit()
         .thenApply(response -> Failures.castResponse(response, Response.LogLocation.class));
+  }
+
+  /** Deletes a log, unless it is deleted already. An attempt that arrives after a refusal has no effect. */
+  public CompletableFuture<Response> deleteLog(Response.LogLocation location, Duration timeout) {
+    return callLeader(location, new LogRequest.DescribeReplica(location.logId()), timeout)
+        .handle((response, error) -> error == null ? response : Failures.unwrapFailure(error)).thenCompose(response -> {
+          if (response instanceof Failure failure && failure.code() == ErrorCode.UNKNOWN_LOG) {
+            return CompletableFuture.completedFuture(Response.DONE);
+          }
+          long firstIndex = Failures.castResponse(response, Response.ReplicaReport.class).nextIndex();
+          return new AnyNodeCall(context, "deleting " + LogRoute.describeLog(location),
+              () -> new NodeRequest.DeleteLog(location.logId(), context.options.getActor(), context.createToken(),
+                  firstIndex),
+              timeout, context::rankContacts).submit();
+        });
   }
 
   /** Commits a command, once however often the request is retried. */

@@ -3,22 +3,23 @@ package io.tidemark.client.internal;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.message.AccessRequest;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
-import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A request that is repeated unchanged until it is answered or its timeout passes. Subclasses choose the nodes. */
+/**
+ * A request that is repeated unchanged until it is answered or its timeout passes. A change is preceded by the query of
+ * {@link CommandStamps}. Subclasses choose the nodes.
+ */
 abstract class RetryingCall implements Operation {
   final ClientContext context;
   final Alarm retryAlarm;
@@ -29,6 +30,9 @@ abstract class RetryingCall implements Operation {
   private final CompletableFuture<Response> result = new CompletableFuture<>();
   private final Alarm timeoutAlarm;
   private @Nullable Message request;
+  /** The query that the attempts send until it is answered, or null once they send {@code request}. */
+  private @Nullable Message stampQuery;
+  private @Nullable Message unstampedRequest;
   private @Nullable Exchange attempt;
   private long startFrameCount;
   private boolean mayHaveArrived;
@@ -54,6 +58,9 @@ abstract class RetryingCall implements Operation {
     return Failures.isTransient(failure);
   }
 
+  /** Called when a node has answered the query, so that it gets the request too. */
+  void onStamped() {}
+
   /** Called once, before the result completes. */
   abstract void onEnded(boolean answered);
 
@@ -73,6 +80,8 @@ abstract class RetryingCall implements Operation {
   @Override
   public final void start() {
     request = requestFactory.get();
+    stampQuery = CommandStamps.findQuery(request);
+    unstampedRequest = request;
     startFrameCount = context.connections.getFrameCount();
     timeoutAlarm.scheduleIfIdle(timeout.toNanos());
     sendAttempt();
@@ -84,7 +93,8 @@ abstract class RetryingCall implements Operation {
   }
 
   final Exchange sendTo(Address address) {
-    attempt = context.connections.send(address, Objects.requireNonNull(request), List.of(), this::handleResponse);
+    attempt = context.connections.send(address, Objects.requireNonNullElse(stampQuery, getRequest()), List.of(),
+        this::handleResponse);
     return attempt;
   }
 
@@ -95,7 +105,7 @@ abstract class RetryingCall implements Operation {
   final void cancelAttempt() {
     retryAlarm.cancel();
     if (attempt != null) {
-      mayHaveArrived |= attempt.isSent();
+      mayHaveArrived |= stampQuery == null && attempt.isSent();
       attempt.cancel();
       attempt = null;
     }
@@ -119,18 +129,44 @@ abstract class RetryingCall implements Operation {
 
   private void handleResponse(Response response, ByteBuf unused) {
     attempt = null;
-    if (response instanceof Failure failure && isRetried(failure)) {
-      mayHaveArrived |= Failures.isAmbiguous(failure);
+    if (response instanceof Failure failure) {
+      handleFailure(failure);
+    } else if (stampQuery == null) {
+      finish(response, true);
+    } else if (response instanceof Response.ReplicaReport report
+        && report.status().leaderId() != report.status().nodeId()) {
+      handleFailure(new Failure(ErrorCode.NOT_LEADER, "node " + report.status().nodeId() + " does not lead " + subject,
+          report.status().leaderId(), Optional.empty()));
+    } else {
+      stampQuery = null;
+      request = CommandStamps.addStamp(getRequest(), response, context.createToken());
+      onStamped();
+      sendAttempt();
+    }
+  }
+
+  private void handleFailure(Failure failure) {
+    if (failure.isExpiry() && canStampAgain()) {
+      stampQuery = CommandStamps.findQuery(Objects.requireNonNull(unstampedRequest));
+      handleTransientFailure(Failure.of(ErrorCode.OVERLOADED, failure.message()));
+    } else if (!failure.conclusive() && isRetried(failure)) {
+      mayHaveArrived |= stampQuery == null && Failures.isAmbiguous(failure);
       // A node's own explanation says more than a refused connection to another node.
       if (lastProblem.isEmpty() || !Failures.isConnectionLoss(failure)) {
         lastProblem = failure.message();
       }
       handleTransientFailure(failure);
-    } else if (response instanceof Failure failure && Failures.isDenial(failure)) {
+    } else if (Failures.isDenial(failure) && !failure.conclusive()) {
       abandonCall(failure);
     } else {
-      finish(response, true);
+      finish(CommandStamps.isFinal(getRequest(), failure) ? failure : includeEarlierAttempts(failure), true);
     }
+  }
+
+  /** A new stamp makes a new command. That is safe if no attempt can have taken effect, or a repetition is harmless. */
+  private boolean canStampAgain() {
+    return CommandStamps.findQuery(Objects.requireNonNull(unstampedRequest)) != null
+        && (!mayHaveArrived || request instanceof LogRequest.TransferLeadership);
   }
 
   private void handleTimeout() {
@@ -140,20 +176,17 @@ abstract class RetryingCall implements Operation {
   /** Ends the call with a failure that says nothing about earlier attempts. */
   final void abandonCall(Failure failure) {
     cancelAttempt();
-    finish(mayHaveArrived && hasEffect()
-        ? Failure.of(ErrorCode.OUTCOME_UNKNOWN, "the command may still take effect: " + failure.message())
-        : failure, false);
+    finish(includeEarlierAttempts(failure), false);
   }
 
-  private boolean hasEffect() {
-    if (request instanceof LogRequest.Control control) {
-      // An anonymous session whose id nobody learns changes nothing that a user can observe.
-      return !(control.command() instanceof Command.OpenSession open && open.name().isEmpty());
-    }
-    Object inner = request instanceof LogRequest.CallController call ? call.request() : request;
-    return inner instanceof NodeRequest.CreateLog || inner instanceof NodeRequest.SetNodeState
-        || inner instanceof NodeRequest.ChangeReplicas || request instanceof NodeRequest.DeleteLog
-        || request instanceof LogRequest.FinishSnapshot || request instanceof LogRequest.TransferLeadership
-        || request instanceof AccessRequest.ChangeAccess || request instanceof LogRequest.TrustDisk;
+  private Failure includeEarlierAttempts(Failure failure) {
+    return mayHaveArrived && CommandStamps.hasEffect(getRequest())
+        ? Failure.of(ErrorCode.OUTCOME_UNKNOWN,
+            (failure.isExpiry() ? "" : "the command may still take effect: ") + failure.message())
+        : failure;
+  }
+
+  private Message getRequest() {
+    return Objects.requireNonNull(request);
   }
 }

@@ -11,6 +11,7 @@ import io.tidemark.client.LogStatus;
 import io.tidemark.client.internal.ScriptedCluster.Request;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
@@ -45,6 +46,37 @@ class AsyncClientTest {
     assertThat(second.message()).isEqualTo(first.message());
     assertThat(second.getNodeId()).isEqualTo(4);
     assertThat(result).isCompletedWithValue(Response.DONE);
+  }
+
+  @Test
+  void reportsARefusalAfterAnUnansweredAttemptAsUnknown() {
+    CompletableFuture<Response> result = client.commitCommand(LOCATION, new Command.Trim(5), TIMEOUT);
+    cluster.takeRequest(0);
+    cluster.electLeader(4);
+    cluster.killNode(1);
+    cluster.takeRequest(100).refuse(ErrorCode.DISK_FULL);
+
+    assertThat(getFailure(result).getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void reportsARememberedRefusalAfterAnUnansweredAttempt() {
+    CompletableFuture<Response> result = client.commitCommand(LOCATION, new Command.Trim(5), TIMEOUT);
+    cluster.takeRequest(0).refuse(ErrorCode.NOT_LEADER);
+    cluster.takeRequest(100).answer(Failure.of(ErrorCode.INVALID_ARGUMENT, "refused").toConclusive());
+
+    assertThat(getFailure(result).getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void repeatsAnExpiredCommandOnlyIfNoAttemptCanHaveTakenEffect() {
+    Failure expiry = Failure.of(ErrorCode.OUTCOME_UNKNOWN, "expired").toConclusive();
+    CompletableFuture<Response> result = client.commitCommand(LOCATION, new Command.Trim(5), TIMEOUT);
+    cluster.takeRequest(0).answer(expiry);
+    cluster.takeRequest(100).refuse(ErrorCode.NOT_LEADER);
+    cluster.takeRequest(100).answer(expiry);
+
+    assertThat(getFailure(result).getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test

@@ -22,6 +22,8 @@ public final class LeadershipTransfer {
   private final Leader leader;
   /** A follower that this leader reaches may be unable to win an election, so repeated transfers change the target. */
   private final Map<Integer, Integer> failedTransferCounts = new TreeMap<>();
+  /** For each target of a failed transfer, the end of the log at that time. */
+  private final Map<Integer, Long> failedIndexesByFollower = new TreeMap<>();
   private final Map<Integer, Long> restartMillisByFollower = new TreeMap<>();
 
   private int targetId;
@@ -57,7 +59,8 @@ public final class LeadershipTransfer {
         .max(Comparator.<FollowerStatus>comparingInt(
             follower -> -failedTransferCounts.getOrDefault(follower.nodeId(), 0))
             .thenComparingLong(follower -> follower.durable().getIndex()));
-    target.ifPresent(follower -> {
+    // A repeated request must not extend the time for which appends wait.
+    target.filter(follower -> follower.nodeId() != targetId).ifPresent(follower -> {
       targetId = follower.nodeId();
       campaignRequested = false;
       deadlineNanos = context.getNanoTime() + 2 * config.electionTimeoutNanos();
@@ -84,9 +87,18 @@ public final class LeadershipTransfer {
         : Optional.of(warmIds.get(Math.floorMod(rotation, warmIds.size())));
   }
 
-  /** Returns whether the node answers, but is so far behind that a transfer to it would delay appends. */
+  /** Returns whether no transfer is in progress, and appends have had their turn since the last one failed. */
+  public boolean isIdle() {
+    return targetId == 0 && context.getNanoTime() - deadlineNanos >= 0;
+  }
+
+  /**
+   * Returns whether the node answers, but is so far behind that a transfer to it would delay appends, or still lacks the
+   * entries for which a transfer has waited in vain.
+   */
   public boolean isCatchingUp(int nodeId) {
-    long requiredIndex = log.getCommittedPrefix().index() - MAX_SUCCESSOR_LAG_ENTRIES;
+    long requiredIndex = Math.max(log.getCommittedPrefix().index() - MAX_SUCCESSOR_LAG_ENTRIES,
+        failedIndexesByFollower.getOrDefault(nodeId, 0L));
     return leader.findFollower(nodeId)
         .filter(follower -> follower.responsive() && follower.durable().getIndex() < requiredIndex)
         .isPresent();
@@ -115,6 +127,7 @@ public final class LeadershipTransfer {
       }
     } else if (pastDeadline) {
       failedTransferCounts.merge(targetId, 1, Integer::sum);
+      failedIndexesByFollower.put(targetId, log.getTail().getIndex());
       targetId = 0;
       deadlineNanos = context.getNanoTime() + config.leaderStallNanos();
       context.host().requestDrain();

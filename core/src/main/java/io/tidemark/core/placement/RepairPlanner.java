@@ -97,8 +97,7 @@ public final class RepairPlanner {
   private Optional<PlannedMove> promoteReadReplica(PlacedLog log, int sourceId, int rackLimit, MoveReason reason) {
     List<Integer> voters = copyWithout(log.voters(), sourceId);
     return log.readReplicas().stream().map(nodeId -> layout.getNode(nodeId).getNode())
-        .filter(node -> reason == MoveReason.REPAIR && node.isAvailable()
-            && layout.countInRack(voters, node.rack()) < rackLimit)
+        .filter(node -> node.isAvailable() && layout.countInRack(voters, node.rack()) < rackLimit)
         .findFirst().map(node -> {
           voters.add(node.nodeId());
           return new PlannedMove(log.logId(), voters, copyWithout(log.readReplicas(), node.nodeId()), reason);

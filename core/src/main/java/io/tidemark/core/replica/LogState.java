@@ -14,8 +14,8 @@ import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
@@ -26,14 +26,15 @@ final class LogState implements StateMachine {
   private static final int REMEMBERED_RESPONSE_COUNT = 512;
   private static final Codec<Image> IMAGE_CODEC = Codec.of(Image.class);
 
-  private record Remembered(long token, Response response) {}
-
-  private record Image(int formatVersion, byte[] sessions, byte[] retention, List<Remembered> responses,
-      List<TermHistory.Term> terms) {}
+  private record Image(int formatVersion, byte[] sessions, byte[] retention, List<CommandHistory.Answer> answers,
+      List<TermHistory.Term> terms, long forgottenIndex, CommandHistory.Image trimsAndSessions) {}
 
   private final LogDescriptor descriptor;
   private final BiConsumer<EntryHeader, Response> onApplied;
-  private final LinkedHashMap<Long, Remembered> responsesByToken = new LinkedHashMap<>();
+  /** Also consulted when an entry is applied, so it holds exactly the tokens that release 0.1.0 would. */
+  private final CommandHistory commands = new CommandHistory(REMEMBERED_RESPONSE_COUNT);
+  /** Consulted only by the leader. */
+  private final CommandHistory trimsAndSessions = new CommandHistory(REMEMBERED_RESPONSE_COUNT);
   private SessionTable sessions = new SessionTable();
   private RetentionState retention;
   private TermHistory history = new TermHistory(List.of());
@@ -57,7 +58,22 @@ final class LogState implements StateMachine {
   }
 
   boolean remembersToken(long token) {
-    return responsesByToken.containsKey(token);
+    return commands.containsToken(token) || trimsAndSessions.containsToken(token);
+  }
+
+  /** Returns the answer to a request that must not be appended, because it has been or may have been. */
+  Optional<Response> findAnswer(LogRequest.Control request) {
+    long token = request.token();
+    if (remembersToken(token)) {
+      return (commands.containsToken(token) ? commands : trimsAndSessions).findAnswer(token, 0);
+    }
+    return switch (request.command()) {
+      case Command.SessionCommand _ -> trimsAndSessions.findAnswer(token, request.firstIndex());
+      // A trim is stored as a client's command if the leader could not add its facts.
+      case Command.Trim _ -> trimsAndSessions.findAnswer(token, request.firstIndex())
+          .or(() -> commands.findAnswer(token, request.firstIndex()));
+      case Command.RetentionCommand _ -> commands.findAnswer(token, request.firstIndex());
+    };
   }
 
   @Override
@@ -79,7 +95,12 @@ final class LogState implements StateMachine {
         yield Response.DONE;
       }
       case CLIENT_COMMAND -> applyClientCommand(entry.header(), CONTROL_CODEC.decode(entry.slicePayload()));
-      case LEADER_COMMAND -> retention.applyLeaderCommand(entry.header(), entry.slicePayload());
+      case LEADER_COMMAND -> {
+        Response result = retention.applyLeaderCommand(entry.header(), entry.slicePayload());
+        trimsAndSessions.addAnswer(RetentionState.findRequestToken(entry.slicePayload()), result,
+            entry.header().index());
+        yield result;
+      }
       case TERM_START -> {
         history.applyTermStart(entry);
         yield Response.DONE;
@@ -93,11 +114,12 @@ final class LogState implements StateMachine {
   public Supplier<byte[]> captureState() {
     Supplier<byte[]> sessionEncoder = sessions.captureState();
     Supplier<byte[]> retentionEncoder = retention.captureState();
-    List<Remembered> responses = List.copyOf(responsesByToken.values());
     List<TermHistory.Term> terms = history.listTerms();
+    CommandHistory.Image commandImage = commands.createImage();
+    CommandHistory.Image otherImage = trimsAndSessions.createImage();
     int formatVersion = retention.getFormatVersion();
-    return () -> IMAGE_CODEC
-        .encode(new Image(formatVersion, sessionEncoder.get(), retentionEncoder.get(), responses, terms));
+    return () -> IMAGE_CODEC.encode(new Image(formatVersion, sessionEncoder.get(), retentionEncoder.get(),
+        commandImage.answers(), terms, commandImage.forgottenIndex(), otherImage));
   }
 
   @Override
@@ -114,32 +136,25 @@ final class LogState implements StateMachine {
     sessions = SessionTable.decode(image.sessions());
     retention = RetentionState.decode(descriptor, image.retention());
     history = new TermHistory(image.terms());
-    responsesByToken.clear();
-    image.responses().forEach(remembered -> responsesByToken.put(remembered.token(), remembered));
+    commands.restoreImage(new CommandHistory.Image(image.answers(), image.forgottenIndex()));
+    trimsAndSessions.restoreImage(image.trimsAndSessions());
   }
 
   private Response applyClientCommand(EntryHeader header, LogRequest.Control request) {
     return switch (request.command()) {
-      case Command.SessionCommand command ->
-          sessions.applyCommand(header, request.token(), command, retention.getSettings().maxRecordBytes());
-      case Command.RetentionCommand command -> {
-        Remembered remembered = responsesByToken.get(request.token());
-        if (remembered != null) {
-          yield remembered.response();
+      case Command.SessionCommand command -> {
+        Response response =
+            sessions.applyCommand(header, request.token(), command, retention.getSettings().maxRecordBytes());
+        if (command instanceof Command.OpenSession open && !open.name().isEmpty()) {
+          trimsAndSessions.addAnswer(request.token(), response, header.index());
         }
-        Response response = retention.applyCommand(header, request.actor(), command);
-        rememberResponse(request.token(), response);
         yield response;
       }
+      case Command.RetentionCommand command -> commands.findAnswer(request.token(), 0).orElseGet(() -> {
+        Response response = retention.applyCommand(header, request.actor(), command);
+        commands.addAnswer(request.token(), response, header.index());
+        return response;
+      });
     };
-  }
-
-  private void rememberResponse(long token, Response response) {
-    if (token != 0) {
-      responsesByToken.put(token, new Remembered(token, response));
-      if (responsesByToken.size() > REMEMBERED_RESPONSE_COUNT) {
-        responsesByToken.pollFirstEntry();
-      }
-    }
   }
 }

@@ -1,6 +1,9 @@
 package io.tidemark.core.replica;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.core.log.EntryType;
+import io.tidemark.core.retention.LeaderCommand;
+import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.RecordBatches;
@@ -27,12 +30,18 @@ public sealed interface Proposal {
     }
   }
 
-  /** An encoded command: a client's {@code request}, or the leader's own if that is null. */
-  record Control(LogRequest.@Nullable Control request, byte[] payload,
+  /** An encoded command for an entry of {@code type}. {@code request} is null unless a client has asked for it. */
+  record Control(LogRequest.@Nullable Control request, EntryType type, byte[] payload,
       Consumer<Response> onResponse) implements Proposal {
     /** Proposes a client's command. */
     public static Control ofRequest(LogRequest.Control request, Consumer<Response> onResponse) {
-      return new Control(request, LogState.CONTROL_CODEC.encode(request), onResponse);
+      return new Control(request, EntryType.CLIENT_COMMAND, LogState.CONTROL_CODEC.encode(request), onResponse);
+    }
+
+    /** Proposes the leader's {@code command}, in place of {@code request} unless that is null. */
+    public static Control ofLeaderCommand(LogRequest.@Nullable Control request, LeaderCommand command,
+        Consumer<Response> onResponse) {
+      return new Control(request, EntryType.LEADER_COMMAND, RetentionState.encodeLeaderCommand(command), onResponse);
     }
 
     @Override

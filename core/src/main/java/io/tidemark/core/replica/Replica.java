@@ -70,6 +70,11 @@ public final class Replica {
     return state.getHistory();
   }
 
+  /** Returns whether the command with this token has been applied, so that proposing it gives its first answer. */
+  public boolean remembersToken(long token) {
+    return state.remembersToken(token);
+  }
+
   /** Queues a proposal, or refuses it if this replica does not lead. */
   public void propose(Proposal proposal) {
     Sequencer current = updateSequencer();

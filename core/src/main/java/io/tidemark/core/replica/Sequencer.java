@@ -19,7 +19,9 @@ import io.tidemark.protocol.record.ProducerHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -56,6 +58,8 @@ final class Sequencer {
   private final LogState state;
   private final Deque<Proposal> queue = new ArrayDeque<>();
   private final Deque<HeldAnswer> heldAnswers = new ArrayDeque<>();
+  /** The callbacks of all attempts of each command that is appended and not yet applied. */
+  private final Map<Long, List<Consumer<Response>>> attemptsByToken = new HashMap<>();
   private final Deque<Long> roundEndIndexes = new ArrayDeque<>();
   private final List<Proposal.Batch> openBatches = new ArrayList<>();
 
@@ -124,7 +128,8 @@ final class Sequencer {
   void onEntryApplied(EntryHeader header, Response entryResponse) {
     while (!heldAnswers.isEmpty() && heldAnswers.getFirst().index() <= header.index()) {
       HeldAnswer answer = heldAnswers.removeFirst();
-      answer.onResponse().accept(Objects.requireNonNullElse(answer.response(), entryResponse));
+      answer.onResponse()
+          .accept(Objects.requireNonNullElse(answer.response(), CommandHistory.toConclusive(entryResponse)));
     }
     while (!roundEndIndexes.isEmpty() && roundEndIndexes.getFirst() <= header.index()) {
       roundEndIndexes.removeFirst();
@@ -240,17 +245,30 @@ final class Sequencer {
       refuse(control, Response.DONE);
       return;
     }
-    if (request != null && !state.remembersToken(request.token())) {
-      Optional<Failure> refusal = state.getRetention().checkCommand(raft.getSegments(), leader.getTail().bytePosition(),
-          request.command());
-      if (refusal.isPresent()) {
-        refuse(control, refusal.get());
+    long token = request == null ? 0 : request.token();
+    List<Consumer<Response>> earlierAttempts = attemptsByToken.get(token);
+    if (earlierAttempts != null) {
+      earlierAttempts.add(control.onResponse());
+      return;
+    }
+    if (request != null) {
+      Optional<Response> answer = state.findAnswer(request).or(() -> state.getRetention()
+          .checkCommand(raft.getSegments(), leader.getTail().bytePosition(), request.command()));
+      if (answer.isPresent()) {
+        refuse(control, answer.get());
         return;
       }
     }
     ByteBuf frame = leader.allocateFrame(control.getSize()).writeBytes(control.payload());
-    EntryHeader header = appendEntry(request == null ? EntryType.LEADER_COMMAND : EntryType.CLIENT_COMMAND, 0, frame);
-    heldAnswers.add(new HeldAnswer(header.index(), null, control.onResponse()));
+    EntryHeader header = appendEntry(control.type(), 0, frame);
+    List<Consumer<Response>> attempts = new ArrayList<>(List.of(control.onResponse()));
+    if (token != 0) {
+      attemptsByToken.put(token, attempts);
+    }
+    heldAnswers.add(new HeldAnswer(header.index(), null, response -> {
+      attemptsByToken.remove(token);
+      attempts.forEach(attempt -> attempt.accept(response));
+    }));
     if (request != null && request.command() instanceof Command.SessionCommand command) {
       sessions.applyCommand(header, request.token(), command, 0);
     }

@@ -17,9 +17,18 @@ public sealed interface LeaderCommand {
    */
   record CutFacts(long fromOffset, long toOffset, long freedBytes, Map<Integer, Long> durableOffsets) {}
 
-  /** Cuts to the lower of {@code toOffset} and the safe limit. Answered with {@link Response.Trimmed}. */
+  /**
+   * Cuts to the lower of {@code toOffset} and the safe limit. Answered with {@link Response.Trimmed}.
+   *
+   * @param token that of the client's trim, or 0
+   */
   @WireTag(1)
-  record AdvanceFloor(long toOffset, String actor, String reason, CutFacts facts) implements LeaderCommand {}
+  record AdvanceFloor(long toOffset, String actor, String reason, CutFacts facts, long token) implements LeaderCommand {
+    /** Creates a cut that no client has asked for. */
+    public AdvanceFloor(long toOffset, String actor, String reason, CutFacts facts) {
+      this(toOffset, actor, reason, facts, 0);
+    }
+  }
 
   /**
    * Evicts every evictable consumer below {@code facts.toOffset()} and cuts to there. Does nothing unless the floor and

@@ -70,6 +70,15 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     return Response.DONE;
   }
 
+  Response recordLogDeletion(Command.RecordLogDeletion command) {
+    if (!data.isMetadataLog()) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "only the metadata log records the deletion of others");
+    }
+    new DecisionWriter(data, entry, validateText("actor", command.actor())).addDecision(Decision.Type.LOG_DELETION,
+        validateText("log name", command.logName()), validateText("reason", command.reason()));
+    return Response.DONE;
+  }
+
   Response recordTrustedDisk(Command.RecordTrustedDisk command) {
     addDecision(Decision.Type.DISK_TRUSTED, "node " + command.nodeId(), validateText("reason", command.reason()));
     return Response.DONE;

@@ -46,7 +46,7 @@ public final class RetentionExplainer {
   public Response.Usage describeUsage() {
     return new Response.Usage(data.budget.totalBytes(), data.budget.settings().maxBytes(),
         getUsedBytes(data.floorOffset), getUsedBytes(data.getSafeLimit()), appendBytesPerSecond, data.fencingToken,
-        data.canGrow);
+        data.canGrow, data.deleted);
   }
 
   public RetentionExplanation explainRetention() {

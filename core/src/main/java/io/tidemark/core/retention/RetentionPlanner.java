@@ -57,9 +57,9 @@ public final class RetentionPlanner {
   }
 
   /** Returns an operator's trim with the leader's facts for its decision record. */
-  public LeaderCommand planTrim(String actor, long toOffset) {
+  public LeaderCommand planTrim(String actor, long toOffset, long token) {
     long expectedOffset = Math.clamp(toOffset, data.floorOffset, getSafeOffset());
-    return new LeaderCommand.AdvanceFloor(toOffset, actor, TRIM_REASON, describeCut(expectedOffset));
+    return new LeaderCommand.AdvanceFloor(toOffset, actor, TRIM_REASON, describeCut(expectedOffset), token);
   }
 
   /** Returns whether the log has reached the eviction threshold. */

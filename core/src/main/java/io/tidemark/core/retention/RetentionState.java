@@ -6,6 +6,7 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.watermark.Floor;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.Command;
@@ -53,6 +54,13 @@ public final class RetentionState {
     return LEADER_COMMAND_CODEC.encode(command);
   }
 
+  /** Returns the token of the client's request for which an encoded {@link LeaderCommand} stands, or 0. */
+  public static long findRequestToken(ByteBuf payload) {
+    return LEADER_COMMAND_CODEC.decode(payload.duplicate()) instanceof LeaderCommand.AdvanceFloor advance
+        ? advance.token()
+        : 0;
+  }
+
   /** Returns an encoder of the present state, which later commands do not affect. */
   public Supplier<byte[]> captureState() {
     return data.captureState();
@@ -65,7 +73,7 @@ public final class RetentionState {
     }
     if (data.isMetadataLog() && !(command instanceof Command.RecordTrustedDisk
         || command instanceof Command.BeginSnapshot || command instanceof Command.AbortSnapshot
-        || command instanceof Command.Trim)) {
+        || command instanceof Command.Trim || command instanceof Command.RecordLogDeletion)) {
       return Failure.of(ErrorCode.INVALID_ARGUMENT, "the metadata log has no consumers or settings, and only the "
           + "controller snapshots and cuts it");
     }
@@ -86,6 +94,7 @@ public final class RetentionState {
       case Command.Trim trim -> new FloorCommands(data, entry).trimLog(actor, trim.toOffset());
       case Command.UpdateSettings update -> policy.updateSettings(update);
       case Command.MarkDeleted _ -> policy.markDeleted();
+      case Command.RecordLogDeletion deletion -> policy.recordLogDeletion(deletion);
       case Command.RecordTrustedDisk trust -> policy.recordTrustedDisk(trust);
       case Command.SetBudget budget -> policy.setBudget(budget);
     });
@@ -233,6 +242,10 @@ public final class RetentionState {
 
   /** Returns why the leader may not add a client's command to a log that ends at {@code endBytePosition}, if so. */
   public Optional<Failure> checkCommand(SegmentTable segments, long endBytePosition, Command command) {
+    if (command instanceof Command.RecordLogDeletion && data.formatVersion < FormatVersion.V2) {
+      return Optional
+          .of(Failure.of(ErrorCode.OVERLOADED, "log '" + data.getLogName() + "' still has format version 1"));
+    }
     return data.isMetadataLog() ? Optional.empty()
         : new Admission(data, segments, endBytePosition).checkCommand(command);
   }

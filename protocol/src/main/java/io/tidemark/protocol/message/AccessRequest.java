@@ -8,9 +8,15 @@ public sealed interface AccessRequest extends Message {
    * Commits a change. Answered with {@link Response.Done}.
    *
    * @param token a random nonzero number; a retry with the same token has no further effect
+   * @param firstIndex as in {@link NodeRequest}
    */
   @WireTag(212)
-  record ChangeAccess(long token, AccessChange change) implements AccessRequest {}
+  record ChangeAccess(long token, AccessChange change, long firstIndex) implements AccessRequest {
+    /** Creates a request without {@code firstIndex}. */
+    public ChangeAccess(long token, AccessChange change) {
+      this(token, change, 0);
+    }
+  }
 
   /** Answered with an {@link AccessList} of the sender's own grants and tokens and those that it manages. */
   @WireTag(213)

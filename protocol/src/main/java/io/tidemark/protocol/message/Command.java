@@ -134,6 +134,10 @@ public sealed interface Command {
   @WireTag(33)
   record RecordTrustedDisk(int nodeId, String reason) implements RetentionCommand {}
 
+  /** Keeps the decision of a deleted log in the metadata log. Needs format 2. Answered with {@link Response.Done}. */
+  @WireTag(40)
+  record RecordLogDeletion(String logName, String actor, String reason) implements RetentionCommand {}
+
   /**
    * Sets the log's byte budget, as the controller divided it. Answered with {@link Response.Settings}.
    *

@@ -13,13 +13,15 @@ import java.util.Optional;
  * @param missingRange present with {@link ErrorCode#BELOW_FLOOR} and {@link ErrorCode#CONSUMER_EVICTED}
  * @param unconfirmedVersion 0, unless the failure follows from a copy of the metadata log that the node could not
  *        confirm to be current; then a number that is higher for a newer copy, and another node may answer otherwise
+ * @param conclusive whether every attempt of the command gets this answer, so that none can still take effect. With
+ *        {@link ErrorCode#OUTCOME_UNKNOWN}, the command is older than what its log remembers
  */
 @WireTag(100)
 public record Failure(ErrorCode code, String message, int leaderId, Optional<MissingRange> missingRange,
-    long unconfirmedVersion) implements Response {
+    long unconfirmedVersion, boolean conclusive) implements Response {
   /** Creates a failure that does not depend on an unconfirmed copy of the metadata log. */
   public Failure(ErrorCode code, String message, int leaderId, Optional<MissingRange> missingRange) {
-    this(code, message, leaderId, missingRange, 0);
+    this(code, message, leaderId, missingRange, 0, false);
   }
   /** Creates a failure without details. */
   public static Failure of(ErrorCode code, String message) {
@@ -28,11 +30,21 @@ public record Failure(ErrorCode code, String message, int leaderId, Optional<Mis
 
   /** Returns this failure as the answer of a node that could not confirm its copy of the metadata log. */
   public Failure withUnconfirmedVersion(long version) {
-    return new Failure(code, message, leaderId, missingRange, version);
+    return new Failure(code, message, leaderId, missingRange, version, conclusive);
   }
 
   /** Returns whether a node with a current copy of the metadata log may answer otherwise. */
   public boolean isUnconfirmed() {
     return unconfirmedVersion != 0;
+  }
+
+  /** Returns this failure as the answer to every attempt of its command. */
+  public Failure toConclusive() {
+    return new Failure(code, message, leaderId, missingRange, unconfirmedVersion, true);
+  }
+
+  /** Returns whether the command was not applied because an earlier attempt of it could no longer be recognized. */
+  public boolean isExpiry() {
+    return conclusive && code == ErrorCode.OUTCOME_UNKNOWN;
   }
 }

@@ -64,9 +64,16 @@ public sealed interface LogRequest extends Message {
    *
    * @param token a random number; a retry with the same nonzero token gets the response of the first attempt
    * @param actor who asks, for the decision records
+   * @param firstIndex the {@link Response.ReplicaReport#nextIndex} that the sender saw before the first attempt, or 0.
+   *        A log that has forgotten a token from this index on refuses the command
    */
   @WireTag(21)
-  record Control(long logId, long token, String actor, Command command) implements LogRequest {}
+  record Control(long logId, long token, String actor, Command command, long firstIndex) implements LogRequest {
+    /** Creates a request without {@code firstIndex}. */
+    public Control(long logId, long token, String actor, Command command) {
+      this(logId, token, actor, command, 0);
+    }
+  }
 
   /** Answers a query from the replicated state, after a ReadIndex barrier. Any active replica serves it. */
   @WireTag(22)
@@ -115,9 +122,16 @@ public sealed interface LogRequest extends Message {
   /**
    * Asks the leader to hand leadership to a voter, or with {@code nodeId} 0 to the most current one. Answered with
    * {@link Response.Done} once the handover has started.
+   *
+   * @param term the only term in which the request applies, or 0 for any
    */
   @WireTag(26)
-  record TransferLeadership(long logId, int nodeId) implements LogRequest {}
+  record TransferLeadership(long logId, int nodeId, long term) implements LogRequest {
+    /** Creates a request without {@code term}. */
+    public TransferLeadership(long logId, int nodeId) {
+      this(logId, nodeId, 0);
+    }
+  }
 
   /**
    * Reads committed entries for a peer's repair. Answered with {@link Response.Done} and their frames as payload.

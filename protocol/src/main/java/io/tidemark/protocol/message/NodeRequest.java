@@ -5,7 +5,11 @@ import io.tidemark.protocol.model.NodeState;
 import java.util.List;
 import java.util.Map;
 
-/** A request that any node answers. Each names its response; any may be answered with a {@link Failure}. */
+/**
+ * A request that any node answers. Each names its response; any may be answered with a {@link Failure}. A change has a
+ * {@code token} and a {@code firstIndex} as in {@link LogRequest.Control}. Unless it says otherwise, the index is one
+ * of the catalog, from {@link ListLogs#CATALOG_END}.
+ */
 public sealed interface NodeRequest extends Message {
   /** Answered with {@link Response.Done} by the connection's event loop. */
   @WireTag(1)
@@ -37,6 +41,9 @@ public sealed interface NodeRequest extends Message {
    */
   @WireTag(4)
   record ListLogs(long fromLogId, int maxCount, int nodeId) implements NodeRequest {
+    /** Answered with no log, and with the index of the catalog's next record as {@code nextLogId}. */
+    public static final ListLogs CATALOG_END = new ListLogs(Long.MAX_VALUE, 1, 0);
+
     /** Asks for all logs at once. */
     public ListLogs() {
       this(0, Integer.MAX_VALUE, 0);
@@ -49,12 +56,22 @@ public sealed interface NodeRequest extends Message {
    * @param token a random nonzero number; a retry with the same token succeeds if the first attempt did
    */
   @WireTag(5)
-  record CreateLog(String name, Map<String, String> settings, long token,
-      String actor) implements NodeRequest, ControllerRequest {}
+  record CreateLog(String name, Map<String, String> settings, long token, String actor,
+      long firstIndex) implements NodeRequest, ControllerRequest {
+    /** Creates a request without {@code firstIndex}. */
+    public CreateLog(String name, Map<String, String> settings, long token, String actor) {
+      this(name, settings, token, actor, 0);
+    }
+  }
 
-  /** Answered with {@link Response.Done}, also if the log is already deleted. */
+  /** Answered with {@link Response.Done}, also if the log is already deleted. {@code firstIndex} is the log's own. */
   @WireTag(6)
-  record DeleteLog(long logId, String actor) implements NodeRequest {}
+  record DeleteLog(long logId, String actor, long token, long firstIndex) implements NodeRequest {
+    /** Creates a request without {@code token} and {@code firstIndex}. */
+    public DeleteLog(long logId, String actor) {
+      this(logId, actor, 0, 0);
+    }
+  }
 
   /** Answered with {@link Response.NodeDescription}, whose size does not depend on the cluster's. */
   @WireTag(80)
@@ -66,7 +83,13 @@ public sealed interface NodeRequest extends Message {
 
   /** Drains, undrains or begins to decommission a node. Answered with {@link Response.Done} once that is recorded. */
   @WireTag(82)
-  record SetNodeState(int nodeId, NodeState state, String actor) implements NodeRequest, ControllerRequest {}
+  record SetNodeState(int nodeId, NodeState state, String actor, long token,
+      long firstIndex) implements NodeRequest, ControllerRequest {
+    /** Creates a request without {@code token} and {@code firstIndex}. */
+    public SetNodeState(int nodeId, NodeState state, String actor) {
+      this(nodeId, state, actor, 0, 0);
+    }
+  }
 
   /** Answered with {@link Response.MoveList}. */
   @WireTag(83)
@@ -79,5 +102,12 @@ public sealed interface NodeRequest extends Message {
    */
   @WireTag(84)
   record ChangeReplicas(long logId, List<Integer> voters, List<Integer> addedReadReplicas,
-      List<Integer> removedReadReplicas, String actor) implements NodeRequest, ControllerRequest {}
+      List<Integer> removedReadReplicas, String actor, long token,
+      long firstIndex) implements NodeRequest, ControllerRequest {
+    /** Creates a request without {@code token} and {@code firstIndex}. */
+    public ChangeReplicas(long logId, List<Integer> voters, List<Integer> addedReadReplicas,
+        List<Integer> removedReadReplicas, String actor) {
+      this(logId, voters, addedReadReplicas, removedReadReplicas, actor, 0, 0);
+    }
+  }
 }

@@ -39,7 +39,7 @@ public sealed interface Query {
   @WireTag(14)
   record ListDecisions(long fromId) implements RetentionQuery {}
 
-  /** Answered with a {@link Response.DecisionList} of the floor advance that deleted {@code offset}, or of none. */
+  /** Answered with a {@link Response.DecisionList} of the decision that deleted {@code offset}, or of none. */
   @WireTag(15)
   record FindDecision(long offset) implements RetentionQuery {}
 

@@ -196,10 +196,11 @@ public sealed interface Response extends Message
    *
    * @param maxBytes the setting; 0 for a log that shares space
    * @param pinnedBytes the use that would remain after a cut to the safe limit
+   * @param deleted whether the log has committed its deletion
    */
   @WireTag(151)
   record Usage(long budgetBytes, long maxBytes, long usedBytes, long pinnedBytes, long appendBytesPerSecond,
-      long fencingToken, boolean canGrow) implements Response {}
+      long fencingToken, boolean canGrow, boolean deleted) implements Response {}
 
   /**
    * One node, and where it knows the metadata log to be.

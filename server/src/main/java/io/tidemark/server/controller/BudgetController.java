@@ -116,7 +116,8 @@ final class BudgetController {
     List<SpaceDivision.Allocation> allocations = claims.divideSpace(tracked, requests, dividedInBurst, lastRoundNanos);
     Set<Integer> unconfirmedNodeIds = findUnconfirmedNodes(tracked, allocations, requests);
     boolean isComplete = tracked.stream().allMatch(TrackedLog::isAccountedFor);
-    Predicate<List<Integer>> mayShrink = nodeIds -> isComplete && Collections.disjoint(unconfirmedNodeIds, nodeIds);
+    Predicate<List<Integer>> mayShrink = nodeIds -> isComplete && confirmUsage(nodeIds)
+        && Collections.disjoint(unconfirmedNodeIds, nodeIds);
     // A log without a majority can neither be fenced nor grow.
     Set<Integer> unfencedNodeIds = tracked.stream()
         .filter(log -> !log.isFenced() && !(log.isSilent() && log.isAccountedFor()))
@@ -163,6 +164,14 @@ final class BudgetController {
     return nodeIds;
   }
 
+  /** Returns whether the logs on the nodes have confirmed the budgets that were reported for them; if not, asks them. */
+  private boolean confirmUsage(List<Integer> nodeIds) {
+    List<TrackedLog> unconfirmed = nodeIds.stream().flatMap(nodeId -> logs.getLogsOn(nodeId).stream())
+        .filter(log -> !log.isConfirmed() && !log.isUnavailable()).toList();
+    unconfirmed.forEach(log -> callLog(log, null, true));
+    return unconfirmed.isEmpty();
+  }
+
   private void adjustBudget(TrackedLog log, SpaceDivision.Allocation allocation, Predicate<List<Integer>> mayGrow,
       Predicate<List<Integer>> mayShrink) {
     if (log.isUnavailable()) {
@@ -175,13 +184,14 @@ final class BudgetController {
     long nextBytes = allocation.nextBytes() > budgetBytes && !mayGrow.test(log.getEntry().listHosts())
         ? budgetBytes
         : allocation.nextBytes();
-    if (nextBytes < budgetBytes && !log.hasUsageSince(previousRoundNanos)) {
+    boolean needsCommand =
+        nextBytes != budgetBytes || allocation.canGrow() != log.getUsage().canGrow() || log.hasUnconfirmedCommand();
+    if (needsCommand && !log.isConfirmed() || nextBytes < budgetBytes && !log.hasUsageSince(previousRoundNanos)) {
       // Reports are coarse, and a budget below the log's real need would evict its consumers.
       callLog(log, null, true);
     } else if (nextBytes < budgetBytes && !mayShrink.test(log.getEntry().listHosts())) {
       hasSkippedCalls = true;
-    } else if (nextBytes != budgetBytes || allocation.canGrow() != log.getUsage().canGrow()
-        || log.hasUnconfirmedCommand()) {
+    } else if (needsCommand) {
       callLog(log, new Command.SetBudget(nextBytes, fencingToken + 1, allocation.canGrow()), true);
     } else if (log.isCutting()) {
       callLog(log, null, false);
@@ -228,7 +238,8 @@ final class BudgetController {
 
   private void fenceLog(TrackedLog log) {
     Response.Usage usage = log.getUsage();
-    callLog(log, log.isKnown() ? new Command.SetBudget(usage.budgetBytes(), fencingToken + 1, usage.canGrow()) : null,
+    callLog(log,
+        log.isConfirmed() ? new Command.SetBudget(usage.budgetBytes(), fencingToken + 1, usage.canGrow()) : null,
         true);
   }
 
@@ -261,7 +272,7 @@ final class BudgetController {
           log.endCall(response instanceof Response.Usage, context.eventLoop.getNanoTime() + RETRY_DELAY_NANOS);
           if (response instanceof Response.Usage usage) {
             boolean isNews = !usage.equals(log.getUsage());
-            logs.recordUsage(log, usage);
+            logs.recordUsage(log, usage, true);
             if (needsRound || isNews && !log.isCutting()) {
               requestDivision();
             }

@@ -1,7 +1,9 @@
 package io.tidemark.server.controller;
 
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.ControllerRequest;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.metadata.Catalog;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +35,8 @@ final class Controller {
   private final FormatUpgrade formatUpgrade;
   private final IdentityRecorder identityRecorder;
   private final OperatorRequests operatorRequests;
+  private final ClientCommands commands;
+  private final DeletionFinisher deletions;
   /** Completes once the catalog lists the founders. */
   private final CompletableFuture<Long> founded;
   private @Nullable CompletableFuture<Response> pendingNodeList;
@@ -49,6 +54,8 @@ final class Controller {
     formatUpgrade = new FormatUpgrade(context, nodes);
     identityRecorder = new IdentityRecorder(context, nodes);
     operatorRequests = new OperatorRequests(context, nodes, logs, moves);
+    commands = new ClientCommands(context);
+    deletions = new DeletionFinisher(context);
     nodes.setListener(() -> {
       moves.onNodesChanged();
       leaders.markOutdated();
@@ -106,11 +113,14 @@ final class Controller {
           nodes.probeSilentNode(report.nodeId()).thenApply(_ -> Response.DONE);
       case ControllerRequest.ReportLogs report -> context.metadataLog
           .awaitOffset(report.catalogOffset(), ControllerContext.CALL_TIMEOUT).thenApply(_ -> recordReports(report));
-      case NodeRequest.CreateLog create -> creator.createLog(create).thenApply(this::locateLog);
+      case NodeRequest.CreateLog create -> createLog(create);
       case NodeRequest.ListNodes _ -> founded.thenCompose(_ -> listNodes());
-      case NodeRequest.SetNodeState change -> operatorRequests.setNodeState(change).thenApply(_ -> Response.DONE);
+      case NodeRequest.SetNodeState change -> commands.runOnce(change.token(), change.firstIndex(),
+          () -> operatorRequests.setNodeState(change).thenApply(_ -> Response.DONE), () -> Response.DONE);
       case NodeRequest.ListMoves _ -> CompletableFuture.completedFuture(moves.listMoves());
-      case NodeRequest.ChangeReplicas change -> operatorRequests.changeReplicas(change).thenApply(this::locateLog);
+      case NodeRequest.ChangeReplicas change -> commands.runOnce(change.token(), change.firstIndex(),
+          () -> operatorRequests.changeReplicas(change).thenApply(this::locateLog),
+          () -> locateLog(operatorRequests.getLog(change.logId())));
     };
   }
 
@@ -141,6 +151,15 @@ final class Controller {
     nodes.close();
   }
 
+  /** A log keeps the token of its creation for as long as it exists. */
+  private CompletableFuture<Response> createLog(NodeRequest.CreateLog request) {
+    Supplier<CompletableFuture<Response>> start = () -> creator.createLog(request).thenApply(this::locateLog);
+    return context.catalog.findByName(request.name()).filter(log -> log.token() == request.token())
+        .map(log -> CompletableFuture.completedFuture(locateLog(log)))
+        .orElseGet(() -> commands.runOnce(request.token(), request.firstIndex(), start,
+            () -> Failure.of(ErrorCode.UNKNOWN_LOG, "log '" + request.name() + "' was created, and deleted since")));
+  }
+
   /** The list takes a pass over all replicas, so the requests that arrive together share one. */
   private CompletableFuture<Response> listNodes() {
     if (pendingNodeList == null) {
@@ -167,7 +186,12 @@ final class Controller {
       for (ControllerRequest.LogReport report : request.reports()) {
         logs.findLog(report.logId()).ifPresent(log -> {
           log.recordLeader(request.leaderId(), report.term());
-          logs.recordUsage(log, report.usage());
+          if (report.term() >= log.getTerm()) {
+            logs.recordUsage(log, report.usage(), false);
+          }
+          if (report.usage().deleted()) {
+            deletions.onLogDeleted(report.logId());
+          }
         });
       }
       budgets.requestDivision();

@@ -65,7 +65,7 @@ final class IdentityRecorder {
           + "' is deleted");
     }
     request.members().stream().filter(node -> nodes.findEntry(node.nodeId()).isEmpty())
-        .forEach(node -> nodes.writeEntry(new NodeEntry(node, 0, NodeState.ACTIVE, 0, 0), ""));
+        .forEach(node -> nodes.writeEntry(new NodeEntry(node, 0, NodeState.ACTIVE, 0, 0), "", 0));
     LOGGER.warn("the catalog is older than log {}, which it now lists on the nodes {}", request.name(),
         request.membership().listMembers());
     return context.appendRecord(new CatalogRecord.LogAdopted(new LogDescriptor(request.logId(), request.name(),

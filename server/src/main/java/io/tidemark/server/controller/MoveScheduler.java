@@ -111,14 +111,15 @@ final class MoveScheduler implements MoveDriver.Listener {
   }
 
   /** Records the move, in place of any that the log is making. */
-  CompletableFuture<Long> startMove(PlannedMove move, String actor) {
+  CompletableFuture<Long> startMove(PlannedMove move, String actor, long token) {
     layout.putLog(layout.findLog(move.logId()).orElseThrow().withMove(move));
     LOGGER.info("log {} moves to nodes {}{} ({})", context.catalog.findById(move.logId()).orElseThrow().getName(),
         move.voters(), move.readReplicas().isEmpty() ? "" : " with read replicas on " + move.readReplicas(),
         move.reason());
     context.unrecordedMoves.addMove(move);
     return context.appendRecord(new CatalogRecord.MoveStarted(move.logId(), move.voters(), move.readReplicas(),
-        move.reason(), context.eventLoop.getTimeMillis(), actor)).whenComplete((_, _) -> context.runGuarded(() -> {
+        move.reason(), context.eventLoop.getTimeMillis(), actor, token))
+        .whenComplete((_, _) -> context.runGuarded(() -> {
           context.unrecordedMoves.removeMove(move);
           // The acknowledgement may arrive after the catalog has recorded the end of the move.
           context.catalog.findById(move.logId()).ifPresent(logs::putLog);
@@ -143,7 +144,7 @@ final class MoveScheduler implements MoveDriver.Listener {
     });
     List<Integer> readReplicas = log.descriptor().membership().readReplicas().stream()
         .filter(nodeId -> !voters.contains(nodeId)).toList();
-    startMove(new PlannedMove(logId, voters, readReplicas, MoveReason.CANCELLATION), "");
+    startMove(new PlannedMove(logId, voters, readReplicas, MoveReason.CANCELLATION), "", 0);
   }
 
   Response.MoveList listMoves() {
@@ -201,7 +202,7 @@ final class MoveScheduler implements MoveDriver.Listener {
       Optional<PlannedMove> move =
           log.flatMap(planner::planMove).filter(found -> hasIdleDestinations(log.get(), found));
       if (move.isPresent()) {
-        startMove(move.get(), "");
+        startMove(move.get(), "", 0);
         planner = new RepairPlanner(layout);
       } else {
         hasUnplannedRepairs = true;
@@ -242,7 +243,7 @@ final class MoveScheduler implements MoveDriver.Listener {
         balanceOutdated = false;
         return;
       }
-      startMove(move.get(), "");
+      startMove(move.get(), "", 0);
     }
     schedulePass();
   }

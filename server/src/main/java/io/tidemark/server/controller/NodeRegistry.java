@@ -82,7 +82,7 @@ final class NodeRegistry {
   /** Founders are members before they have ever run, so that the first logs get all their voters. */
   void addFounders() {
     context.config.nodes().stream().filter(node -> !entries.containsKey(node.nodeId()))
-        .forEach(node -> writeEntry(new NodeEntry(node, 0, NodeState.ACTIVE, 0, 0), ""));
+        .forEach(node -> writeEntry(new NodeEntry(node, 0, NodeState.ACTIVE, 0, 0), "", 0));
   }
 
   CompletableFuture<?> registerNode(NodeInfo node) {
@@ -165,10 +165,11 @@ final class NodeRegistry {
     return probe.answer();
   }
 
-  CompletableFuture<?> writeEntry(NodeEntry entry, String actor) {
+  /** {@code actor} and {@code token} are those of an operator's request. */
+  CompletableFuture<?> writeEntry(NodeEntry entry, String actor, long token) {
     putEntry(entry);
     onChanged.run();
-    return context.appendRecord(new CatalogRecord.NodeChanged(entry, actor));
+    return context.appendRecord(new CatalogRecord.NodeChanged(entry, actor, token));
   }
 
   /** Sets the nodes that cannot hold their budgets. Like a node that is down, each fails after the repair delay. */
@@ -200,7 +201,7 @@ final class NodeRegistry {
       if (entry.state() == NodeState.DECOMMISSIONING && load.getLogIds().isEmpty()
           && context.catalog.getReplicaCount(nodeId) == 0 && !context.unrecordedMoves.hasMoveTo(nodeId)) {
         LOGGER.info("node {} holds no more replicas and is removed from the cluster", nodeId);
-        writeEntry(entry.withState(NodeState.REMOVED), "");
+        writeEntry(entry.withState(NodeState.REMOVED), "", 0);
       } else if (computeRole(entry) != load.getNode().role()) {
         if (computeRole(entry) == PlacedNode.Role.FAILED && !entry.isUp()) {
           LOGGER.warn("node {} has been down since {}, so its {} replicas are rebuilt on other nodes where possible",
@@ -224,7 +225,7 @@ final class NodeRegistry {
     }
     probes.computeIfPresent(node.nodeId(), (_, probe) -> probe.answer().isDone() ? null : probe);
     return writeEntry(new NodeEntry(node, description.capacityBytes(), known == null ? NodeState.ACTIVE : known.state(),
-        0, description.bootNonce()), "");
+        0, description.bootNonce()), "", 0);
   }
 
   /** The node may have registered anew while the probe of {@code probed} was under way. */
@@ -233,7 +234,7 @@ final class NodeRegistry {
       LOGGER.warn("node {} at {} is down; unless it returns, its replicas are rebuilt elsewhere after repair-delay",
           probed.getNodeId(), probed.node().address());
       writeEntry(new NodeEntry(probed.node(), probed.capacityBytes(), probed.state(),
-          Math.max(1, context.eventLoop.getTimeMillis()), probed.bootNonce()), "");
+          Math.max(1, context.eventLoop.getTimeMillis()), probed.bootNonce()), "", 0);
     }
   }
 

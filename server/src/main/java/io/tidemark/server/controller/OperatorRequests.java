@@ -74,7 +74,7 @@ final class OperatorRequests {
     // A node that is leaving is drained already, and a maintenance script must not cancel its decommissioning.
     NodeState state = isLeaving && request.state() == NodeState.DRAINED ? entry.state() : request.state();
     LOGGER.info("{} sets node {} to {}", Names.quote(request.actor()), request.nodeId(), state);
-    return nodes.writeEntry(entry.withState(state), request.actor());
+    return nodes.writeEntry(entry.withState(state), request.actor(), request.token());
   }
 
   CompletableFuture<LogEntry> changeReplicas(NodeRequest.ChangeReplicas request) {
@@ -92,7 +92,7 @@ final class OperatorRequests {
         && move.voters().equals(log.voters()) && move.readReplicas().equals(log.readReplicas())) {
       return CompletableFuture.completedFuture(entry);
     }
-    return moves.startMove(move, request.actor()).thenApply(_ -> getLog(request.logId()));
+    return moves.startMove(move, request.actor(), request.token()).thenApply(_ -> getLog(request.logId()));
   }
 
   private void checkMove(LogEntry entry, PlacedLog log, PlannedMove move) {
@@ -154,7 +154,7 @@ final class OperatorRequests {
         .flatMap(layout::streamLogs).distinct().filter(log -> !planner.canLeaveAllNodes(log)).toList();
   }
 
-  private LogEntry getLog(long logId) {
+  LogEntry getLog(long logId) {
     return context.catalog.findById(logId)
         .orElseThrow(() -> TidemarkException.of(ErrorCode.UNKNOWN_LOG, "the log with id " + logId + " was deleted"));
   }

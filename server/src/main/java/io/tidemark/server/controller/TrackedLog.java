@@ -16,6 +16,8 @@ final class TrackedLog {
   private Response.Usage usage;
   /** Whether {@code usage} is more than the values at the log's creation, or this controller has created it. */
   private boolean known;
+  /** Whether the log has itself answered with the budget and {@code max-bytes} of {@code usage}. */
+  private boolean confirmed;
   /** Whether no command of an earlier controller can still change the budget. */
   private boolean fenced;
   /** While the log is not {@code known}: what its replicas report to occupy, or -1 until they have been asked. */
@@ -41,8 +43,9 @@ final class TrackedLog {
     this.entry = entry;
     LogDescriptor descriptor = entry.descriptor();
     usage = new Response.Usage(descriptor.initialBudgetBytes(), descriptor.initialSettings().maxBytes(), 0, 0, 0, 0,
-        false);
+        false, false);
     known = isNew;
+    confirmed = isNew;
     fenced = isNew;
     usageNanos = nanoTime;
     peakNanos = nanoTime;
@@ -64,6 +67,11 @@ final class TrackedLog {
   /** Returns the leader that reported last, or 0. */
   int getLeaderId() {
     return leaderId;
+  }
+
+  /** Returns the term of that leader. */
+  long getTerm() {
+    return term;
   }
 
   boolean isKnown() {
@@ -90,6 +98,11 @@ final class TrackedLog {
 
   void acceptEstimate(long freeBytes) {
     estimateBytes = Math.min(reportedEstimateBytes, freeBytes);
+  }
+
+  /** Returns false if the budget or {@code max-bytes} is known only from a report, which may be of any age. */
+  boolean isConfirmed() {
+    return confirmed;
   }
 
   boolean isFenced() {
@@ -141,10 +154,12 @@ final class TrackedLog {
   }
 
   /** Reports and answers overtake each other, so one that precedes a known change of the budget is dropped. */
-  void recordUsage(Response.Usage reported, long nanoTime) {
+  void recordUsage(Response.Usage reported, boolean isAnswer, long nanoTime) {
     if (reported.fencingToken() < usage.fencingToken()) {
       return;
     }
+    confirmed = isAnswer
+        || confirmed && reported.budgetBytes() == usage.budgetBytes() && reported.maxBytes() == usage.maxBytes();
     usage = reported;
     known = true;
     silent = false;

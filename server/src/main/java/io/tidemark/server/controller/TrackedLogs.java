@@ -102,8 +102,9 @@ final class TrackedLogs {
     context.layout.removeLog(logId);
   }
 
-  void recordUsage(TrackedLog log, Response.Usage usage) {
-    log.recordUsage(usage, context.eventLoop.getNanoTime());
+  /** {@code isAnswer} tells an answer to this controller's query from a leader's report. */
+  void recordUsage(TrackedLog log, Response.Usage usage, boolean isAnswer) {
+    log.recordUsage(usage, isAnswer, context.eventLoop.getNanoTime());
     updateLayout(log);
   }
 

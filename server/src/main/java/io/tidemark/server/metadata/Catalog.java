@@ -1,7 +1,9 @@
 package io.tidemark.server.metadata;
 
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.replica.CommandHistory;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeState;
 import java.util.Collection;
@@ -25,7 +27,7 @@ import java.util.stream.Stream;
 public final class Catalog {
   /** A whole catalog, for snapshots. Its encoding is a disk format. */
   public record Image(long nextOffset, long controllerEpoch, List<NodeEntry> nodes, List<LogEntry> logs,
-      int formatVersion, String clusterUuid, List<Long> deletedLogIds) {}
+      int formatVersion, String clusterUuid, List<Long> deletedLogIds, CommandHistory.Image commands) {}
 
   /** The ids of the nodes and logs that were added, changed or removed. */
   public record Changes(Set<Integer> nodeIds, Set<Long> logIds) {
@@ -38,7 +40,9 @@ public final class Catalog {
   private static final int MAX_DELETED_COUNT = 16_384;
   /** Puts an adopted log's version above those that clients have from the lost records, which follow its epoch. */
   private static final long ADOPTION_VERSION_STEP = 1 << 20;
+  private static final int REMEMBERED_COMMAND_COUNT = 1024;
 
+  private final CommandHistory commands = new CommandHistory(REMEMBERED_COMMAND_COUNT);
   private final Map<Integer, NodeEntry> nodesById = new TreeMap<>();
   private final Map<Integer, Integer> replicaCountsByNodeId = new HashMap<>();
   private final NavigableMap<Long, LogEntry> logsById = new TreeMap<>();
@@ -67,6 +71,11 @@ public final class Catalog {
   /** Returns the random id of the cluster, or an empty string until it has one. */
   public String getClusterUuid() {
     return clusterUuid;
+  }
+
+  /** Returns the answers to clients' requests. That of a creation is added when its log is deleted. */
+  public CommandHistory getCommands() {
+    return commands;
   }
 
   /** Returns the number of nodes and logs. */
@@ -137,7 +146,7 @@ public final class Catalog {
 
   Image createImage() {
     return new Image(nextOffset, controllerEpoch, List.copyOf(nodesById.values()), List.copyOf(logsById.values()),
-        formatVersion, clusterUuid, List.copyOf(deletedLogIds));
+        formatVersion, clusterUuid, List.copyOf(deletedLogIds), commands.createImage());
   }
 
   /** Replaces the whole content. */
@@ -152,6 +161,7 @@ public final class Catalog {
     clusterUuid = image.clusterUuid();
     deletedLogIds.clear();
     deletedLogIds.addAll(image.deletedLogIds());
+    commands.restoreImage(image.commands());
     formatVersion = FormatVersion.fromField(image.formatVersion());
   }
 
@@ -168,6 +178,7 @@ public final class Catalog {
       }
       case CatalogRecord.LogDeleted deletion -> {
         if (deletion.logId() != LogDescriptor.METADATA_LOG_ID) {
+          findById(deletion.logId()).ifPresent(log -> commands.addAnswer(log.token(), Response.DONE, version));
           deleteLog(deletion.logId());
         }
       }
@@ -179,10 +190,16 @@ public final class Catalog {
       case CatalogRecord.ClusterIdentified identity ->
           clusterUuid = clusterUuid.isEmpty() ? identity.clusterUuid() : clusterUuid;
       case CatalogRecord.LogAdopted adoption -> adoptLog(adoption, version);
-      case CatalogRecord.NodeChanged change -> changeNode(change.entry());
-      case CatalogRecord.MoveStarted start -> findById(start.logId())
-          .filter(_ -> isValidPlacement(start.voters(), start.readReplicas()))
-          .ifPresent(log -> putLog(log.withMove(start, log.computeNextVersion(version))));
+      case CatalogRecord.NodeChanged change -> {
+        commands.addAnswer(change.token(), Response.DONE, version);
+        changeNode(change.entry());
+      }
+      case CatalogRecord.MoveStarted start -> {
+        commands.addAnswer(start.token(), Response.DONE, version);
+        findById(start.logId()).filter(_ -> isValidPlacement(start.voters(), start.readReplicas()))
+            .ifPresent(log -> putLog(log.withMove(start, log.computeNextVersion(version))));
+      }
+      case CatalogRecord.CommandAnswered answer -> commands.addAnswer(answer.token(), answer.response(), version);
       case CatalogRecord.MoveFinished finish -> findById(finish.logId())
           .filter(log -> isEndOfMove(log, finish.membership()))
           .ifPresent(log -> putLog(log.withMembership(finish.membership(), log.computeNextVersion(version))));

@@ -3,6 +3,7 @@ package io.tidemark.server.metadata;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MoveReason;
@@ -44,14 +45,14 @@ public sealed interface CatalogRecord {
   @WireTag(81)
   record ControllerStarted(int nodeId) implements CatalogRecord {}
 
-  /** Adds or replaces a node. {@code actor} is the operator who changed its state, or empty. */
+  /** Adds or replaces a node. {@code actor} and {@code token} are those of an operator's request, or empty and 0. */
   @WireTag(82)
-  record NodeChanged(NodeEntry entry, String actor) implements CatalogRecord {}
+  record NodeChanged(NodeEntry entry, String actor, long token) implements CatalogRecord {}
 
   /** Sets the replicas that a log moves to, in place of any earlier target. The epoch is the record's offset plus 1. */
   @WireTag(83)
   record MoveStarted(long logId, List<Integer> voters, List<Integer> readReplicas, MoveReason reason, long timeMillis,
-      String actor) implements CatalogRecord {}
+      String actor, long token) implements CatalogRecord {}
 
   /** Ends the move whose epoch is that of {@code membership}, which the log has committed. */
   @WireTag(84)
@@ -73,4 +74,8 @@ public sealed interface CatalogRecord {
    */
   @WireTag(144)
   record LogAdopted(LogDescriptor descriptor, boolean wasListed) implements CatalogRecord {}
+
+  /** Keeps the answer to a client's request that changed nothing, so that no later attempt does. Needs format 2. */
+  @WireTag(152)
+  record CommandAnswered(long token, Response response) implements CatalogRecord {}
 }

@@ -80,7 +80,8 @@ final class LeaderScanner {
       if (reportAll) {
         log.reported = null;
       }
-      successorIds.ifPresent(nodeIds -> handOver(logId, logReplica, leader, log, nodeIds));
+      successorIds.filter(_ -> leader.getTransfer().isIdle())
+          .ifPresent(nodeIds -> handOver(logId, logReplica, leader, log, nodeIds));
       if (logId != LogDescriptor.METADATA_LOG_ID) {
         sampleUsage(logReplica, replica.getRaft().getWatermarks().getVisible().getIndex(), log)
             .ifPresent(usage -> reports.add(new ControllerRequest.LogReport(logId, term, usage)));
@@ -110,7 +111,7 @@ final class LeaderScanner {
     long stepBytes = next.budgetBytes() / PINNED_STEP_DIVISOR;
     long higherRate = Math.max(previous.appendBytesPerSecond(), next.appendBytesPerSecond());
     return previous.budgetBytes() != next.budgetBytes() || previous.maxBytes() != next.maxBytes()
-        || previous.fencingToken() != next.fencingToken()
+        || previous.fencingToken() != next.fencingToken() || previous.deleted() != next.deleted()
         || Math.abs(previous.pinnedBytes() - next.pinnedBytes()) > stepBytes
         || Math.abs(previous.usedBytes() - next.usedBytes()) > 4 * stepBytes
         || previous.usedBytes() > previous.budgetBytes() && next.usedBytes() < previous.usedBytes()

@@ -34,7 +34,7 @@ final class LogAdministration {
     LogCreator.parseSettings(request);
     return metadataLog.callController(request, STEP_TIMEOUT).thenCompose(response -> {
       long logId = ((Response.LogLocation) response).logId();
-      return metadataLog.awaitOffset(LogDescriptor.getCreationVersion(logId), STEP_TIMEOUT)
+      return MetadataLog.afterFirstStep(metadataLog.awaitOffset(LogDescriptor.getCreationVersion(logId), STEP_TIMEOUT))
           .thenApply(catalog -> catalog.findById(logId).orElseThrow(
               () -> TidemarkException.of(ErrorCode.UNKNOWN_LOG, "log '" + request.name() + "' was deleted at once")));
     }).thenCompose(log -> client.queryLog(locateLog(log), new Query.GetOffsets(), STEP_TIMEOUT).exceptionally(_ -> {
@@ -53,13 +53,11 @@ final class LogAdministration {
       if (log.isEmpty()) {
         return CompletableFuture.completedFuture(catalog);
       }
-      var markDeleted = new LogRequest.Control(request.logId(), 0, request.actor(), new Command.MarkDeleted());
-      return client.callLeader(locateLog(log.get()), markDeleted, STEP_TIMEOUT)
-          // A concurrent deletion may have removed the replicas since the catalog was read.
-          .exceptionallyCompose(error -> error instanceof TidemarkException e && e.getCode() == ErrorCode.UNKNOWN_LOG
-              ? CompletableFuture.completedFuture(Response.DONE)
-              : CompletableFuture.failedFuture(error))
-          .thenCompose(_ -> metadataLog.appendRecord(new CatalogRecord.LogDeleted(request.logId()), STEP_TIMEOUT));
+      Response.LogLocation location = locateLog(log.get());
+      var markDeleted = new LogRequest.Control(request.logId(), request.token(), request.actor(),
+          new Command.MarkDeleted(), request.firstIndex());
+      return LogRemoval.ignoreRemovedLog(client.callLeader(location, markDeleted, STEP_TIMEOUT))
+          .thenCompose(_ -> MetadataLog.afterFirstStep(new LogRemoval(client, metadataLog).removeLog(location)));
     });
   }
 

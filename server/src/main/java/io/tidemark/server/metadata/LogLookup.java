@@ -79,6 +79,9 @@ final class LogLookup {
       throw new IllegalArgumentException("maxCount=" + request.maxCount() + " must be at least 1");
     }
     return metadataLog.readCurrentCatalog(BARRIER_TIMEOUT).thenApply(_ -> {
+      if (request.equals(NodeRequest.ListLogs.CATALOG_END)) {
+        return new Response.LogList(List.of(), catalog.getNextOffset() + 1);
+      }
       List<LogEntry> logs = catalog.streamLogsFrom(request.fromLogId())
           .filter(log -> request.nodeId() == 0
               ? log.getLogId() != LogDescriptor.METADATA_LOG_ID

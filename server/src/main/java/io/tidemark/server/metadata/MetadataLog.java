@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.AsyncSubscription;
+import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.SnapshotDownload;
 import io.tidemark.client.internal.SubscriptionListener;
 import io.tidemark.client.internal.SubscriptionSpec;
@@ -127,7 +128,14 @@ public final class MetadataLog implements SubscriptionListener {
     return client.openSession(getLocation(), "", timeout)
         .thenCompose(session -> session.append(null, CatalogRecord.CODEC.encode(record))
             .whenComplete((_, _) -> session.close()))
-        .thenCompose(offset -> awaitOffset(offset + 1, timeout));
+        .thenCompose(offset -> afterFirstStep(awaitOffset(offset + 1, timeout)));
+  }
+
+  /** Makes a failure of {@code step} an unknown outcome, because an earlier step of its command has taken effect. */
+  static <T> CompletableFuture<T> afterFirstStep(CompletableFuture<T> step) {
+    return step.exceptionally(error -> {
+      throw TidemarkException.of(ErrorCode.OUTCOME_UNKNOWN, Failures.unwrapFailure(error).message());
+    });
   }
 
   /** Sends a request to the leader of the metadata log. */

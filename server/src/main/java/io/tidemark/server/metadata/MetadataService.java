@@ -261,11 +261,12 @@ public final class MetadataService {
     return !previous.equals(Optional.of(entry.node().address()));
   }
 
-  /** Every change of the catalog is idempotent, so a step that found no majority is reported as retriable. */
-  static Failure convertToFailure(Throwable error) {
+  /** Every change of the catalog has a token, so a step that found no majority is reported as retriable. */
+  public static Failure convertToFailure(Throwable error) {
     Throwable cause = error instanceof CompletionException ? Objects.requireNonNull(error.getCause()) : error;
     return switch (cause) {
       case IllegalArgumentException e -> Failure.of(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+      case TidemarkException e when e.getFailure().conclusive() -> e.getFailure();
       case TidemarkException e -> switch (e.getCode()) {
         case OUTCOME_UNKNOWN -> Failure.of(ErrorCode.NOT_LEADER, e.getFailure().message());
         case NO_QUORUM, UNREACHABLE, CLOSED -> Failure.of(ErrorCode.REPLICA_UNAVAILABLE, e.getFailure().message());

@@ -71,6 +71,11 @@ record SecurityPort(MetadataService service, MetadataLog metadataLog, ReplicaMan
   }
 
   @Override
+  public int getClusterFormat() {
+    return replicas.getNodeDirectory().getClusterFormat();
+  }
+
+  @Override
   public Failure describeError(Throwable error) {
     return MetadataService.convertToFailure(error);
   }

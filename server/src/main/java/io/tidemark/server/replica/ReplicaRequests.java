@@ -8,6 +8,7 @@ import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.ReadTarget;
+import io.tidemark.core.replica.CommandHistory;
 import io.tidemark.core.replica.Proposal;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.core.watermark.Watermarks;
@@ -72,7 +73,8 @@ final class ReplicaRequests {
     openRequests.add(responder);
     switch (request) {
       case LogRequest.Control control -> handleControl(control, responder);
-      case LogRequest.TransferLeadership transfer -> responder.respond(transferLeadership(transfer.nodeId()));
+      case LogRequest.TransferLeadership transfer ->
+          responder.respond(transferLeadership(transfer.nodeId(), transfer.term()));
       case LogRequest.ChangeMembership change -> responder.respond(replica.changeMembership(change));
       case LogRequest.Inspect inspect -> raft.addReadBarrier(passed -> {
         if (passed) {
@@ -98,7 +100,7 @@ final class ReplicaRequests {
       responder.respond(Failure.of(ErrorCode.INVALID_ARGUMENT, Objects.requireNonNull(e.getMessage())));
       return;
     }
-    if (!offerToServices(control, Unpooled.EMPTY_BUFFER, responder)) {
+    if (replica.remembersToken(control.token()) || !offerToServices(control, Unpooled.EMPTY_BUFFER, responder)) {
       replica.propose(proposal);
     }
   }
@@ -117,10 +119,13 @@ final class ReplicaRequests {
     }
   }
 
-  private Response transferLeadership(int nodeId) {
+  private Response transferLeadership(int nodeId, long term) {
     Leader leader = raft.getLeader();
     if (leader == null) {
       return replica.createNotLeaderFailure();
+    }
+    if (term != 0 && term != raft.getTerm() && nodeId != context.config().nodeId()) {
+      return CommandHistory.createExpiry("the transfer was requested in term " + term + ", not in " + raft.getTerm());
     }
     if (leader.getTransfer().isCatchingUp(nodeId)) {
       return Failure.of(ErrorCode.OVERLOADED, "node " + nodeId + " is still catching up with log "

@@ -32,7 +32,9 @@ record DecisionQueries(ReplicaAccess replica, BlobReconciler reconciler) {
 
   void findDecision(long offset, Responder responder) {
     DecisionLog log = replica.getState().getDecisions();
-    if (offset < 0 || offset >= replica.getState().getFloor().offset()) {
+    if (replica.getState().isDeleted() && offset >= replica.getState().getFloor().offset()) {
+      responder.respond(new Response.DecisionList(List.of(log.listRecent().getLast())));
+    } else if (offset < 0 || offset >= replica.getState().getFloor().offset()) {
       responder.respond(new Response.DecisionList(List.of()));
     } else if (!respondWithCut(log.listRecent(), offset, responder)) {
       searchArchives(offset, log.getFirstArchiveIndex(), log.getNextArchiveIndex(), responder);

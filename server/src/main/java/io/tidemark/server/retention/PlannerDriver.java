@@ -86,7 +86,8 @@ final class PlannerDriver {
     if (refusal.isPresent()) {
       responder.respond(refusal.get());
     } else if (request.command() instanceof Command.Trim trim) {
-      replica.proposeCommand(createPlanner(leader, 0).planTrim(request.actor(), trim.toOffset()), responder::respond);
+      LeaderCommand cut = createPlanner(leader, 0).planTrim(request.actor(), trim.toOffset(), request.token());
+      replica.context().replica().propose(Proposal.Control.ofLeaderCommand(request, cut, responder::respond));
     } else if (request.command() instanceof Command.BeginSnapshot begin && begin.sizeBytes() > 0) {
       // Until it is applied, the reservation is not in the state that the next upload is checked against.
       pendingUploadBytes += begin.sizeBytes();

@@ -74,7 +74,7 @@ record ReplicaAccess(ReplicaContext context) {
 
   void proposeCommand(LeaderCommand command, Consumer<Response> onResponse) {
     context.replica().propose(
-        new Proposal.Control(null, RetentionState.encodeLeaderCommand(command), onResponse));
+        Proposal.Control.ofLeaderCommand(null, command, onResponse));
   }
 
   /** Runs {@code task} in a later turn of the event loop, unless the replica has stopped by then. */

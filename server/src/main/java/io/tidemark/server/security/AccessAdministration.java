@@ -2,6 +2,7 @@ package io.tidemark.server.security;
 
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.AccessList;
@@ -50,12 +51,17 @@ final class AccessAdministration {
   }
 
   private CompletableFuture<Response> commitChange(Identity identity, AccessRequest.ChangeAccess request) {
-    if (policy.wasApplied(request.token())) {
-      return CompletableFuture.completedFuture(Response.DONE);
+    long firstIndex = metadata.getClusterFormat() < FormatVersion.V2 ? 0 : request.firstIndex();
+    Optional<Response> answer = policy.findAnswer(request.token(), firstIndex);
+    if (answer.isPresent()) {
+      return CompletableFuture.completedFuture(answer.get());
     }
     validateChange(request.change());
-    var record = new AccessRecord(request.token(), identity.getActor(), clock.getTimeMillis(), request.change());
-    return metadata.appendAccessRecord(record).thenApply(_ -> Response.DONE);
+    var record =
+        new AccessRecord(request.token(), identity.getActor(), clock.getTimeMillis(), request.change(), firstIndex);
+    // The record may have expired on its way into the log. It may also have been applied, and forgotten since.
+    return metadata.appendAccessRecord(record)
+        .thenApply(_ -> policy.findAnswer(request.token(), firstIndex).orElse(Response.DONE));
   }
 
   /** Removing what does not exist is an error, so that a mistyped revocation is not taken for a success. */

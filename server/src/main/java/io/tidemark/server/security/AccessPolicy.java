@@ -1,7 +1,9 @@
 package io.tidemark.server.security;
 
+import io.tidemark.core.replica.CommandHistory;
 import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.message.AccessChange;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Right;
 import io.tidemark.protocol.model.TokenInfo;
@@ -21,7 +23,8 @@ final class AccessPolicy {
   record StoredToken(TokenInfo info, String hash) {}
 
   /** The whole policy. Its encoding is a disk format. */
-  record Image(long nextOffset, List<Grant> grants, List<StoredToken> tokens, List<Long> recentRequests) {}
+  record Image(long nextOffset, List<Grant> grants, List<StoredToken> tokens, List<Long> recentRequests,
+      CommandHistory.Image stampedRequests) {}
 
   /** All of a user's grants with a wildcard share one key, so a check scans only those and one log's. */
   private record Key(String user, String logName) {
@@ -33,6 +36,8 @@ final class AccessPolicy {
   private final Map<Key, Set<Grant>> grants = new ConcurrentHashMap<>();
   private final Map<String, StoredToken> tokens = new ConcurrentHashMap<>();
   private final Set<Long> recentRequests = new LinkedHashSet<>();
+  /** Only the records that have a {@code firstIndex}, which every node has applied by the same rules. */
+  private final CommandHistory stampedRequests = new CommandHistory(REMEMBERED_REQUEST_COUNT);
   private long nextOffset;
   private int grantCount;
 
@@ -46,6 +51,7 @@ final class AccessPolicy {
     image.grants().forEach(this::addGrant);
     image.tokens().forEach(token -> tokens.put(token.info().tokenId(), token));
     recentRequests.addAll(image.recentRequests());
+    stampedRequests.restoreImage(image.stampedRequests());
   }
 
   /** Returns the offset that follows the last applied record. */
@@ -55,13 +61,17 @@ final class AccessPolicy {
 
   synchronized Image createImage() {
     return new Image(nextOffset, grants.values().stream().flatMap(Set::stream).toList(), List.copyOf(tokens.values()),
-        List.copyOf(recentRequests));
+        List.copyOf(recentRequests), stampedRequests.createImage());
   }
 
-  /** Applies the record at {@code offset}, and returns false if it or its request was applied before. */
+  /** Applies the record at {@code offset}, and returns false if it or its request may have been applied before. */
   synchronized boolean applyRecord(long offset, AccessRecord record) {
-    if (offset < nextOffset || !recentRequests.add(record.token())) {
+    if (offset < nextOffset || findAnswer(record.token(), record.firstIndex()).isPresent()) {
       return false;
+    }
+    recentRequests.add(record.token());
+    if (record.firstIndex() > 0) {
+      stampedRequests.addAnswer(record.token(), Response.DONE, offset + 1);
     }
     nextOffset = offset + 1;
     if (recentRequests.size() > REMEMBERED_REQUEST_COUNT) {
@@ -81,8 +91,11 @@ final class AccessPolicy {
     return true;
   }
 
-  synchronized boolean wasApplied(long requestToken) {
-    return recentRequests.contains(requestToken);
+  /** Returns the answer to a request that must not be applied, because it has been or may have been. */
+  synchronized Optional<Response> findAnswer(long requestToken, long firstIndex) {
+    return recentRequests.contains(requestToken)
+        ? Optional.of(Response.DONE)
+        : stampedRequests.findAnswer(requestToken, firstIndex);
   }
 
   /** Returns the number of grants plus the number of tokens. */

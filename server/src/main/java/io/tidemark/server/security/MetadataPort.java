@@ -36,4 +36,7 @@ public interface MetadataPort {
 
   /** Returns the answer to a request whose future failed. */
   Failure describeError(Throwable error);
+
+  /** Returns the newest format that every node of the cluster is known to read. */
+  int getClusterFormat();
 }

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.AccessRequest;
@@ -178,7 +179,7 @@ class StaleRightsTest implements MetadataPort, Connection {
   }
 
   private void commitChange(AccessChange change) {
-    committedRecords.add(new AccessRecord(change.hashCode(), "admin", 0, change));
+    committedRecords.add(new AccessRecord(change.hashCode(), "admin", 0, change, 0));
   }
 
   /** Returns the response, or the request if it has reached the node. */
@@ -246,6 +247,11 @@ class StaleRightsTest implements MetadataPort, Connection {
   @Override
   public void explainMissingReplica(long logId, Responder responder) {
     throw new UnsupportedOperationException("every log has a replica");
+  }
+
+  @Override
+  public int getClusterFormat() {
+    return FormatVersion.CURRENT;
   }
 
   @Override

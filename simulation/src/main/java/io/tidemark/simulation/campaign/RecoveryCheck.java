@@ -183,8 +183,6 @@ final class RecoveryCheck {
         continue;
       }
       if (other.isDeleted()) {
-        awaitSuccess("completing a deletion",
-            client.getAsyncClient().callAnyNode(new NodeRequest.DeleteLog(logId, "operator"), TIMEOUT));
         cluster.runUntil("the removal of the files of log " + logId, () -> cluster.getNodes().stream().allMatch(
             node -> node.getFileSystem().readDurable(node.getReplicaPath(logId).resolve("hard-state")).isEmpty()),
             TIMEOUT);

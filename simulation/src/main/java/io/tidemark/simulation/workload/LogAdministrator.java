@@ -54,7 +54,7 @@ final class LogAdministrator extends Actor {
       return;
     }
     keptLogIds.remove(log.logId());
-    continueAfter(callAnyNode(new NodeRequest.DeleteLog(log.logId(), "administrator")), _ -> {
+    continueAfter(client.getAsyncClient().deleteLog(log, getTimeout()), _ -> {
       deletedLogIds.add(log.logId());
       scheduleStep(this::start);
     });

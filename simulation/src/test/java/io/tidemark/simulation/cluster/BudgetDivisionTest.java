@@ -7,9 +7,11 @@ import io.tidemark.core.retention.SpaceDivision;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -69,6 +71,30 @@ class BudgetDivisionTest extends ControllerScenario {
 
     replaceController();
     cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
+  }
+
+  @Test
+  void delayedReportOfAHigherBudgetShrinksNoOtherLog() {
+    startCluster(3, SMALL_DISKS);
+    List<Message> reports = new ArrayList<>();
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.message() instanceof LogRequest.CallController call
+          && call.request() instanceof ControllerRequest.ReportLogs) {
+        reports.add(call);
+      }
+    });
+    Response.LogLocation lowered = cluster.createLog("orders", Map.of("max-bytes", "24MiB"));
+    cluster.runFor(Duration.ofSeconds(1));
+    Message delayed = reports.getLast();
+    commitCommand(lowered, new Command.UpdateSettings(Map.of("max-bytes", "1MiB")));
+    long budgetBytes = observeBudget(cluster.createLog("events", POSITION_POLICY));
+
+    cluster.awaitResult(
+        cluster.getClient().getAsyncClient().callNode(cluster.awaitLeader(METADATA_LOG_ID).getInfo(), delayed,
+            TIMEOUT));
+    cluster.runFor(Duration.ofSeconds(2));
 
     assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
   }

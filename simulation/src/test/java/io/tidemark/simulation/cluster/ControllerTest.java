@@ -284,6 +284,27 @@ class ControllerTest extends ControllerScenario {
   }
 
   @Test
+  void drainedLeaderKeepsAppendingWhileItsOnlySuccessorHasAStalledDisk() {
+    startCluster(3, Map.of());
+    Response.LogLocation log = cluster.createLog("orders", SETTINGS);
+    CheckedSession session = cluster.awaitResult(cluster.getClient().openSession(log, ""));
+    SimulatedNode leader = cluster.awaitLeader(log.logId());
+    SimulatedNode stalled = cluster.getNode(leader.getNodeId() % 3 + 1);
+    callAnyNode(new NodeRequest.SetNodeState(stalled.getNodeId() % 3 + 1, NodeState.DRAINED, "operator"));
+    stalled.stallDisk();
+    cluster.awaitResult(session.append("before"));
+    callAnyNode(new NodeRequest.SetNodeState(leader.getNodeId(), NodeState.DRAINED, "operator"));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    CompletableFuture<Long> append = session.append("during");
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(append).isCompletedWithValue(1L);
+
+    stalled.resumeDisk();
+    waitUntil("the handover", () -> cluster.awaitLeader(log.logId()) == stalled);
+  }
+
+  @Test
   void busyLogsEndUpWithDifferentLeadersAndDrainedNodeWithNone() {
     startCluster(5, Map.of("leader-balance-interval", "1s"));
     List<Response.LogLocation> logs = createLogs(4);
