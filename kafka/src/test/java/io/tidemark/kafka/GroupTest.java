@@ -28,6 +28,7 @@ import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -151,6 +152,18 @@ class GroupTest {
     }
     assertThat(cluster.getAdmin().listConsumers(log).getFirst().epoch()).as("the epoch, which fences a native instance")
         .isGreaterThan(registeredEpoch);
+  }
+
+  @Test
+  void keepsAReplacedNonMemberFencedWhenItRepeatsTheCheckpoint() throws IOException {
+    assertThat(commitOffset(client, group, null, log, 5)).isEqualTo(Errors.NONE);
+    try (WireClient successor = cluster.connectTo(1)) {
+      JoinGroupResponseData member = joinGroup(successor, group, log);
+      successor.call(new LeaveGroupRequestData().setGroupId(group).setMemberId(member.memberId()), 0);
+    }
+
+    assertThat(commitOffset(client, group, null, log, 5)).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(commitOffset(client, group, null, log, 9)).isEqualTo(Errors.POLICY_VIOLATION);
   }
 
   @Test

@@ -88,11 +88,22 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
   Response reopenConsumer(Command.ReopenConsumer command) {
     ConsumerRecord consumer = requireRegistered(data, command.name());
     requireEpoch(consumer, command.epoch());
-    boolean keepsOffset = command.offset() == consumer.getCheckpointOffset();
-    boolean keepsReaders = command.isShared() && keepsOffset && !consumer.getOwnership().epochUse().awaitsReader();
-    return storeConsumer(
-        takeOver(keepsOffset ? consumer.withEpoch(entry.index()) : moveBack(consumer, command.offset()),
-            Ownership.Holder.INSTANCE, new EpochUse(false, command.isShared(), keepsReaders ? consumer.epoch() : 0)));
+    long previousOffset = consumer.getCheckpointOffset();
+    ConsumerRecord moved = command.offset() < previousOffset
+        ? moveBack(consumer, command.offset())
+        : consumer.withEpoch(entry.index());
+    if (command.offset() > previousOffset) {
+      moved = moved.withProgress(resolveStart(command.offset(), consumer.snapshotKind()));
+      if (consumer.getOwnership().holder() != Ownership.Holder.NONE) {
+        addSkipDecision(consumer, command.offset());
+      }
+    }
+    boolean keepsReaders = command.isShared() && command.offset() >= previousOffset
+        && !consumer.getOwnership().epochUse().awaitsReader();
+    Response result = storeConsumer(takeOver(moved, Ownership.Holder.INSTANCE,
+        new EpochUse(false, command.isShared(), keepsReaders ? consumer.epoch() : 0)));
+    data.removeObsoleteSnapshots();
+    return result;
   }
 
   private void requireEpoch(ConsumerRecord consumer, long epoch) {
@@ -223,9 +234,13 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     if (ownership.holder() == Ownership.Holder.NONE || ownership.holder() == sender) {
       return updated;
     }
-    addDecision(consumer, "checkpoint moved from " + consumer.getCheckpointOffset() + " to " + command.offset()
-        + " by another than the consumer's last instance, which is fenced");
+    addSkipDecision(consumer, command.offset());
     return updated.withEpoch(entry.index());
+  }
+
+  private void addSkipDecision(ConsumerRecord consumer, long offset) {
+    addDecision(consumer, "checkpoint moved from " + consumer.getCheckpointOffset() + " to " + offset
+        + " by another than the consumer's last instance, which is fenced");
   }
 
   private void addDecision(ConsumerRecord consumer, String reason) {

@@ -64,6 +64,28 @@ class OwnershipTest {
   }
 
   @Test
+  void reopeningUnderAnEarlierEpochNeitherMovesTheCheckpointNorFencesTheSuccessor() {
+    raiseFormat();
+    long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
+
+    assertFenced(log.applyCommand(new Command.ReopenConsumer("audit", firstEpoch, 10, false)));
+
+    assertThat(log.applyCommand(new Command.Checkpoint("audit", epoch, 50))).isEqualTo(Response.DONE);
+  }
+
+  @Test
+  void reopeningPastAnInstanceFencesItAndLeavesADecision() {
+    raiseFormat();
+    long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
+
+    long sharedEpoch = getEpoch(log.applyCommand(new Command.ReopenConsumer("audit", epoch, 60, true)));
+    getEpoch(log.applyCommand(new Command.ReopenConsumer("audit", sharedEpoch, 40, true)));
+
+    assertFenced(log.applyCommand(new Command.Checkpoint("audit", epoch, 80)));
+    assertThat(log.listDecisions()).extracting(Decision::reason).singleElement().asString().contains("from 50 to 60");
+  }
+
+  @Test
   void logOfFormat1AppliesTheNewFieldsAsRelease1Does() {
     Response opened = log.applyCommand(
         new Command.OpenConsumer("audit", Optional.of(new Command.ConsumerOptions(true, "ledger", ""))));

@@ -90,6 +90,13 @@ public final class Cluster {
     return brokers.listBrokers(Set.of());
   }
 
+  /** Returns the brokers that may know more than this isolated node. */
+  public List<NodeInfo> listBrokersBeyond(Isolation.Probe probe) {
+    return listBrokers().stream()
+        .filter(broker -> broker.nodeId() != config.nodeId() && !probe.leaderlessIds().contains(broker.nodeId()))
+        .toList();
+  }
+
   /**
    * The leader of the metadata log coordinates all groups: every node can find it, and it fails over. If it has no
    * listener, another replica stands in. Two nodes may then briefly disagree, and the consumer epochs fence one.

@@ -70,7 +70,7 @@ public final class FetchHandler {
     this.caller = caller;
     this.refusals = refusals;
     channel = caller.getChannel();
-    router = new RackRouter(cluster, channel, this::completeIfReady);
+    router = new RackRouter(cluster, caller, this::completeIfReady);
   }
 
   public CompletableFuture<Reply> handleFetch(Request header) {
@@ -189,8 +189,14 @@ public final class FetchHandler {
     Failure failure = source.getFailure();
     if (failure != null) {
       closeBuffer(source.logId());
-      return new Result(translateFailure(request, source.partition().topic(), failure), -1, RackRouter.NO_REPLICA,
-          List.of());
+      KafkaError error = translateFailure(request, source.partition().topic(), failure);
+      if (error == KafkaError.NOT_LEADER_OR_FOLLOWER && source.buffer() != null && !request.rack().isEmpty()) {
+        if (router.hasReplica(source.logId())) {
+          return new Result(KafkaError.NONE, -1, router.takeReplica(source.logId()), List.of());
+        }
+        router.searchSubstitute(source.partition().topic(), source.logId());
+      }
+      return new Result(error, -1, RackRouter.NO_REPLICA, List.of());
     }
     FetchBuffer buffer = Objects.requireNonNull(source.buffer());
     int replicaId = router.takeReplica(source.logId());

@@ -1,17 +1,22 @@
 package io.tidemark.kafka.data;
 
+import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Cluster;
 import io.tidemark.kafka.access.Futures;
+import io.tidemark.kafka.access.Isolation;
 import io.tidemark.kafka.access.NativeChannel;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -24,14 +29,17 @@ final class RackRouter {
   private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final Cluster cluster;
+  private final Caller caller;
   private final NativeChannel channel;
   private final Runnable onReplicaFound;
   private final Map<Long, Long> probeNanosByLogId = new HashMap<>();
   private final Map<Long, Integer> replicaIdsByLogId = new HashMap<>();
+  private final Set<Long> searchedLogIds = new HashSet<>();
 
-  RackRouter(Cluster cluster, NativeChannel channel, Runnable onReplicaFound) {
+  RackRouter(Cluster cluster, Caller caller, Runnable onReplicaFound) {
     this.cluster = cluster;
-    this.channel = channel;
+    this.caller = caller;
+    channel = caller.getChannel();
     this.onReplicaFound = onReplicaFound;
   }
 
@@ -57,6 +65,34 @@ final class RackRouter {
             onReplicaFound.run();
           }
         }, channel);
+  }
+
+  /**
+   * Finds another node for a consumer that this one cannot serve. librdkafka 2.0 and kafkajs stay with a preferred
+   * replica through its errors for five minutes, unless it names another.
+   */
+  void searchSubstitute(String topic, long logId) {
+    if (!searchedLogIds.add(logId)) {
+      return;
+    }
+    caller.resolveTopic(topic).thenCompose(response -> response instanceof Response.LogLocation location
+        ? findSubstitute(location)
+        : CompletableFuture.completedFuture(Optional.<NodeInfo>empty())).thenAcceptAsync(substitute -> {
+          searchedLogIds.remove(logId);
+          substitute.map(NodeInfo::nodeId).filter(nodeId -> nodeId != cluster.getConfig().nodeId())
+              .ifPresent(nodeId -> replicaIdsByLogId.put(logId, nodeId));
+        }, channel);
+  }
+
+  /** An isolated node knows no leader, and names a replica that it cannot reach but the client may. */
+  private CompletableFuture<Optional<NodeInfo>> findSubstitute(Response.LogLocation location) {
+    return cluster.findLeader(location).thenCompose(leader -> cluster.checkIsolation(leader.isPresent())
+        .thenApply(isolation -> isolation.filter(Isolation.Probe::hasSilentReplica).map(probe -> {
+          List<NodeInfo> candidates = cluster.listBrokersBeyond(probe).stream()
+              .filter(node -> location.replicas().stream().anyMatch(replica -> replica.nodeId() == node.nodeId()))
+              .toList();
+          return candidates.isEmpty() ? null : candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+        }).or(() -> leader)));
   }
 
   boolean hasReplica(long logId) {

@@ -29,7 +29,7 @@ final class ConsumerLease {
   private final EventLoop eventLoop;
   private final boolean isShared;
   private long epoch = NOT_OPENED;
-  /** The checkpoint if the lease has only observed the epoch, and must take one before it commits; otherwise -1. */
+  /** If the lease has only observed the epoch, the highest offset at which it takes one to commit; otherwise -1. */
   private long observedOffset = -1;
   private boolean mayHaveNewEpoch;
   private CompletableFuture<Response> lastOperation = CompletableFuture.completedFuture(Response.DONE);
@@ -45,13 +45,18 @@ final class ConsumerLease {
     return new ConsumerLease(location, name, eventLoop, false);
   }
 
-  /** Creates the lease for one commit of a reader with {@code assign}. All such readers share one epoch. */
+  /**
+   * Creates the lease for one commit of a reader with {@code assign}. All such readers share one epoch.
+   *
+   * @param hasReadCheckpoint if not, the reader takes the epoch at its own offset, and the log records what it skips
+   */
   static ConsumerLease createForNonMember(Response.LogLocation location, String name, EventLoop eventLoop,
-      Response.StartPoint start) {
+      Response.StartPoint start, boolean hasReadCheckpoint) {
     var lease = new ConsumerLease(location, name, eventLoop, true);
     lease.epoch = getEpoch(start);
     if (!start.epochUse().isShared()) {
-      start.consumer().ifPresent(consumer -> lease.observedOffset = consumer.checkpointOffset());
+      start.consumer().ifPresent(
+          consumer -> lease.observedOffset = hasReadCheckpoint ? consumer.checkpointOffset() : Long.MAX_VALUE);
     }
     return lease;
   }

@@ -54,16 +54,19 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
             .orElseGet(() -> new Command.RegisterConsumer(name, offset, false, "", caller.getActor()))));
   }
 
-  /** A fenced reader may commit only the current checkpoint, which shows that it continues from there. */
+  /** A fenced reader that commits the current checkpoint continues from there, unless an instance has replaced it. */
   CompletableFuture<Response> commitForReader(EventLoop eventLoop, long offset) {
     return Futures.chainResponse(findStart(), Response.StartPoint.class, start -> {
       long checkpointOffset = start.consumer().map(ConsumerInfo::checkpointOffset).orElse(offset);
-      if (offset != checkpointOffset && observedEpochs.isStale(location.name(), name, start)) {
+      boolean mayContinue = offset == checkpointOffset
+          && (start.consumer().isEmpty() || start.epochUse().awaitsReader() || start.epochUse().isShared());
+      if (!mayContinue && observedEpochs.isStale(location.name(), name, start)) {
         return CompletableFuture.completedFuture(Failure.of(ErrorCode.CONSUMER_FENCED, "consumer '" + name
             + "' of log '" + location.name() + "' was moved, registered or opened elsewhere, so offset " + offset
             + " is refused; read the committed offset again and seek to it (" + checkpointOffset + ")"));
       }
-      ConsumerLease lease = ConsumerLease.createForNonMember(location, name, eventLoop, start);
+      ConsumerLease lease = ConsumerLease.createForNonMember(location, name, eventLoop, start,
+          observedEpochs.hasEpoch(location.name(), name));
       return lease.commitOffset(caller, offset).whenComplete((_, _) -> {
         if (lease.mayHaveNewEpoch()) {
           observedEpochs.forgetEpoch(location.name(), name);

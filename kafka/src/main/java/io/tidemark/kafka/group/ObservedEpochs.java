@@ -38,6 +38,10 @@ public final class ObservedEpochs {
     }
   }
 
+  synchronized boolean hasEpoch(String logName, String groupId) {
+    return epochs.containsKey(new Key(logName, groupId));
+  }
+
   synchronized void forgetEpoch(String logName, String groupId) {
     epochs.remove(new Key(logName, groupId));
   }

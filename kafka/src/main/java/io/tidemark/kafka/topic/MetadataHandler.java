@@ -46,9 +46,7 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
    * only if another node may be running.
    */
   private List<NodeInfo> redirectClient(Isolation.Probe probe) {
-    List<NodeInfo> others = cluster.listBrokers().stream()
-        .filter(node -> node.nodeId() != cluster.getConfig().nodeId() && !probe.leaderlessIds().contains(node.nodeId()))
-        .toList();
+    List<NodeInfo> others = cluster.listBrokersBeyond(probe);
     if (others.isEmpty()) {
       return cluster.listBrokers();
     }

@@ -84,8 +84,8 @@ public sealed interface Command {
   record RewindConsumer(String name, long offset) implements RetentionCommand {}
 
   /**
-   * Takes a new epoch and moves the checkpoint back to {@code offset}, if {@code epoch} is still the consumer's. Needs
-   * format 2. Answered with {@link Response.ConsumerResult}.
+   * Takes a new epoch and moves the checkpoint to {@code offset}, if {@code epoch} is still the consumer's. Moving it
+   * forward past an earlier instance leaves a decision. Needs format 2. Answered with {@link Response.ConsumerResult}.
    *
    * @param isShared see {@link EpochUse}
    */
