@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the log that has a name. A node that is cut off may know a deleted log by that name, so an unconfirmed answer is
- * compared with those of other nodes: a confirmed one wins, and otherwise the one from the newest catalog.
+ * Finds the log that has a name. A node that is cut off may know a deleted log by that name, so an unconfirmed answer
+ * is compared with those of other nodes: a confirmed one wins, and otherwise the one from the newest catalog.
  */
 final class LogResolution {
   private static final int MAX_COMPARED_COUNT = 12;
@@ -38,7 +38,9 @@ final class LogResolution {
     request = new NodeRequest.ResolveLog(name);
   }
 
-  /** With {@code requiresConfirmation}, the lookup fails if no node reaches the metadata log. Callable from any thread. */
+  /**
+   * With {@code requiresConfirmation}, the lookup fails if no node reaches the metadata log. Callable from any thread.
+   */
   CompletableFuture<Response.LogLocation> start(boolean requiresConfirmation) {
     if (requiresConfirmation) {
       requestConfirmedLocation();

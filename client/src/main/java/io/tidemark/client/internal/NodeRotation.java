@@ -55,8 +55,8 @@ final class NodeRotation {
   }
 
   /**
-   * Counts a failed attempt, and returns the reason if the operation must end. A minority that refuses the client may be
-   * misconfigured, cut off from the current rights or in the middle of an upgrade, so the others are tried.
+   * Counts a failed attempt, and returns the reason if the operation must end. A minority that refuses the client may
+   * be misconfigured, cut off from the current rights or in the middle of an upgrade, so the others are tried.
    *
    * @param handshakeRefusal why the node refused the connection, or null
    */

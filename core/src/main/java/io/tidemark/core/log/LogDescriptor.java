@@ -16,8 +16,9 @@ public record LogDescriptor(long logId, String name, Membership membership, LogS
   /** The id of the log that records the other logs. */
   public static final long METADATA_LOG_ID = 0;
   /**
-   * A log's id is a random multiple of this, plus the number of its record in the metadata log. That number alone repeats
-   * after a restore. Every count up to 16 divides this, so consecutive logs take turns among event loops and voters.
+   * A log's id is a random multiple of this, plus the number of its record in the metadata log. That number alone
+   * repeats after a restore. Every count up to 16 divides this, so consecutive logs take turns among event loops and
+   * voters.
    */
   private static final long ID_STRIDE = 720_720L << 12;
   /** Ids stay exact in the floating-point numbers of JSON. */

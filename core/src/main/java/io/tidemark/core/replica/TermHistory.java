@@ -10,7 +10,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Which leadership wrote which records. After a restore, offsets, indexes and terms all repeat, so each leadership has a
+ * Which leadership wrote which records. After a restore, offsets, indexes and terms all repeat, so each leadership has
+ * a
  * <em>history id</em>: a hash of its first entry, which includes the time and the nonces of restarted voters.
  */
 public final class TermHistory {
@@ -35,8 +36,8 @@ public final class TermHistory {
   }
 
   /**
-   * Returns whether the records below {@code endOffset} are known to differ from those that a reader has. The reader got
-   * {@code historyId} with the last of them or with a later record, which this replica must have applied.
+   * Returns whether the records below {@code endOffset} are known to differ from those that a reader has. The reader
+   * got {@code historyId} with the last of them or with a later record, which this replica must have applied.
    */
   public boolean hasDiverged(long endOffset, long historyId) {
     Long firstOffset = idsByFirstOffset.lowerKey(endOffset);

@@ -62,6 +62,7 @@ public final class MetadataService {
   private final MetadataPort metadataPort;
   private final CatalogFile catalogFile;
   private final ClusterFounding founding;
+  private final DuplicateCheck duplicateCheck;
   private final ReplicaReconciler reconciler;
   private final LogLookup logLookup;
   private final LogAdministration administration;
@@ -102,6 +103,7 @@ public final class MetadataService {
     nodeReporter = new NodeReporter(replicas, metadataLog, capacityBytes, environment.onFatalError());
     logReporter = new LogReporter(replicas, metadataLog);
     adoptionReporter = new AdoptionReporter(replicas, metadataLog);
+    duplicateCheck = new DuplicateCheck(shard, config.getOwnNode(), processNonce, onFatalError);
     controllerHost = new ControllerHost(replicas, metadataLog, environment);
     metadataPort = new SecurityPort(this, metadataLog, replicas);
   }
@@ -136,6 +138,7 @@ public final class MetadataService {
 
   public void start() {
     eventLoop.execute(() -> {
+      duplicateCheck.start();
       founding.start(locator::startOwnReplica);
       locator.setListener(() -> eventLoop.execute(metadataLog::subscribe));
       metadataLog.subscribe();
@@ -147,6 +150,7 @@ public final class MetadataService {
   public CompletableFuture<Void> close() {
     return CompletableFuture.supplyAsync(() -> {
       closed = true;
+      duplicateCheck.close();
       controllerHost.close();
       metadataLog.close();
       return CompletableFuture.allOf(catalogFile.close(), founding.close());

@@ -30,7 +30,9 @@ final class PeerLocator {
     directory = shard.nodeDirectory();
   }
 
-  /** Takes over an address if the node answers there and not at its known one, so that no second process displaces it. */
+  /**
+   * Takes over an address if the node answers there and not at its known one, so that no second process displaces it.
+   */
   void checkAddress(NodeInfo claimed) {
     Optional<NodeInfo> known = directory.findNode(claimed.nodeId());
     if (known.filter(node -> node.address().equals(claimed.address())).isPresent()

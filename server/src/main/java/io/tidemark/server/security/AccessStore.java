@@ -26,8 +26,8 @@ public final class AccessStore {
   private final Executor executor;
   /**
    * The rights after exactly the records that the catalog covers, until the node has read the metadata log to its end.
-   * They then replace {@code policy}, whose stored copy may be ahead of the catalog or from a history that a restore has
-   * discarded.
+   * They then replace {@code policy}, whose stored copy may be ahead of the catalog or from a history that a restore
+   * has discarded.
    */
   private volatile @Nullable AccessPolicy replayed = new AccessPolicy();
   private volatile boolean complete;

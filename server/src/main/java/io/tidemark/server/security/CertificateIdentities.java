@@ -30,9 +30,8 @@ final class CertificateIdentities {
   /** Throws if the certificate names no valid identity, or one of another cluster. */
   static Identity parseIdentity(X509Certificate certificate, String clusterId, boolean acceptCommonName)
       throws CertificateException {
-    List<String> uris = Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of())
-        .stream().filter(name -> name.getFirst().equals(URI_NAME_TYPE)).map(name -> (String) name.get(1))
-        .filter(uri -> uri.startsWith(URI_PREFIX)).toList();
+    List<String> uris =
+        listAlternativeNames(certificate, URI_NAME_TYPE).stream().filter(uri -> uri.startsWith(URI_PREFIX)).toList();
     if (uris.isEmpty() && !acceptCommonName) {
       throw new CertificateException("the certificate has no URI name " + URI_PREFIX + clusterId + "/user/NAME; issue"
           + " one with 'tidemark certificate issue', or set accept-common-names=true on the nodes if their authority"
@@ -55,7 +54,12 @@ final class CertificateIdentities {
         : createUser(matcher.group(3));
   }
 
-  private static String getCommonName(X509Certificate certificate) throws CertificateException {
+  static List<String> listAlternativeNames(X509Certificate certificate, int type) throws CertificateException {
+    return Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of()).stream()
+        .filter(name -> name.getFirst().equals(type)).map(name -> (String) name.get(1)).toList();
+  }
+
+  static String getCommonName(X509Certificate certificate) throws CertificateException {
     String subject = certificate.getSubjectX500Principal().getName();
     try {
       List<String> names = new LdapName(subject).getRdns().stream().filter(rdn -> rdn.getType().equalsIgnoreCase("CN"))

@@ -25,6 +25,7 @@ public final class NodeTls {
         throw new CertificateException("the certificate is for " + identity.getActor() + ", but this is node "
             + config.nodeId() + ", whose certificate names " + CertificateIdentities.formatUri(clusterId, self));
       }
+      CertificateHosts.requireHost(certificate, config.getOwnNode().address().host());
     }, certificate -> {
       Identity identity = CertificateIdentities.parseIdentity(certificate, clusterId, false);
       if (identity.kind() != Identity.Kind.NODE) {

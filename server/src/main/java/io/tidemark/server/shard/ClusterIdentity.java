@@ -17,8 +17,8 @@ public final class ClusterIdentity {
   /**
    * The stored form.
    *
-   * @param founding whether the node was formatted and has yet to learn if the cluster is new; {@code uuid} is then only
-   *        its proposal
+   * @param founding whether the node was formatted and has yet to learn if the cluster is new; {@code uuid} is then
+   *        only its proposal
    */
   public record State(String uuid, boolean founding) {
     /** The state of a node without a stored one. */

@@ -59,7 +59,7 @@ public final class SimulatedCluster {
         .mapToObj(id -> id + "@rack-" + id % RACK_COUNT + "@node-" + id + ":7400").collect(Collectors.joining(",")));
     for (int nodeId = 1; nodeId <= parameters.nodeCount; nodeId++) {
       settings.put("node-id", Integer.toString(nodeId));
-      nodes.add(new SimulatedNode(world, NodeConfig.parse(settings)));
+      nodes.add(new SimulatedNode(world, NodeConfig.parse(settings), nodes.size() + 1));
     }
     nodes.forEach(SimulatedNode::start);
     // Scripts rely on a second batch being sent while the first is unanswered.
@@ -83,7 +83,7 @@ public final class SimulatedCluster {
     settings.putAll(Map.of("node-id", Integer.toString(nodes.size() + 1), "seeds", "node-1:7400,node-2:7400"));
     settings.putAll(ownSettings);
     addedNodeSettings.put(nodes.size() + 1, settings);
-    nodes.add(new SimulatedNode(world, NodeConfig.parse(settings)));
+    nodes.add(new SimulatedNode(world, NodeConfig.parse(settings), nodes.size() + 1));
     nodes.getLast().start();
     return nodes.getLast();
   }

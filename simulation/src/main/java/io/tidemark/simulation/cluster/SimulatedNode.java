@@ -55,6 +55,7 @@ public final class SimulatedNode implements NodeDisk {
 
   private final World world;
   private NodeConfig config;
+  private final int hostId;
   private final String hostName;
   private final SeededRandom random;
   private final SimulatedFileSystem fileSystem;
@@ -81,7 +82,8 @@ public final class SimulatedNode implements NodeDisk {
   /** The files that were damaged while this process ran. In the write-ahead log, damage also hides later records. */
   private final Set<Path> filesDamagedInProcess = new TreeSet<>();
 
-  SimulatedNode(World world, NodeConfig config) {
+  SimulatedNode(World world, NodeConfig config, int hostId) {
+    this.hostId = hostId;
     this.world = world;
     this.config = config;
     formatVersion = world.parameters().formatVersion;
@@ -90,7 +92,7 @@ public final class SimulatedNode implements NodeDisk {
     fileSystem = new SimulatedFileSystem(random.nextLong());
     clock = world.createClock();
     diskTiming = new DiskTiming(world.scheduler(), world.parameters().maxDiskLatencyNanos);
-    world.network().assignAddress(config.nodeId(), config.listenAddress());
+    world.network().assignAddress(hostId, config.listenAddress());
     try {
       if (config.seeds().isEmpty()) {
         Node.format(config, createStorage(new SimulatedProcess(world.scheduler(), clock, Runnable::run)));
@@ -204,7 +206,7 @@ public final class SimulatedNode implements NodeDisk {
     process = started;
     eventLoops = IntStream.range(0, config.eventLoopCount())
         .mapToObj(_ -> new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos)).toList();
-    sockets = world.network().attachProcess(getNodeId(), started, eventLoops);
+    sockets = world.network().attachProcess(hostId, started, eventLoops);
     NodeEnvironment environment = new NodeEnvironment(sockets, createStorage(started),
         logId -> witnessStores.computeIfAbsent(logId, _ -> new MemoryWitnessStore()), random.createChild(),
         error -> fatalError = Objects.requireNonNullElse(fatalError, error), world.coverage()::recordEvent,
@@ -481,7 +483,7 @@ public final class SimulatedNode implements NodeDisk {
     fatalError = null;
     stopping = false;
     checkedReplicas.clear();
-    world.network().detachProcess(getNodeId(), powerLoss);
+    world.network().detachProcess(hostId, powerLoss);
   }
 
   private void recordDamage(String action) {

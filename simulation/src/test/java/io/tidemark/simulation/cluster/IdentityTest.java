@@ -218,6 +218,14 @@ class IdentityTest {
   }
 
   @Test
+  void endsSecondProcessThatAdvertisesAddressOfRunningNode() {
+    startCluster(5, 6);
+    cluster.startDuplicate(6);
+
+    assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(1))).hasMessageContaining("is running as node 6");
+  }
+
+  @Test
   void resolvesRecreatedLogThroughIsolatedNode() {
     startCluster(5, 5);
     Response.LogLocation deleted = createLog("orders");

@@ -91,6 +91,13 @@ final class LargeCluster {
     return getNode(nodeId);
   }
 
+  /** Starts a second host that has the configuration of a joined node, and listens on an address of its own. */
+  void startDuplicate(int nodeId) {
+    Map<String, String> own = createSettings(nodeId, getNode(nodeId).getInfo().address().toString());
+    own.put("listen-address", "duplicate:7400");
+    new SimulatedNode(world, NodeConfig.parse(own), CLIENT_HOST_ID - 1).start();
+  }
+
   /** Cuts the links between a node and the other nodes. */
   void isolateNode(int nodeId) {
     for (SimulatedNode other : nodes) {
@@ -118,6 +125,10 @@ final class LargeCluster {
   }
 
   private SimulatedNode createNode(int nodeId, String address) {
+    return new SimulatedNode(world, NodeConfig.parse(createSettings(nodeId, address)), nodeId);
+  }
+
+  private Map<String, String> createSettings(int nodeId, String address) {
     Map<String, String> own = new TreeMap<>(settings);
     own.put("node-id", Integer.toString(nodeId));
     if (nodeId <= founderCount) {
@@ -127,7 +138,7 @@ final class LargeCluster {
       own.putAll(Map.of("seeds", "node-1:7400,node-2:7400,node-3:7400", "rack", "rack-" + nodeId % rackCount,
           "address", address));
     }
-    return new SimulatedNode(world, NodeConfig.parse(own));
+    return own;
   }
 
   List<SimulatedNode> getNodes() {
