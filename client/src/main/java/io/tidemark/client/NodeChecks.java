@@ -26,14 +26,18 @@ final class NodeChecks {
   /** A replica is current if within this time it flushes what was committed at the start. */
   private static final Duration CATCH_UP_TIME = Duration.ofMillis(400);
 
+  record Commit(long offset, long index) {}
+
   /** The reports of one log's replicas. */
-  private record Sample(Response.LogLocation log, List<LogStatus.Replica> replicas) {
+  record Sample(Response.LogLocation log, List<LogStatus.Replica> replicas) {
     Stream<ReplicaStatus> streamReports() {
       return replicas.stream().flatMap(replica -> replica.status().stream());
     }
 
-    long getCommitOffset() {
-      return streamReports().mapToLong(ReplicaStatus::commitOffset).max().orElse(0);
+    /** Returns the highest commit point that any replica reports. */
+    Commit getCommit() {
+      return new Commit(streamReports().mapToLong(ReplicaStatus::commitOffset).max().orElse(0),
+          streamReports().mapToLong(ReplicaStatus::commitIndex).max().orElse(0));
     }
 
     Optional<Membership> findNewestMembership() {
@@ -42,7 +46,7 @@ final class NodeChecks {
     }
 
     /** Returns why the node's replica cannot be relied on, or an empty string. */
-    String describeReplica(int nodeId, long requiredOffset) {
+    String describeReplica(int nodeId, Commit required) {
       Optional<LogStatus.Replica> replica = replicas.stream().filter(next -> next.node().nodeId() == nodeId).findAny();
       ReplicaStatus status = replica.flatMap(LogStatus.Replica::status).orElse(null);
       if (status == null) {
@@ -53,9 +57,13 @@ final class NodeChecks {
         return "node " + nodeId + " is " + status.state().name().toLowerCase(Locale.ROOT)
             + (status.waitingFor().isEmpty() ? "" : " (" + status.waitingFor() + ")");
       }
-      return status.durableOffset() >= requiredOffset
-          ? ""
-          : "node " + nodeId + " is " + (requiredOffset - status.durableOffset()) + " records behind";
+      if (status.durableOffset() < required.offset()) {
+        return "node " + nodeId + " is " + (required.offset() - status.durableOffset()) + " records behind";
+      }
+      // A node of release 1 reports no index.
+      return status.durableIndex() > 0 && status.durableIndex() < required.index()
+          ? "node " + nodeId + " is " + (required.index() - status.durableIndex()) + " entries behind"
+          : "";
     }
   }
 
@@ -87,16 +95,16 @@ final class NodeChecks {
     Map<Long, Response.LogLocation> logs = new LinkedHashMap<>();
     nodeIds.forEach(nodeId -> client.listLogs(nodeId).stream().filter(log -> !log.readReplicaIds().contains(nodeId))
         .forEach(log -> logs.put(log.logId(), log)));
-    return findProblems(List.copyOf(logs.values()), (sample, offset) -> describeQuorum(sample, offset, nodeIds));
+    return findProblems(List.copyOf(logs.values()), (sample, commit) -> describeQuorum(sample, commit, nodeIds));
   }
 
   List<LogProblem> checkReadiness(int nodeId) {
     List<Response.LogLocation> logs = client.listLogs(nodeId);
-    List<LogProblem> problems = findProblems(logs, (sample, offset) -> {
+    List<LogProblem> problems = findProblems(logs, (sample, commit) -> {
       // A node does not have to finish copying a log that is only moving to it.
       boolean isMember = sample.findNewestMembership().map(membership -> membership.getRole(nodeId))
           .map(role -> role == Membership.Role.VOTER || role == Membership.Role.READ_REPLICA).orElse(true);
-      return isMember ? sample.describeReplica(nodeId, offset) : "";
+      return isMember ? sample.describeReplica(nodeId, commit) : "";
     });
     // Catching up is what starts a warm-up, so it is checked second.
     return problems.isEmpty() && isWarmingUp(nodeId, logs)
@@ -112,14 +120,14 @@ final class NodeChecks {
   }
 
   /** During a move, the target's voters need a majority too, since the log may switch to them at any moment. */
-  private static String describeQuorum(Sample sample, long requiredOffset, Set<Integer> stoppingIds) {
+  private static String describeQuorum(Sample sample, Commit required, Set<Integer> stoppingIds) {
     Membership membership = sample.findNewestMembership().orElse(null);
     if (membership == null) {
       return "no replica answers";
     }
     for (List<Integer> voters : List.of(membership.voters(), membership.targetVoters())) {
       List<Integer> remaining = voters.stream().filter(nodeId -> !stoppingIds.contains(nodeId)).toList();
-      List<String> problems = remaining.stream().map(nodeId -> sample.describeReplica(nodeId, requiredOffset))
+      List<String> problems = remaining.stream().map(nodeId -> sample.describeReplica(nodeId, required))
           .filter(problem -> !problem.isEmpty()).toList();
       int currentCount = remaining.size() - problems.size();
       if (remaining.size() < voters.size() && currentCount <= voters.size() / 2) {
@@ -131,9 +139,9 @@ final class NodeChecks {
   }
 
   /** Under load some replica is always an instant behind, so a log that fails is judged again a little later. */
-  private List<LogProblem> findProblems(List<Response.LogLocation> logs, BiFunction<Sample, Long, String> describe) {
+  private List<LogProblem> findProblems(List<Response.LogLocation> logs, BiFunction<Sample, Commit, String> describe) {
     List<Sample> suspects = sampleLogs(logs).stream()
-        .filter(sample -> !describe.apply(sample, sample.getCommitOffset()).isEmpty()).toList();
+        .filter(sample -> !describe.apply(sample, sample.getCommit()).isEmpty()).toList();
     if (suspects.isEmpty()) {
       return List.of();
     }
@@ -142,7 +150,7 @@ final class NodeChecks {
     List<Sample> later = sampleLogs(suspects.stream().map(Sample::log).toList());
     return IntStream.range(0, later.size())
         .mapToObj(index -> new LogProblem(later.get(index).log().name(),
-            describe.apply(later.get(index), suspects.get(index).getCommitOffset())))
+            describe.apply(later.get(index), suspects.get(index).getCommit())))
         .filter(problem -> !problem.problem().isEmpty()).toList();
   }
 

@@ -2,10 +2,14 @@ package io.tidemark.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
+import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class NodeChecksTest {
@@ -20,6 +24,22 @@ class NodeChecksTest {
   void ownReportDecides() {
     assertThat(NodeChecks.mayLead(1, List.of(createReport(1, 4, 1), createReport(2, 5, 2)))).isTrue();
     assertThat(NodeChecks.mayLead(1, List.of(createReport(1, 4, 0), createReport(2, 4, 1)))).isFalse();
+  }
+
+  @Test
+  void voterIsNotCurrentWhileItLacksEntriesWithoutRecords() {
+    List<LogStatus.Replica> replicas = List.of(createReplica(1, 12), createReplica(2, 10), createReplica(3, 0));
+    var sample = new NodeChecks.Sample(new Response.LogLocation(1, "orders", List.of(), 1), replicas);
+
+    assertThat(sample.describeReplica(1, sample.getCommit())).isEmpty();
+    assertThat(sample.describeReplica(2, sample.getCommit())).isEqualTo("node 2 is 2 entries behind");
+    assertThat(sample.describeReplica(3, sample.getCommit())).as("a node that reports no index").isEmpty();
+  }
+
+  private static LogStatus.Replica createReplica(int nodeId, long index) {
+    var status = new ReplicaStatus(nodeId, 1, ReplicaStatus.State.ACTIVE, 1, 1, 5, 5, 5, 0, 0, 0, "",
+        MembershipStatus.of(Membership.createInitial(List.of(1, 2, 3))), Optional.empty(), index, index);
+    return new LogStatus.Replica(new NodeInfo(nodeId, "rack", new Address("localhost", 7400)), Optional.of(status), "");
   }
 
   private static ReplicaStatus createReport(int nodeId, long term, int leaderId) {

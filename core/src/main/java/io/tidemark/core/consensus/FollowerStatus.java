@@ -7,5 +7,7 @@ import io.tidemark.core.watermark.DurablePoint;
  *
  * @param nonce the run of the follower that last replied, or 0
  * @param responsive whether it replied within the election timeout
+ * @param flushWaitNanos for how long it has reported received entries without a higher durable point
  */
-public record FollowerStatus(int nodeId, long nonce, boolean active, boolean responsive, DurablePoint durable) {}
+public record FollowerStatus(int nodeId, long nonce, boolean active, boolean responsive, DurablePoint durable,
+    long flushWaitNanos) {}

@@ -203,6 +203,11 @@ public final class RaftReplica {
     log.readEntries(target, getWatermarks().getVisible().getIndex(), maxBytes, onRead);
   }
 
+  /** Returns the age of the oldest flush in progress, or 0. */
+  public long getFlushAgeNanos() {
+    return log.getFlushAgeNanos();
+  }
+
   /** Returns the size of the entries that wait for the disk. */
   public long getUnflushedBytes() {
     return log.getUnflushedBytes();

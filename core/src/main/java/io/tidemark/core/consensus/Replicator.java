@@ -12,6 +12,7 @@ import io.tidemark.protocol.model.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+
 /**
  * Sends the leader's log to one run of one follower. It probes until the logs match at one entry, and then streams
  * without waiting for replies, within two windows: bytes not yet received, and bytes not yet flushed.
@@ -46,6 +47,8 @@ final class Replicator {
   private boolean paused;
   private boolean reading;
   private long lastAdvanceNanos;
+  private long flushWaitNanos;
+  private long lastProgressNanos;
 
   Replicator(ConsensusContext context, int nodeId, boolean probing) {
     this.context = context;
@@ -59,7 +62,8 @@ final class Replicator {
   }
 
   FollowerStatus getStatus() {
-    return new FollowerStatus(nodeId, nonce, active, wasResponsiveSince(context.getNanoTime()), durable);
+    return new FollowerStatus(nodeId, nonce, active, wasResponsiveSince(context.getNanoTime()), durable,
+        flushWaitNanos);
   }
 
   /** Returns whether the last reply came later than an election timeout before {@code nanoTime}. */
@@ -127,6 +131,9 @@ final class Replicator {
     }
     commitNoticeOptional = progress.commitNoticeOptional();
     readRound = Math.max(readRound, progress.readRound());
+    boolean isWaitingForFlush = receivedIndex > durable.getIndex() && progress.durable().index() <= durable.getIndex();
+    flushWaitNanos = isWaitingForFlush ? flushWaitNanos + lastReplyNanos - lastProgressNanos : 0;
+    lastProgressNanos = lastReplyNanos;
     if (progress.durable().index() > durable.getIndex()) {
       durable = new DurablePoint(progress.durable());
       unflushed.confirmUpTo(durable.getIndex());

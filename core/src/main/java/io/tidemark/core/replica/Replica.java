@@ -135,7 +135,8 @@ public final class Replica {
         watermarks.getDurable().position().endOffset(), watermarks.getCommit().position().endOffset(),
         watermarks.getVisible().getOffset(), watermarks.getFloor().offset(), first.getEndOffset(),
         raft.getTail().bytePosition() - first.bytePosition(), diskProblem.isEmpty() ? describeWait() : diskProblem,
-        raft.getMembershipStatus(), Optional.of(raft.getTail().position()));
+        raft.getMembershipStatus(), Optional.of(raft.getTail().position()), watermarks.getDurable().getIndex(),
+        watermarks.getCommit().getIndex());
   }
 
   /** Releases all buffers and fails all open requests. */

@@ -22,6 +22,10 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
   static final int MAX_UPLOAD_COUNT = 16;
   static final int MAX_KIND_COUNT = 128;
 
+  /** With the limits on consumers and sessions, this keeps a state checkpoint within one frame of 64 MiB. */
+  private static final int MAX_MANIFESTS_LENGTH = 8 << 20;
+  /** What a manifest counts besides its URI. */
+  private static final int MANIFEST_OVERHEAD_LENGTH = 512;
   private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
 
   Response beginSnapshot(Command.BeginSnapshot command) {
@@ -115,6 +119,12 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
         && data.snapshots.listSnapshots().stream().map(SnapshotInfo::kind).distinct().count() >= MAX_KIND_COUNT) {
       throw new RefusedException(ErrorCode.LIMIT_EXCEEDED, "log '" + data.getLogName() + "' has the maximum of "
           + MAX_KIND_COUNT + " snapshot kinds; use an existing kind in place of '" + kind + "'");
+    }
+    if (data.formatVersion >= FormatVersion.V2 && data.snapshots.listSnapshots().stream()
+        .mapToLong(snapshot -> MANIFEST_OVERHEAD_LENGTH + snapshot.uri().length()).sum() >= MAX_MANIFESTS_LENGTH) {
+      throw new RefusedException(ErrorCode.LIMIT_EXCEEDED, "the snapshot manifests of log '" + data.getLogName()
+          + "' have the maximum of " + MAX_MANIFESTS_LENGTH + " characters; lower snapshots-per-kind, or advance the "
+          + "consumers whose checkpoints are at old snapshots");
     }
     return kind;
   }

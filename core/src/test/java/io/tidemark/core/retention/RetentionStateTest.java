@@ -3,6 +3,7 @@ package io.tidemark.core.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
@@ -12,6 +13,7 @@ import io.tidemark.protocol.model.MissingRange;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -198,5 +200,20 @@ class RetentionStateTest {
     assertThat(log.applyCommand(command))
         .isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.code()).isEqualTo(expectedCode));
     assertThat(log.state.captureState().get()).isEqualTo(before);
+  }
+
+  @Test
+  void refusesManifestsThatWouldMakeStateCheckpointTooLargeToSend() {
+    RetentionFixture fixture = new RetentionFixture(Map.of("snapshots-per-kind", "100"));
+    String uri = "\u20ac".repeat(Limits.MAX_TEXT_LENGTH);
+    IntFunction<Response> publish =
+        index -> fixture.applyCommand(new Command.PublishExternalSnapshot(0, "kind-" + index / 100, uri, 1, ""));
+
+    assertThat(IntStream.range(0, 4000).mapToObj(publish).filter(Failure.class::isInstance).findFirst())
+        .hasValueSatisfying(refusal -> assertThat(((Failure) refusal).code()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
+
+    assertThat(fixture.state.captureState().get().length).isLessThan(Limits.MAX_FRAME_BYTES / 3);
+    fixture.applyCommand(new Command.UpdateSettings(Map.of("snapshots-per-kind", "2")));
+    assertThat(publish.apply(0)).isInstanceOf(Response.SnapshotPublished.class);
   }
 }

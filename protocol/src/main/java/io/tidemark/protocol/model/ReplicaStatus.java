@@ -10,16 +10,18 @@ import java.util.Optional;
  * @param usedBytes the size of the entries that the replica stores
  * @param waitingFor what keeps the replica from serving, and what to do about it; empty if nothing does
  * @param lastPosition the end of the replica's log; absent if the replica is not running, and from release 1
+ * @param durableIndex like {@code commitIndex}, it also counts entries without records; both are 0 from release 1
  */
 public record ReplicaStatus(int nodeId, long nonce, State state, long term, int leaderId, long durableOffset,
     long commitOffset, long visibleOffset, long floorOffset, long firstStoredOffset, long usedBytes,
-    String waitingFor, MembershipStatus membership, Optional<LogPosition> lastPosition) {
-  /** Creates a status without a {@code lastPosition}. */
+    String waitingFor, MembershipStatus membership, Optional<LogPosition> lastPosition, long durableIndex,
+    long commitIndex) {
+  /** Creates a status without a {@code lastPosition} and indexes. */
   public ReplicaStatus(int nodeId, long nonce, State state, long term, int leaderId, long durableOffset,
       long commitOffset, long visibleOffset, long floorOffset, long firstStoredOffset, long usedBytes,
       String waitingFor, MembershipStatus membership) {
     this(nodeId, nonce, state, term, leaderId, durableOffset, commitOffset, visibleOffset, floorOffset,
-        firstStoredOffset, usedBytes, waitingFor, membership, Optional.empty());
+        firstStoredOffset, usedBytes, waitingFor, membership, Optional.empty(), 0, 0);
   }
 
   /** Whether a replica counts toward quorums. */

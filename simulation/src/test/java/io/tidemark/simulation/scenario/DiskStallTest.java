@@ -106,4 +106,22 @@ class DiskStallTest extends Scenario {
     nodes.forEach(SimulatedNode::resumeDisk);
     return appends;
   }
+
+  @Test
+  void countsNoVoterWithHungDiskAsHealthy() {
+    List<SimulatedNode> hung = List.of(nodeC, nodeD, nodeE);
+    hung.forEach(SimulatedNode::stallDisk);
+    producer.startAppend(10);
+
+    cluster.runFor(ofSeconds(6));
+
+    assertThat(countHealthyVoters()).isEqualTo(2);
+    hung.forEach(SimulatedNode::resumeDisk);
+    cluster.runFor(ofSeconds(1));
+    assertThat(countHealthyVoters()).isEqualTo(5);
+  }
+
+  private int countHealthyVoters() {
+    return nodeA.findSample(logId).orElseThrow().leaderView().orElseThrow().healthyVoterCount();
+  }
 }
