@@ -3,6 +3,7 @@ package io.tidemark.core.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
@@ -205,6 +206,7 @@ class RetentionStateTest {
   @Test
   void refusesManifestsThatWouldMakeStateCheckpointTooLargeToSend() {
     RetentionFixture fixture = new RetentionFixture(Map.of("snapshots-per-kind", "100"));
+    fixture.applyLeaderCommand(new LeaderCommand.RaiseFormat(FormatVersion.V2));
     String uri = "\u20ac".repeat(Limits.MAX_TEXT_LENGTH);
     IntFunction<Response> publish =
         index -> fixture.applyCommand(new Command.PublishExternalSnapshot(0, "kind-" + index / 100, uri, 1, ""));
