@@ -13,6 +13,7 @@ import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.transport.EventLoop;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * position; after a SHA-256 mismatch it starts over without the replica that sent the last chunk.
  */
 public final class SnapshotDownload {
+  /** A replica whose disk hangs still answers pings. The limit doubles each time it passes, for slow links. */
+  private static final Duration FIRST_CHUNK_TIMEOUT = Duration.ofSeconds(5);
+
   /** Where the content of a snapshot goes. It is unverified until the download completes. */
   @FunctionalInterface
   public interface Sink {
@@ -53,6 +57,11 @@ public final class SnapshotDownload {
   private int unwrittenCount;
   private long progressNanos;
   private long progressFrameCount;
+  private Duration chunkTimeout = FIRST_CHUNK_TIMEOUT;
+  /** The attempts that have failed since the last progress. */
+  private int failureCount;
+  private int unknownSnapshotCount;
+  private @Nullable Failure unknownSnapshot;
   private @Nullable Attempt attempt;
 
   /** {@code ioExecutor} calls {@code sink} and hashes the bytes; it must run its tasks one at a time, in order. */
@@ -80,6 +89,7 @@ public final class SnapshotDownload {
   }
 
   private void recordProgress() {
+    failureCount = 0;
     progressNanos = loop.getNanoTime();
     progressFrameCount = client.getContext().connections.getFrameCount();
   }
@@ -103,6 +113,8 @@ public final class SnapshotDownload {
     digest.update(chunk);
     loop.execute(() -> {
       unwrittenCount--;
+      // Nothing is requested while the sink is busy, so that time is no fault of a replica.
+      recordProgress();
       if (attempt != null) {
         attempt.advance();
       }
@@ -113,6 +125,7 @@ public final class SnapshotDownload {
     private final Address address;
     private long requestPosition = receivedPosition;
     private int unansweredCount;
+    private final long startNanos = loop.getNanoTime();
     /** The refusal after which the attempt only awaits the chunks that the replica has accepted. */
     private @Nullable Failure overload;
 
@@ -138,7 +151,8 @@ public final class SnapshotDownload {
         unansweredCount++;
         new SingleCall(client.getContext(), address,
             new LogRequest.ReadSnapshotChunk(location.logId(), snapshot.snapshotId(), position, length), List.of(),
-            timeout, (response, payload) -> handleResponse(position, length, response, payload)).submit();
+            Collections.min(List.of(timeout, chunkTimeout)),
+            (response, payload) -> handleResponse(position, length, response, payload)).submit();
       }
       if (receivedPosition == snapshot.sizeBytes() && unwrittenCount == 0) {
         verifyDigest();
@@ -188,12 +202,24 @@ public final class SnapshotDownload {
 
     private void handleFailure(Failure failure) {
       attempt = null;
+      failureCount++;
+      if (loop.getNanoTime() - startNanos >= chunkTimeout.toNanos() && chunkTimeout.compareTo(timeout) < 0) {
+        chunkTimeout = chunkTimeout.multipliedBy(2);
+      }
+      if (failure.code() == ErrorCode.UNKNOWN_SNAPSHOT) {
+        unknownSnapshot = failure;
+        unknownSnapshotCount++;
+      }
+      boolean hasTriedAll = failureCount >= location.replicas().size();
       if (failure.code() == ErrorCode.CORRUPT_DATA || failure.code() == ErrorCode.UNKNOWN_SNAPSHOT) {
         excludedReplicas.add(address);
       } else if (!Failures.isTransient(failure)) {
         result.completeExceptionally(TidemarkException.of(failure));
         return;
-      } else if (loop.getNanoTime() - progressNanos >= timeout.toNanos()) {
+      } else if (hasTriedAll && unknownSnapshot != null && unknownSnapshotCount > location.replicas().size() / 2) {
+        result.completeExceptionally(TidemarkException.of(unknownSnapshot));
+        return;
+      } else if (hasTriedAll && loop.getNanoTime() - progressNanos >= timeout.toNanos()) {
         result.completeExceptionally(TidemarkException.of(client.getContext()
             .createTimeoutFailure("snapshot " + snapshot.snapshotId(), timeout, progressFrameCount,
                 failure.message())));

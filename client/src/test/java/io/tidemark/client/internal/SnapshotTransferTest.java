@@ -113,6 +113,32 @@ class SnapshotTransferTest {
   }
 
   @Test
+  void downloadLeavesAReplicaThatAnswersOnlyPings() {
+    CompletableFuture<SnapshotInfo> result = startDownload();
+    cluster.takeRequests(0);
+
+    cluster.takeRequests(6_000).forEach(request -> serveChunk(request, false));
+    serveChunks(nodeId -> false);
+
+    assertThat(result).isCompletedWithValue(snapshot);
+  }
+
+  @Test
+  void downloadReportsAReplacedSnapshotWhileOneReplicaIsUnavailable() {
+    CompletableFuture<SnapshotInfo> result = startDownload();
+
+    for (int round = 0; round < 20 && !result.isDone(); round++) {
+      cluster.takeRequests(50).forEach(request -> request.answer(
+          Failure.of(request.getNodeId() == 1 ? ErrorCode.REPLICA_UNAVAILABLE : ErrorCode.UNKNOWN_SNAPSHOT,
+              "refused")));
+    }
+
+    assertThat(result).isCompletedExceptionally();
+    assertThat(Failures.unwrapFailure(result.handle((unused, error) -> error).join()).code())
+        .isEqualTo(ErrorCode.UNKNOWN_SNAPSHOT);
+  }
+
+  @Test
   void downloadFindsTheOnlyReplicaWithIntactBytes() {
     CompletableFuture<SnapshotInfo> result = startDownload();
     serveChunks(nodeId -> nodeId != 1);

@@ -144,7 +144,8 @@ final class LogState implements StateMachine {
     return switch (request.command()) {
       case Command.SessionCommand command -> {
         Response response =
-            sessions.applyCommand(header, request.token(), command, retention.getSettings().maxRecordBytes());
+            sessions.applyCommand(header, request.token(), command, retention.getSettings().maxRecordBytes(),
+                retention.getFormatVersion());
         if (command instanceof Command.OpenSession open && !open.name().isEmpty()) {
           trimsAndSessions.addAnswer(request.token(), response, header.index());
         }

@@ -270,7 +270,7 @@ final class Sequencer {
       attempts.forEach(attempt -> attempt.accept(response));
     }));
     if (request != null && request.command() instanceof Command.SessionCommand command) {
-      sessions.applyCommand(header, request.token(), command, 0);
+      sessions.applyCommand(header, request.token(), command, 0, state.getRetention().getFormatVersion());
     }
   }
 

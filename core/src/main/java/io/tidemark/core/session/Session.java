@@ -85,6 +85,10 @@ final class Session {
     }
   }
 
+  boolean isFenced() {
+    return fenced;
+  }
+
   void fence() {
     fenced = true;
   }

@@ -2,6 +2,7 @@ package io.tidemark.core.session;
 
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.Command;
@@ -10,12 +11,15 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NumberHistory;
 import io.tidemark.protocol.record.ProducerHeader;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,9 +57,10 @@ public final class SessionTable {
   }
 
   /** Applies the command of {@code entry}. {@code maxRecordBytes} only goes into the response. */
-  public Response applyCommand(EntryHeader entry, long token, Command.SessionCommand command, int maxRecordBytes) {
+  public Response applyCommand(EntryHeader entry, long token, Command.SessionCommand command, int maxRecordBytes,
+      int formatVersion) {
     return switch (command) {
-      case Command.OpenSession open -> openSession(entry, token, open.name(), maxRecordBytes);
+      case Command.OpenSession open -> openSession(entry, token, open.name(), maxRecordBytes, formatVersion);
       case Command.CloseSession close -> closeSession(close.sessionId());
     };
   }
@@ -112,13 +117,14 @@ public final class SessionTable {
         lastNumber, baseOffset);
   }
 
-  private Response openSession(EntryHeader entry, long token, String name, int maxRecordBytes) {
+  private Response openSession(EntryHeader entry, long token, String name, int maxRecordBytes, int formatVersion) {
     Session session = token == 0 ? null : sessionsByToken.get(token);
     if (session == null) {
       Session previous = sessionsByName.get(name);
       if (previous != null) {
         previous.fence();
-      } else if (!name.isEmpty() && sessionsByName.size() >= MAX_NAMED_SESSIONS) {
+      } else if (!name.isEmpty() && sessionsByName.size() >= MAX_NAMED_SESSIONS
+          && !(formatVersion >= FormatVersion.V2 && removeUnusedName())) {
         return Failure.of(ErrorCode.LIMIT_EXCEEDED,
             "cannot open session " + Names.quote(name) + ": the log already has "
                 + MAX_NAMED_SESSIONS + " session names. Reuse a name, or open an anonymous session");
@@ -128,7 +134,10 @@ public final class SessionTable {
           new Session.Image(entry.index(), token, name, false, 0, lastNumber, entry.firstOffset(), List.of(),
               previous == null ? NumberHistory.EMPTY : previous.takeNumbers()));
       addSession(session);
-      expireSessions();
+      // From format 2 on, replaced and anonymous sessions have a limit each, so neither kind displaces the other.
+      expireSessions(
+          other -> isExpirable(other)
+              && (formatVersion < FormatVersion.V2 || other.getName().isEmpty() == name.isEmpty()));
     }
     return new Response.SessionOpened(session.getSessionId(), session.getLastNumber(), maxRecordBytes,
         session.getNumbers(), session.getToken());
@@ -146,12 +155,27 @@ public final class SessionTable {
     return Response.DONE;
   }
 
-  private void expireSessions() {
+  private void expireSessions(Predicate<Session> isCandidate) {
     if (sessionsById.size() - sessionsByName.size() > MAX_EXPIRABLE_SESSIONS) {
-      sessionsById.values().stream().filter(this::isExpirable)
-          .min(Comparator.comparingLong(Session::getLastUseOffset).thenComparingLong(Session::getSessionId))
-          .ifPresent(this::removeSession);
+      List<Session> candidates = sessionsById.values().stream().filter(isCandidate).toList();
+      if (candidates.size() > MAX_EXPIRABLE_SESSIONS) {
+        removeSession(Collections.min(candidates,
+            Comparator.comparingLong(Session::getLastUseOffset).thenComparingLong(Session::getSessionId)));
+      }
     }
+  }
+
+  /** Forgets the oldest name that is closed and has no number. Opening it later has the same result as before. */
+  private boolean removeUnusedName() {
+    Optional<Session> unused = sessionsById.values().stream()
+        .filter(
+            session -> !isExpirable(session) && session.isFenced() && session.getLastNumber() == LogRequest.NO_NUMBER)
+        .findFirst();
+    unused.ifPresent(session -> {
+      removeSession(session);
+      sessionsByName.remove(session.getName());
+    });
+    return unused.isPresent();
   }
 
   private boolean isExpirable(Session session) {

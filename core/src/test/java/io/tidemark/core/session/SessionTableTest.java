@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -28,6 +29,29 @@ class SessionTableTest {
     assertThat(checkBatch(sessionId, 1)).isEqualTo(new Response.Appended(55));
     assertThat(checkBatch(sessionId, 2)).isNull();
     assertRefused(checkBatch(sessionId, 3), ErrorCode.SEQUENCE_GAP);
+  }
+
+  @Test
+  void reopeningOneNameExpiresNoAnonymousSession() {
+    long sessionId = openSession("", 0).sessionId();
+    for (int count = 0; count < SessionTable.MAX_EXPIRABLE_SESSIONS + 10; count++) {
+      openSession("crash-loop", 0);
+    }
+
+    assertThat(checkBatch(sessionId, 0)).isNull();
+  }
+
+  @Test
+  void closedNamesWithoutANumberMakeRoomForNewOnes() {
+    for (int index = 0; index < SessionTable.MAX_NAMED_SESSIONS; index++) {
+      long sessionId = openSession("pod-" + index, 0).sessionId();
+      table.recordBatch(sessionId, 0, index == 0 ? 7 : LogRequest.NO_NUMBER, index);
+      table.applyCommand(new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0), 0,
+          new Command.CloseSession(sessionId), 1024, FormatVersion.CURRENT);
+    }
+
+    assertThat(openSession("new-service", 0).lastNumber()).isEqualTo(LogRequest.NO_NUMBER);
+    assertThat(openSession("pod-0", 0).lastNumber()).isEqualTo(7);
   }
 
   @Test
@@ -88,13 +112,15 @@ class SessionTableTest {
     }
     EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0);
 
-    assertRefused(table.applyCommand(entry, 0, new Command.OpenSession("extra"), 1024), ErrorCode.LIMIT_EXCEEDED);
+    assertRefused(table.applyCommand(entry, 0, new Command.OpenSession("extra"), 1024, FormatVersion.CURRENT),
+        ErrorCode.LIMIT_EXCEEDED);
     assertThat(checkBatch(openSession("name-0", 0).sessionId(), 0)).isNull();
   }
 
   private Response.SessionOpened openSession(String name, long token) {
     EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0);
-    return (Response.SessionOpened) table.applyCommand(entry, token, new Command.OpenSession(name), 1024);
+    return (Response.SessionOpened) table.applyCommand(entry, token, new Command.OpenSession(name), 1024,
+        FormatVersion.CURRENT);
   }
 
   private Response checkBatch(long sessionId, long sequence) {
