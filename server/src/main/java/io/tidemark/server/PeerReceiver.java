@@ -95,6 +95,19 @@ final class PeerReceiver implements ConnectionListener {
   }
 
   @Override
+  public void onFrameProgress(Connection connection) {
+    if (carriesHeartbeats) {
+      replicas.getPeerMonitor().submitFrameProgress(hello.senderId());
+    }
+    for (long logId : logIds) {
+      LogReplica replica = replicas.findReplica(logId);
+      if (replica != null) {
+        replica.submitFrameProgress(hello.senderId());
+      }
+    }
+  }
+
+  @Override
   public void onClosed(Connection connection, String reason) {
     if (carriesHeartbeats) {
       replicas.getPeerMonitor().submitDisconnection(hello.senderId());

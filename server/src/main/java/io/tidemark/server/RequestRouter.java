@@ -48,6 +48,13 @@ final class RequestRouter {
       }
 
       @Override
+      public void onFrameProgress(Connection connection) {
+        if (delegate != null) {
+          delegate.onFrameProgress(connection);
+        }
+      }
+
+      @Override
       public void onClosed(Connection connection, String reason) {
         if (delegate instanceof PeerReceiver receiver) {
           peerConnections.remove(Lane.of(receiver.getHello()), connection);

@@ -10,6 +10,11 @@ public interface ConnectionListener {
   /** Handles a frame. {@code payload} is valid only during the call, unless the listener retains it. */
   void onMessage(Connection connection, long requestId, Message message, ByteBuf payload);
 
+  /**
+   * Called a few times a second while the bytes of one large frame keep arriving, which shows that its sender lives.
+   */
+  default void onFrameProgress(Connection connection) {}
+
   /** Returns the largest length that the next frame may declare. A larger one closes the connection. */
   default int getMaxFrameBytes() {
     return Limits.MAX_FRAME_BYTES;

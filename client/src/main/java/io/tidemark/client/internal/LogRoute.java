@@ -61,6 +61,8 @@ final class LogRoute {
   /** A node that served a reader as the leader, after {@code leader} was last set. */
   private @Nullable Address reportedLeaderAddress;
   private long term;
+  /** The leader of {@code term}, even if it has failed since. */
+  private int lastLeaderId;
   private long lastRefreshNanos;
   private long acknowledgedBatchCount;
   private boolean refreshing;
@@ -215,7 +217,9 @@ final class LogRoute {
     if (!probedNodeIds.add(node.nodeId())) {
       return;
     }
-    var request = new LogRequest.DescribeReplica(location.logId(), term, hasReport ? PROBE_WAIT_MILLIS : 0);
+    var request = new LogRequest.DescribeReplica(location.logId(), term, hasReport ? PROBE_WAIT_MILLIS : 0,
+        findReplica(lastLeaderId).filter(last -> context.connections.isSuspected(last.address())).map(NodeInfo::nodeId)
+            .orElse(0));
     context.connections.send(node.address(), node.nodeId(), request, List.of(),
         (response, unused) -> {
           probedNodeIds.remove(node.nodeId());
@@ -248,6 +252,7 @@ final class LogRoute {
     }
     if (isCredible && reported.isPresent()) {
       term = status.term();
+      lastLeaderId = status.leaderId();
       lastProblem = "";
       if (!reported.get().equals(leader)) {
         changeLeader(reported.get());

@@ -164,6 +164,11 @@ final class NodeConnection implements ConnectionListener {
   }
 
   @Override
+  public void onFrameProgress(Connection unused) {
+    recordActivity();
+  }
+
+  @Override
   public void onClosed(Connection unused, String reason) {
     close(reason);
   }

@@ -2,10 +2,14 @@ package io.tidemark.core.consensus;
 
 import io.tidemark.core.log.Entry;
 import io.tidemark.protocol.model.Membership;
+import java.time.Duration;
 
 /** The parts of a replica that all of its roles share. */
 record ConsensusContext(ConsensusConfig config, ReplicaHost host, ReplicaLog log, ActivationTable activations,
     RestartGuard guard, Outbox outbox) {
+  /** How long the bytes of other frames stand in for a peer's messages. Its replica of this log may have stopped. */
+  static final long MAX_FRAME_WAIT_NANOS = Duration.ofSeconds(15).toNanos();
+
   long getNanoTime() {
     return host.getNanoTime();
   }

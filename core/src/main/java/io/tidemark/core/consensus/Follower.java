@@ -214,7 +214,7 @@ final class Follower {
     }
   }
 
-  private void requireReport() {
+  void requireReport() {
     reportRequired = true;
     context.host().requestDrain();
   }

@@ -31,6 +31,7 @@ public final class Leader {
   private final HeartbeatRounds rounds;
   private final ProgressWatchdog watchdog;
   private final ActivationEntries activationEntries;
+  private final List<Long> unanimousNonces;
   private final long termStartIndex;
 
   private long nextAnnouncementNanos;
@@ -48,6 +49,7 @@ public final class Leader {
     transfer = new LeadershipTransfer(context, this);
     watchdog = new ProgressWatchdog(context);
     activationEntries = new ActivationEntries(context, this);
+    unanimousNonces = ballot.getUnanimousNonces();
     termStartIndex = activationEntries.appendTermStart(ballot);
   }
 
@@ -155,7 +157,8 @@ public final class Leader {
     long confirmationNanos = rounds.getLastConfirmationNanos();
     long silenceNanos = context.getNanoTime() - confirmationNanos;
     long timeoutNanos = context.getElectionTimeoutNanos();
-    if (silenceNanos < QUORUM_TIMEOUT_FACTOR * timeoutNanos) {
+    if (silenceNanos < QUORUM_TIMEOUT_FACTOR * timeoutNanos
+        || log.getMembership().isQuorum(voter -> isInContact(voter, QUORUM_TIMEOUT_FACTOR * timeoutNanos))) {
       return true;
     }
     boolean hasSentLate = rounds.getUnconfirmedRoundsNanos() < QUORUM_TIMEOUT_FACTOR * timeoutNanos * 3 / 4;
@@ -229,6 +232,10 @@ public final class Leader {
     context.host().requestDrain();
   }
 
+  void onFrameProgress(int nodeId) {
+    Optional.ofNullable(replicators.get(nodeId)).ifPresent(Replicator::onFrameProgress);
+  }
+
   void addReadRequest(int nodeId, long nonce, long requestId) {
     rounds.addReadRequest(nodeId, nonce, requestId);
   }
@@ -266,6 +273,19 @@ public final class Leader {
 
   void close() {
     replicators.values().forEach(Replicator::close);
+  }
+
+  /**
+   * Any reply counts, since heartbeats can wait behind entries. So does a voter of a unanimous election that is still
+   * catching up: it becomes active without a commit, and another election would only start that again.
+   */
+  private boolean isInContact(int nodeId, long timeoutNanos) {
+    if (nodeId == config.nodeId()) {
+      return context.guard().isActive() || unanimousNonces.contains(config.nonce());
+    }
+    Replicator replicator = Objects.requireNonNull(replicators.get(nodeId));
+    return replicator.hadContactWithin(timeoutNanos)
+        && (replicator.isActive() || unanimousNonces.contains(replicator.getNonce()));
   }
 
   private boolean hadResponsiveQuorumOfFollowers(long nanoTime) {

@@ -43,6 +43,8 @@ public final class RaftReplica {
   private @Nullable Follower follower;
   private boolean leaderConnected;
   private long leaderContactNanos;
+  /** Like {@code leaderContactNanos}, but only for complete messages. */
+  private long leaderMessageNanos;
 
   /** Starts a replica. {@code founding} is true only in the run for which the log was created. */
   public RaftReplica(ConsensusConfig config, ReplicaHost host, LogStorage storage, RecoveredLog recovered,
@@ -268,6 +270,10 @@ public final class RaftReplica {
     boolean currentTerm = envelope.term() == log.getTerm();
     switch (envelope.body()) {
       case ConsensusMessage.PreVoteRequest request -> {
+        if (leader == null && senderId == getLeaderId() && currentTerm && request.round() > 0) {
+          // The leader has stepped down.
+          leaderConnected = false;
+        }
         election.onPreVoteRequest(senderId, envelope, request, hasLiveLeader());
         if (leader != null) {
           // The sender misses heartbeats, and a leader whose clock is stopped would send none.
@@ -288,6 +294,18 @@ public final class RaftReplica {
       }
     }
     context.host().requestDrain();
+  }
+
+  /** Counts the arriving bytes of a large frame, of any log, as contact with the peer whose messages wait behind it. */
+  public void onFrameProgress(int nodeId) {
+    if (leader != null) {
+      leader.onFrameProgress(nodeId);
+    } else if (follower != null && getLeaderId() == nodeId
+        && context.getNanoTime() - leaderMessageNanos < ConsensusContext.MAX_FRAME_WAIT_NANOS) {
+      leaderContactNanos = context.getNanoTime();
+      election.onLeaderMessage();
+      follower.requireReport();
+    }
   }
 
   /** A closed connection usually means that the peer's process has died, so no timeout is needed to replace it. */
@@ -407,6 +425,7 @@ public final class RaftReplica {
         "node %s is a second leader of term %s", leaderId, log.getTerm());
     leaderConnected = true;
     leaderContactNanos = context.getNanoTime();
+    leaderMessageNanos = leaderContactNanos;
     election.onLeaderMessage();
     if (follower.detectAbandonedHistory(message)) {
       return;

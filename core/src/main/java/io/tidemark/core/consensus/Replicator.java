@@ -31,6 +31,8 @@ final class Replicator {
   private boolean closed;
   private boolean active;
   private long lastReplyNanos;
+  /** When the follower last replied, or its reply was last known to wait behind a large frame. */
+  private long lastContactNanos;
   private long readRound;
   private long receivedIndex;
   private DurablePoint durable = new DurablePoint(LogPosition.START);
@@ -58,6 +60,7 @@ final class Replicator {
     lastSent = log.getTail().position();
     nextIndex = lastSent.index() + 1;
     lastReplyNanos = context.getNanoTime();
+    lastContactNanos = lastReplyNanos;
     lastAdvanceNanos = lastReplyNanos;
   }
 
@@ -69,6 +72,16 @@ final class Replicator {
   /** Returns whether the last reply came later than an election timeout before {@code nanoTime}. */
   boolean wasResponsiveSince(long nanoTime) {
     return nonce != 0 && nanoTime - lastReplyNanos < context.config().electionTimeoutNanos();
+  }
+
+  boolean hadContactWithin(long durationNanos) {
+    return nonce != 0 && context.getNanoTime() - lastContactNanos < durationNanos;
+  }
+
+  void onFrameProgress() {
+    if (context.getNanoTime() - lastReplyNanos < ConsensusContext.MAX_FRAME_WAIT_NANOS) {
+      lastContactNanos = context.getNanoTime();
+    }
   }
 
   long getNonce() {
@@ -123,6 +136,7 @@ final class Replicator {
     nonce = envelope.senderNonce();
     active |= context.activations().isCounted(nodeId, envelope);
     lastReplyNanos = context.getNanoTime();
+    lastContactNanos = lastReplyNanos;
   }
 
   void onProgress(ConsensusMessage.Progress progress) {

@@ -103,12 +103,13 @@ public sealed interface LogRequest extends Message {
    *
    * @param maxWaitMillis how long a replica that does not lead waits to learn the leader of a term after
    *        {@code knownTerm}; at most a second
+   * @param unreachableLeaderId the leader that the sender needs and cannot reach, or 0
    */
   @WireTag(24)
-  record DescribeReplica(long logId, long knownTerm, int maxWaitMillis) implements LogRequest {
+  record DescribeReplica(long logId, long knownTerm, int maxWaitMillis, int unreachableLeaderId) implements LogRequest {
     /** Asks for an immediate answer. */
     public DescribeReplica(long logId) {
-      this(logId, 0, 0);
+      this(logId, 0, 0, 0);
     }
   }
 

@@ -168,6 +168,11 @@ public final class LogReplica {
     }, frames::release);
   }
 
+  /** Reports that the peer's messages wait behind a frame that is still arriving. */
+  public void submitFrameProgress(int nodeId) {
+    submit(current -> current.handleFrameProgress(nodeId), () -> {});
+  }
+
   public void submitPeerDisconnection(int nodeId) {
     submit(current -> current.getReplica().getRaft().onPeerDisconnected(nodeId), () -> {});
   }

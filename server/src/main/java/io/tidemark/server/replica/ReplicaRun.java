@@ -69,6 +69,7 @@ final class ReplicaRun implements ReplicaHost {
   private long nextTickNanos;
   private long lastTickedIndex;
   private long lingerEndNanos;
+  private long lastFrameProgressNanos;
 
   ReplicaRun(LogReplica owner, Setup setup, WitnessStore witnessStore, boolean founding) {
     this.owner = owner;
@@ -91,11 +92,13 @@ final class ReplicaRun implements ReplicaHost {
     RetentionService retention = new RetentionService(context, space);
     sampler = new LeaderSampler(descriptor.logId(), replica.getRaft(), retention, setup.shard().peerMonitor());
     services = List.of(space, retention, repairService, new GapService(context, owner::discardFiles),
-        new TrustService(context), new StatusService(context), new OutageReporter(context));
+        new TrustService(context), new UnreachableLeaderService(context), new StatusService(context),
+        new OutageReporter(context));
     fanOut = new FanOut(context, setup.shard().catchUpBudget());
     requests = new ReplicaRequests(context, services);
     nextTickNanos = eventLoop.getNanoTime();
     lingerEndNanos = nextTickNanos;
+    lastFrameProgressNanos = nextTickNanos;
     scrubTurn = () -> eventLoop.execute(() -> runGuarded(this::takeScrubTurn));
   }
 
@@ -135,6 +138,15 @@ final class ReplicaRun implements ReplicaHost {
       sleep.suspectLeader();
     }
     replica.getRaft().onMessage(senderId, envelope, entries);
+  }
+
+  /** A sleeping follower answers too, because the frame may be what wakes it, but less often: there can be many. */
+  void handleFrameProgress(int senderId) {
+    long now = eventLoop.getNanoTime();
+    if (!sleep.isAsleep() || now - lastFrameProgressNanos >= setup.config().electionTimeout().toNanos()) {
+      lastFrameProgressNanos = now;
+      replica.getRaft().onFrameProgress(senderId);
+    }
   }
 
   void openSubscription(Subscription subscription) {

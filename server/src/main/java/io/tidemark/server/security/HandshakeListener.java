@@ -68,6 +68,13 @@ final class HandshakeListener implements ConnectionListener {
   }
 
   @Override
+  public void onFrameProgress(Connection connection) {
+    if (admitted != null) {
+      admitted.onFrameProgress(connection);
+    }
+  }
+
+  @Override
   public void onClosed(Connection connection, String reason) {
     ended = true;
     slot.release();

@@ -72,6 +72,11 @@ final class RequestGuard implements ConnectionListener {
   }
 
   @Override
+  public void onFrameProgress(Connection connection) {
+    target.onFrameProgress(connection);
+  }
+
+  @Override
   public void onClosed(Connection connection, String reason) {
     closed = true;
     target.onClosed(connection, reason);

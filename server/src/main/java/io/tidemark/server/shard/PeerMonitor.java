@@ -153,6 +153,16 @@ public final class PeerMonitor {
     eventLoop.dispatch(() -> handleHeartbeat(nodeId, heartbeat));
   }
 
+  /** Reports that the peer's heartbeats wait behind a frame that is still arriving. */
+  public void submitFrameProgress(int nodeId) {
+    eventLoop.dispatch(() -> {
+      PeerState peer = getPeer(nodeId);
+      if (peer.isUp() && activePeers.containsKey(nodeId)) {
+        peer.restartProbes(eventLoop.getNanoTime() + INTERVAL_NANOS + probeIntervalNanos);
+      }
+    });
+  }
+
   /** Reports that the connection which carried the peer's heartbeats has closed. */
   public void submitDisconnection(int nodeId) {
     eventLoop.dispatch(() -> {

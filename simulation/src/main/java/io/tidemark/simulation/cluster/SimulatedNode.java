@@ -273,6 +273,11 @@ public final class SimulatedNode implements NodeDisk {
     eventLoops.get(loopIndex).setIterationTime(iterationTime);
   }
 
+  /** Tells the log's replica that a large frame from {@code senderId} is arriving, as the real transport does. */
+  public void reportFrameProgress(long logId, int senderId) {
+    Objects.requireNonNull(node).getReplica(logId).ifPresent(replica -> replica.submitFrameProgress(senderId));
+  }
+
   /** Blocks all disk work except reads. */
   public void stallDisk() {
     traceAction("has a stalled disk");

@@ -77,6 +77,11 @@ final class AuthenticatingNetwork implements Network {
     }
 
     @Override
+    public void onFrameProgress(Connection connection) {
+      delegate.onFrameProgress(connection);
+    }
+
+    @Override
     public void onClosed(Connection connection, String reason) {
       delegate.onClosed(connection, reason);
     }

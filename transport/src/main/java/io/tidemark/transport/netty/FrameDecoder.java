@@ -76,6 +76,13 @@ final class FrameDecoder {
     }
   }
 
+  /** Returns the declared length of the incomplete native frame, or 0. */
+  int getPartialFrameBytes() {
+    return partialFrame == null || hasRawFrames || partialFrame.writerIndex() < FrameCodec.HEADER_BYTES
+        ? 0
+        : partialFrame.getInt(0);
+  }
+
   void releasePartialFrame() {
     if (partialFrame != null) {
       partialFrame.release();

@@ -13,6 +13,7 @@ import io.tidemark.protocol.codec.FrameCodec.Frame;
 import io.tidemark.protocol.codec.OversizedMessageException;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
@@ -40,6 +41,7 @@ final class NettyConnection implements Connection {
   private final String peerName;
   private final OutboundQueue outboundQueue;
   private final FrameDecoder decoder;
+  private final FrameProgress frameProgress = new FrameProgress();
   private final Runnable flushTask = this::flushFrames;
   /** The first reason for closing. Once it is set, no frame is delivered. */
   private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
@@ -278,7 +280,19 @@ final class NettyConnection implements Connection {
     }
   }
 
+  /** The side that opened the connection waits for receipts or pings, and takes any message for a sign of life. */
+  private void reportFrameProgress() {
+    int frameBytes = decoder.getPartialFrameBytes();
+    if (frameBytes > 0 && !isClosing() && frameProgress.isReportDue(frameBytes, eventLoop.getNanoTime())) {
+      if (!outgoing && getQueuedBytes() == 0) {
+        send(0, Response.DONE);
+      }
+      Objects.requireNonNull(listener).onFrameProgress(this);
+    }
+  }
+
   private void deliverFrame(ByteBuf input, int index) {
+    frameProgress.onFrameCompleted();
     if (listener instanceof RawFrameListener rawListener) {
       if (!isClosing()) {
         rawListener.onFrame(input.slice(index + Integer.BYTES, input.getInt(index)));
@@ -318,6 +332,7 @@ final class NettyConnection implements Connection {
         ((ByteBuf) input).release();
       } else {
         decoder.decodeInput((ByteBuf) input);
+        reportFrameProgress();
       }
     }
 
