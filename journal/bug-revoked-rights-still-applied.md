@@ -8,6 +8,7 @@ skipped every record below its own offset, although after a restore those offset
 
 **Fix.** A change that needs `admin` first reads the metadata log and is checked afterwards. If that read fails, changes to
 the catalog are refused, while trims, evictions and updates follow the copy, because logs must work without the metadata log.
+In format 2, a record that changes rights also names its sender, and is ignored if a revocation precedes it.
 After a start, nothing is allowed until the first read has ended. The rights are rebuilt from the catalog's own
 history, and replace the stored copy once the node has caught up.
 

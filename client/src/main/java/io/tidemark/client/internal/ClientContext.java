@@ -25,6 +25,8 @@ import java.util.random.RandomGenerator;
 /** What the operations of one client share. Confined to the event loop, except where a method says otherwise. */
 final class ClientContext {
   private static final int MAX_CONTACT_COUNT = 32;
+  /** A node locates this log without a barrier, so no such answer is confirmed. */
+  private static final long METADATA_LOG_ID = 0;
 
   final EventLoop loop;
   final ByteBufAllocator allocator;
@@ -96,9 +98,10 @@ final class ClientContext {
 
   /** Takes over a location that a node has sent in answer to a route's own question. */
   void updateRoute(Response.LogLocation resolved) {
-    getRoute(new Response.LogLocation(resolved.logId(), resolved.name(),
+    var dialed = new Response.LogLocation(resolved.logId(), resolved.name(),
         resolved.replicas().stream().map(node -> node.withAddress(getDialAddress.apply(node))).toList(),
-        resolved.leaderId(), resolved.readReplicaIds(), resolved.placementVersion()));
+        resolved.leaderId(), resolved.readReplicaIds(), resolved.placementVersion());
+    getRoute(dialed).replaceLocation(dialed, resolved.unconfirmedVersion() == 0 && resolved.logId() != METADATA_LOG_ID);
   }
 
   Address getDialAddress(NodeInfo node) {

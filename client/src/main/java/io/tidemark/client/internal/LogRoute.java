@@ -60,6 +60,8 @@ final class LogRoute {
   private @Nullable NodeInfo leader;
   /** A node that served a reader as the leader, after {@code leader} was last set. */
   private @Nullable Address reportedLeaderAddress;
+  /** The highest version that a confirmed lookup has since contradicted, as after a restore; or -1. */
+  private long discardedVersion = -1;
   private long term;
   /** The leader of {@code term}, even if it has failed since. */
   private int lastLeaderId;
@@ -85,8 +87,19 @@ final class LogRoute {
 
   /** Ignores a location that is older than the known one, such as the one with which a session was opened. */
   void updateLocation(Response.LogLocation newLocation) {
-    if (newLocation.placementVersion() >= location.placementVersion()) {
+    if (newLocation.placementVersion() >= location.placementVersion()
+        && newLocation.placementVersion() > discardedVersion) {
       location = newLocation;
+    }
+  }
+
+  /** Takes over the answer to a lookup, even with a lower version if the metadata log has confirmed it. */
+  void replaceLocation(Response.LogLocation resolved, boolean isConfirmed) {
+    if (isConfirmed && resolved.placementVersion() < location.placementVersion()) {
+      discardedVersion = Math.max(discardedVersion, location.placementVersion());
+      location = resolved;
+    } else if (resolved.placementVersion() >= location.placementVersion()) {
+      location = resolved;
     }
   }
 

@@ -46,7 +46,7 @@ final class Controller {
     this.epoch = epoch;
     this.nodes = nodes;
     this.logs = logs;
-    budgets = new BudgetController(context, nodes, logs, epoch);
+    budgets = new BudgetController(context, nodes, logs, epoch + context.catalog.getEpochBase());
     creator = new LogCreator(context, nodes, budgets);
     moves = new MoveScheduler(context, logs);
     leaders = new LeaderBalancer(context, logs);
@@ -185,6 +185,7 @@ final class Controller {
     context.runGuarded(() -> {
       for (ControllerRequest.LogReport report : request.reports()) {
         logs.findLog(report.logId()).ifPresent(log -> {
+          identityRecorder.checkFencingToken(report.usage().fencingToken());
           log.recordLeader(request.leaderId(), report.term());
           if (report.term() >= log.getTerm()) {
             logs.recordUsage(log, report.usage(), false);

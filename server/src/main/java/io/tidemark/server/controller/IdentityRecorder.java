@@ -18,13 +18,17 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Records what the nodes know and the catalog lacks: the cluster's UUID, and the logs that a restore has unlisted. */
+/**
+ * Records what the nodes know and the catalog lacks: the cluster's UUID, and the logs and epochs that a restore has
+ * lost.
+ */
 final class IdentityRecorder {
   private static final Logger LOGGER = LoggerFactory.getLogger(IdentityRecorder.class);
 
   private final ControllerContext context;
   private final NodeRegistry nodes;
   private boolean identifying;
+  private boolean raisingEpoch;
 
   IdentityRecorder(ControllerContext context, NodeRegistry nodes) {
     this.context = context;
@@ -51,6 +55,20 @@ final class IdentityRecorder {
           .orElseGet(() -> ClusterIdentity.drawUuid(context.shard.random()));
       context.appendRecord(new CatalogRecord.ClusterIdentified(uuid));
     }));
+  }
+
+  /**
+   * Starts over with a higher epoch if a log was fenced by a later controller than this. If that is a successor, the
+   * record is refused; otherwise it belongs to a history that a restore has discarded.
+   */
+  void checkFencingToken(long fencingToken) {
+    long epoch = fencingToken >>> Integer.SIZE;
+    Catalog catalog = context.catalog;
+    if (!raisingEpoch && epoch > catalog.getControllerEpoch() + catalog.getEpochBase()
+        && catalog.getFormatVersion() >= FormatVersion.V2) {
+      raisingEpoch = true;
+      context.appendRecord(new CatalogRecord.FencingRaised(epoch)).thenRun(context::close);
+    }
   }
 
   CompletableFuture<?> adoptLog(ControllerRequest.AdoptLog request) {

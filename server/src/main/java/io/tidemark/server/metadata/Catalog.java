@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 public final class Catalog {
   /** A whole catalog, for snapshots. Its encoding is a disk format. */
   public record Image(long nextOffset, long controllerEpoch, List<NodeEntry> nodes, List<LogEntry> logs,
-      int formatVersion, String clusterUuid, List<Long> deletedLogIds, CommandHistory.Image commands) {}
+      int formatVersion, String clusterUuid, List<Long> deletedLogIds, CommandHistory.Image commands, long epochBase) {}
 
   /** The ids of the nodes and logs that were added, changed or removed. */
   public record Changes(Set<Integer> nodeIds, Set<Long> logIds) {
@@ -51,6 +51,7 @@ public final class Catalog {
   private String clusterUuid = "";
   private long nextOffset;
   private long controllerEpoch;
+  private long epochBase;
   private int formatVersion = FormatVersion.V1;
   private Changes changes = new Changes();
 
@@ -61,6 +62,11 @@ public final class Catalog {
   /** Returns a number that grows with every start of a controller. */
   public long getControllerEpoch() {
     return controllerEpoch;
+  }
+
+  /** Returns what a controller adds to its epoch to fence budgets: 0, unless the metadata log was restored. */
+  public long getEpochBase() {
+    return epochBase;
   }
 
   /** Returns the cluster's format, by whose rules the next record is applied. */
@@ -146,7 +152,7 @@ public final class Catalog {
 
   Image createImage() {
     return new Image(nextOffset, controllerEpoch, List.copyOf(nodesById.values()), List.copyOf(logsById.values()),
-        formatVersion, clusterUuid, List.copyOf(deletedLogIds), commands.createImage());
+        formatVersion, clusterUuid, List.copyOf(deletedLogIds), commands.createImage(), epochBase);
   }
 
   /** Replaces the whole content. */
@@ -158,6 +164,7 @@ public final class Catalog {
     image.logs().forEach(this::putLog);
     nextOffset = image.nextOffset();
     controllerEpoch = image.controllerEpoch();
+    epochBase = image.epochBase();
     clusterUuid = image.clusterUuid();
     deletedLogIds.clear();
     deletedLogIds.addAll(image.deletedLogIds());
@@ -189,6 +196,7 @@ public final class Catalog {
       case CatalogRecord.FormatRaised raise -> formatVersion = Math.max(formatVersion, raise.formatVersion());
       case CatalogRecord.ClusterIdentified identity ->
           clusterUuid = clusterUuid.isEmpty() ? identity.clusterUuid() : clusterUuid;
+      case CatalogRecord.FencingRaised raise -> epochBase = Math.max(epochBase, raise.epochBase());
       case CatalogRecord.LogAdopted adoption -> adoptLog(adoption, version);
       case CatalogRecord.NodeChanged change -> {
         commands.addAnswer(change.token(), Response.DONE, version);

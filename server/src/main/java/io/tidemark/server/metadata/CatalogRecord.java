@@ -78,4 +78,11 @@ public sealed interface CatalogRecord {
   /** Keeps the answer to a client's request that changed nothing, so that no later attempt does. Needs format 2. */
   @WireTag(152)
   record CommandAnswered(long token, Response response) implements CatalogRecord {}
+
+  /**
+   * Raises the epochs with which later controllers fence budgets, after a restore of the metadata log has left logs
+   * with higher ones. Needs format 2.
+   */
+  @WireTag(146)
+  record FencingRaised(long epochBase) implements CatalogRecord {}
 }

@@ -57,11 +57,22 @@ final class AccessAdministration {
       return CompletableFuture.completedFuture(answer.get());
     }
     validateChange(request.change());
+    Optional<AccessRecord.Sender> sender =
+        metadata.getClusterFormat() < FormatVersion.V2 ? Optional.empty() : security.describeSender(identity);
     var record =
-        new AccessRecord(request.token(), identity.getActor(), clock.getTimeMillis(), request.change(), firstIndex);
+        new AccessRecord(request.token(), identity.getActor(), clock.getTimeMillis(), request.change(), firstIndex,
+            sender);
     // The record may have expired on its way into the log. It may also have been applied, and forgotten since.
     return metadata.appendAccessRecord(record)
-        .thenApply(_ -> policy.findAnswer(request.token(), firstIndex).orElse(Response.DONE));
+        .thenApply(_ -> policy.findAnswer(request.token(), firstIndex)
+            .orElseGet(() -> sender.isEmpty() ? Response.DONE : describeRevocation(identity, request)));
+  }
+
+  /** Answers a request whose record followed the revocation of its sender's rights. */
+  private Failure describeRevocation(Identity identity, AccessRequest.ChangeAccess request) {
+    return security.checkAccess(identity, Permissions.forChange(request.change())).orElse(
+        Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
+            "the rights of " + identity.getActor() + " changed meanwhile; retry"));
   }
 
   /** Removing what does not exist is an error, so that a mistyped revocation is not taken for a success. */

@@ -5,6 +5,7 @@ import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Grant;
+import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.Right;
 import io.tidemark.protocol.model.TokenInfo;
 import java.util.LinkedHashSet;
@@ -64,9 +65,13 @@ final class AccessPolicy {
         List.copyOf(recentRequests), stampedRequests.createImage());
   }
 
-  /** Applies the record at {@code offset}, and returns false if it or its request may have been applied before. */
+  /**
+   * Applies the record at {@code offset}, and returns false if it or its request may have been applied before, or its
+   * sender has lost the right.
+   */
   synchronized boolean applyRecord(long offset, AccessRecord record) {
-    if (offset < nextOffset || findAnswer(record.token(), record.firstIndex()).isPresent()) {
+    if (offset < nextOffset || findAnswer(record.token(), record.firstIndex()).isPresent()
+        || record.sender().filter(sender -> !isAllowed(sender, record.change())).isPresent()) {
       return false;
     }
     recentRequests.add(record.token());
@@ -135,6 +140,12 @@ final class AccessPolicy {
       }
     }
     return false;
+  }
+
+  private boolean isAllowed(AccessRecord.Sender sender, AccessChange change) {
+    Identity identity = sender.identity();
+    return (identity.tokenId().isEmpty() || tokens.containsKey(identity.tokenId()))
+        && (!sender.needsGrant() || isGranted(identity.name(), Permissions.forChange(change)));
   }
 
   private void addGrant(Grant grant) {

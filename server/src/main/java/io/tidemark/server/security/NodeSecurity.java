@@ -195,6 +195,12 @@ public final class NodeSecurity {
             Permission.of(Right.ADMIN, logName))).isPresent();
   }
 
+  /** Returns what a change of rights by {@code identity} depends on; empty if nothing of that can be revoked. */
+  Optional<AccessRecord.Sender> describeSender(Identity identity) {
+    return Optional.of(identity).filter(_ -> needsConfirmation(identity, Permission.CLUSTER_ADMIN))
+        .map(_ -> new AccessRecord.Sender(identity, !config.security().adminUsers().contains(identity.name())));
+  }
+
   private boolean isRevocable(Identity identity) {
     return !identity.tokenId().isEmpty() || !config.security().adminUsers().contains(identity.name());
   }

@@ -96,7 +96,7 @@ public final class Permissions {
         || message instanceof NodeRequest.SetNodeState || message instanceof NodeRequest.ChangeReplicas;
   }
 
-  private static Permission forChange(AccessChange change) {
+  static Permission forChange(AccessChange change) {
     return switch (change) {
       case AccessChange.AddGrant add -> Permission.of(Right.ADMIN, add.grant().logPattern());
       case AccessChange.RemoveGrant remove -> Permission.of(Right.ADMIN, remove.grant().logPattern());

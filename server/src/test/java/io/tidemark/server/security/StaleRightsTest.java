@@ -71,6 +71,7 @@ class StaleRightsTest implements MetadataPort, Connection {
   private Network network;
   private AccessStore store;
   private NodeSecurity security;
+  private Runnable beforeAppend = () -> {};
   private int appliedCount;
   private boolean hasMajority = true;
   private CompletableFuture<Message> outcome = new CompletableFuture<>();
@@ -109,6 +110,16 @@ class StaleRightsTest implements MetadataPort, Connection {
 
     assertFailure(sendRequest(HOLDER, request), ErrorCode.UNAUTHENTICATED);
     assertThat(committedRecords).hasSize(3);
+  }
+
+  @Test
+  void appliesNoChangeThatCommitsAfterRevocationOfItsSender() {
+    beforeAppend = () -> commitChange(REVOCATION);
+    String hash = "0".repeat(64);
+
+    assertFailure(sendRequest(HOLDER, new AccessRequest.ChangeAccess(99, new AccessChange.AddToken("admin", hash, 0))),
+        ErrorCode.UNAUTHENTICATED);
+    assertThat(store.getPolicy().findToken(Tokens.getTokenId(hash))).isEmpty();
   }
 
   @Test
@@ -179,7 +190,7 @@ class StaleRightsTest implements MetadataPort, Connection {
   }
 
   private void commitChange(AccessChange change) {
-    committedRecords.add(new AccessRecord(change.hashCode(), "admin", 0, change, 0));
+    committedRecords.add(new AccessRecord(change.hashCode(), "admin", 0, change, 0, Optional.empty()));
   }
 
   /** Returns the response, or the request if it has reached the node. */
@@ -219,6 +230,7 @@ class StaleRightsTest implements MetadataPort, Connection {
 
   @Override
   public CompletableFuture<?> appendAccessRecord(AccessRecord record) {
+    beforeAppend.run();
     committedRecords.add(record);
     return readCommittedRecords(BARRIER_TIMEOUT);
   }

@@ -480,9 +480,7 @@ public final class SimulatedNode implements NodeDisk {
   private void endProcess(boolean powerLoss) {
     filesDamagedInProcess.forEach(this::recordLoggedReplicas);
     filesDamagedInProcess.clear();
-    if (process != null) {
-      process.terminate();
-    }
+    Optional.ofNullable(process).ifPresent(SimulatedProcess::terminate);
     process = null;
     node = null;
     fatalError = null;

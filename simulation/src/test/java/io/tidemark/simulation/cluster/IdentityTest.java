@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.NodeState;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +82,37 @@ class IdentityTest {
     assertThat(resolveLog("payments").replicas()).extracting(NodeInfo::nodeId).containsExactly(11, 12, 13, 14, 15);
     moveLog(log, JOINED_IDS);
     assertThat(readValues(resolveLog("payments"))).containsExactly("payment");
+  }
+
+  @Test
+  void changesBudgetOfLogThatLaterControllerHadFenced() {
+    startCluster(5, 10);
+    Response.LogLocation log = createLog("payments");
+    moveLog(log, JOINED_IDS);
+    backUpNodes(FOUNDER_IDS);
+    appendMetadataRecords(40);
+    int controllerId = cluster.listNodes().controllerId();
+    cluster.getNode(controllerId).kill();
+    cluster.runFor(Duration.ofSeconds(2));
+    raiseBudget(resolveLog("payments"), 16 << 20);
+
+    restoreBackups();
+
+    raiseBudget(resolveLog("payments"), 32 << 20);
+  }
+
+  @Test
+  void followsLogBackToItsNodesOfTheBackup() {
+    startCluster(5, 10);
+    Response.LogLocation log = createLog("payments");
+    moveLog(log, FOUNDER_IDS);
+    backUpNodes(Stream.concat(FOUNDER_IDS.stream(), JOINED_IDS.stream()).toList());
+    moveLog(log, JOINED_IDS);
+    appendValue(resolveLog("payments"), "discarded");
+
+    restoreBackups();
+
+    assertThat(appendValue(resolveLog("payments"), "payment")).isZero();
   }
 
   @Test
@@ -256,6 +290,13 @@ class IdentityTest {
     });
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(5));
+  }
+
+  private void raiseBudget(Response.LogLocation log, long budgetBytes) {
+    awaitResult(cluster.client.commitCommand(log, new Command.UpdateSettings(Map.of("max-bytes", "" + budgetBytes))));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(((Response.Settings) awaitResult(cluster.client.queryLog(log, new Query.GetSettings()))).budgetBytes())
+        .isEqualTo(budgetBytes);
   }
 
   private void appendMetadataRecords(int count) {
