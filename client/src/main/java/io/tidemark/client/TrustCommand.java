@@ -25,6 +25,9 @@ final class TrustCommand {
   /** Why selected replicas were not trusted in the last attempt. */
   private final List<String> problems = new ArrayList<>();
 
+  /** Whether a request went unanswered, so that it may still be applied. */
+  private boolean mayHaveArrived;
+
   TrustCommand(BlockingClient client, Response.LogLocation location, LogRequest.TrustDisk request,
       List<Integer> nodeIds) {
     this.client = client;
@@ -46,10 +49,12 @@ final class TrustCommand {
         if (!trustedByNodeId.isEmpty()) {
           return List.copyOf(trustedByNodeId.values());
         }
-        throw TidemarkException.of(ErrorCode.NO_QUORUM, "log " + Names.quote(location.name())
-            + " has no leader, and no disk was trusted: " + (problems.isEmpty()
-                ? "no selected replica is recovering beside a copy of the log; see 'log status'"
-                : problems.stream().distinct().collect(Collectors.joining("; "))));
+        throw TidemarkException.of(mayHaveArrived ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.NO_QUORUM,
+            "log " + Names.quote(location.name())
+                + " has no leader, and no disk " + (mayHaveArrived ? "is known to be trusted: " : "was trusted: ")
+                + (problems.isEmpty()
+                    ? "no selected replica is recovering beside a copy of the log; see 'log status'"
+                    : problems.stream().distinct().collect(Collectors.joining("; "))));
       }
     }
   }
@@ -71,6 +76,7 @@ final class TrustCommand {
 
   private void recordResponse(LogStatus.Replica before, Response response) {
     if (response instanceof Failure failure && Failures.isTransient(failure)) {
+      mayHaveArrived |= failure.code() == ErrorCode.OUTCOME_UNKNOWN;
       problems.add(failure.message());
       return;
     }

@@ -33,6 +33,7 @@ public final class Leader {
   private final ActivationEntries activationEntries;
   private final List<Long> unanimousNonces;
   private final long termStartIndex;
+  private final long termStartOffset;
 
   private long nextAnnouncementNanos;
   /** Set once a membership in which this node is no voter is committed. */
@@ -51,11 +52,17 @@ public final class Leader {
     activationEntries = new ActivationEntries(context, this);
     unanimousNonces = ballot.getUnanimousNonces();
     termStartIndex = activationEntries.appendTermStart(ballot);
+    termStartOffset = log.getTail().getEndOffset();
   }
 
   /** Returns whether the state includes every entry of earlier terms. */
   public boolean isReady() {
     return log.getWatermarks().getVisible().getIndex() >= termStartIndex;
+  }
+
+  /** Returns the offset of the first record of this term. */
+  public long getTermStartOffset() {
+    return termStartOffset;
   }
 
   /** Returns whether memory and the state of a handover allow more entries. */

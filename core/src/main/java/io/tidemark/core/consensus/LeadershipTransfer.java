@@ -93,8 +93,8 @@ public final class LeadershipTransfer {
   }
 
   /**
-   * Returns whether the node answers, but is so far behind that a transfer to it would delay appends, or still lacks the
-   * entries for which a transfer has waited in vain.
+   * Returns whether the node answers, but is so far behind that a transfer to it would delay appends, or still lacks
+   * the entries for which a transfer has waited in vain.
    */
   public boolean isCatchingUp(int nodeId) {
     long requiredIndex = Math.max(log.getCommittedPrefix().index() - MAX_SUCCESSOR_LAG_ENTRIES,

@@ -164,7 +164,7 @@ final class BudgetController {
     return nodeIds;
   }
 
-  /** Returns whether the logs on the nodes have confirmed the budgets that were reported for them; if not, asks them. */
+  /** Returns whether the logs on the nodes have confirmed their reported budgets; if not, asks them. */
   private boolean confirmUsage(List<Integer> nodeIds) {
     List<TrackedLog> unconfirmed = nodeIds.stream().flatMap(nodeId -> logs.getLogsOn(nodeId).stream())
         .filter(log -> !log.isConfirmed() && !log.isUnavailable()).toList();

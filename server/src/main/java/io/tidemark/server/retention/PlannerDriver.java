@@ -125,7 +125,9 @@ final class PlannerDriver {
     Map<Integer, Long> durableOffsets = new TreeMap<>();
     durableOffsets.put(replica.getNodeId(), replica.getRaft().getWatermarks().getDurable().position().endOffset());
     for (FollowerStatus follower : leader.getFollowers()) {
-      durableOffsets.put(follower.nodeId(), follower.durable().position().endOffset());
+      // A follower that has not answered this leader may hold every record of the earlier terms.
+      durableOffsets.put(follower.nodeId(),
+          follower.nonce() == 0 ? leader.getTermStartOffset() : follower.durable().position().endOffset());
     }
     boolean mayAwaitBudget = pressure == null || replica.getState().getBudgetBytes() > pressure.budgetBytes()
         || replica.getNanoTime() - pressure.startNanos() < BUDGET_TIMEOUT_NANOS;

@@ -48,6 +48,9 @@ public final class SimulationRun {
       if (isManaged) {
         workload.startNodeOperator();
       }
+      if (seed % 3 == 0) {
+        workload.startLateSender(new SeededRandom(~seed));
+      }
       FaultGenerator faults = new FaultGenerator(cluster, log.logId(), faultParameters, random.createChild());
       cluster.runFor(
           Duration.ofNanos(random.drawChance(isManaged ? 0.3 : 0.03) ? random.drawNanos(6000, 20_000)

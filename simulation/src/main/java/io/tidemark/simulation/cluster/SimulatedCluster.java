@@ -92,7 +92,7 @@ public final class SimulatedCluster {
   public void changeSetting(SimulatedNode node, String key, String value) {
     Map<String, String> settings = Objects.requireNonNull(addedNodeSettings.get(node.getNodeId()));
     settings.put(key, value);
-    node.setConfig(NodeConfig.parse(settings));
+    node.config = NodeConfig.parse(settings);
   }
 
   public List<SimulatedNode> getNodes() {

@@ -54,7 +54,7 @@ public final class SimulatedNode implements NodeDisk {
   private static final long STOP_POLL_NANOS = 10_000_000;
 
   private final World world;
-  private NodeConfig config;
+  NodeConfig config;
   private final int hostId;
   private final String hostName;
   private final SeededRandom random;
@@ -496,9 +496,5 @@ public final class SimulatedNode implements NodeDisk {
 
   private void traceAction(String action) {
     world.trace().writeLine(() -> "FAULT " + hostName + " " + action);
-  }
-
-  void setConfig(NodeConfig newConfig) {
-    config = newConfig;
   }
 }

@@ -45,6 +45,11 @@ public final class Workload {
     operator.scheduleStep(operator::start);
   }
 
+  /** Makes some of the users' commands arrive a second time, up to seconds later. */
+  public void startLateSender(SeededRandom random) {
+    context.cluster().getNetwork().addObserver(new LateSender(context.cluster(), random, () -> stopped)::recordFrame);
+  }
+
   /** Lets no user take another step. Requests that are under way continue. */
   public void stop() {
     stopped = true;

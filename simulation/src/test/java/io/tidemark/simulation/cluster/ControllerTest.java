@@ -10,7 +10,9 @@ import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.MoveInfo;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.simulation.network.MessageRule;
@@ -302,6 +304,25 @@ class ControllerTest extends ControllerScenario {
 
     stalled.resumeDisk();
     waitUntil("the handover", () -> cluster.awaitLeader(log.logId()) == stalled);
+  }
+
+  @Test
+  void cutNamesAnAbsentFormerLeaderOnlyForRecordsOfLaterTerms() {
+    startCluster(3, Map.of());
+    Response.LogLocation log = cluster.createLog("orders", Map.of("snapshot-policy", "position"));
+    appendBytes(log, 1);
+    cluster.awaitConvergence(log.logId());
+    SimulatedNode former = cluster.awaitLeader(log.logId());
+    former.kill();
+    appendBytes(log, 1);
+
+    commitCommand(log, new Command.Trim(1));
+    commitCommand(log, new Command.Trim(2));
+
+    var list =
+        (Response.DecisionList) cluster.awaitResult(cluster.getClient().queryLog(log, new Query.ListDecisions(1)));
+    assertThat(list.decisions()).extracting(Decision::replicasLeftBehind)
+        .containsExactly(List.of(), List.of(former.getNodeId()));
   }
 
   @Test

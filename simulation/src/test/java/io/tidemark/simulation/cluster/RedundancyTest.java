@@ -57,6 +57,18 @@ class RedundancyTest extends ControllerScenario {
   }
 
   @Test
+  void readReplicaReplacesDecommissionedVoterIfNoOtherNodeCan() {
+    startCluster(5, SETTINGS);
+    Response.LogLocation log = cluster.createLog("orders", Map.of());
+    addNode("rack-2", "16MiB");
+    callAnyNode(new NodeRequest.ChangeReplicas(log.logId(), List.of(), List.of(6), List.of(), "operator"));
+
+    callAnyNode(new NodeRequest.SetNodeState(5, NodeState.DECOMMISSIONING, "operator"));
+
+    waitUntil("the voter is replaced", () -> getVoters(log).equals(REPAIRED_VOTERS));
+  }
+
+  @Test
   void repairOntoFullDiskIsPlannedAgainElsewhere() {
     startCluster(5, SETTINGS);
     Response.LogLocation log = cluster.createLog("orders", Map.of());

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.mutant;
 
+import java.util.List;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
 import org.junit.platform.engine.support.descriptor.MethodSource;
 import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
@@ -10,23 +11,25 @@ import org.junit.platform.launcher.listeners.TestExecutionSummary;
 /** Runs the scenario tests and reports as the campaign does: a line that starts with FAILED for each failure. */
 final class ScenarioLauncher {
   private static final String SCENARIO_PACKAGE = "io.tidemark.simulation.scenario";
-  /** Scenarios on a single replica, which are in the package of their storage fixture. */
-  private static final String STORAGE_SCENARIO_CLASS = "io.tidemark.simulation.disk.WriteAheadLogTest";
+  /** Scenarios that are in the package of their fixture. */
+  private static final List<String> OTHER_SCENARIO_CLASSES =
+      List.of("io.tidemark.simulation.disk.WriteAheadLogTest", "io.tidemark.simulation.cluster.LateCommandTest");
 
   private ScenarioLauncher() {}
 
   /** Returns the class with {@code simpleName} among those that {@link #main} runs. */
   static Class<?> findScenarioClass(String simpleName) throws ClassNotFoundException {
     String suffix = "." + simpleName;
-    return Class.forName(STORAGE_SCENARIO_CLASS.endsWith(suffix) ? STORAGE_SCENARIO_CLASS : SCENARIO_PACKAGE + suffix);
+    return Class.forName(OTHER_SCENARIO_CLASSES.stream().filter(name -> name.endsWith(suffix)).findFirst()
+        .orElse(SCENARIO_PACKAGE + suffix));
   }
 
   /** Exits with 0 if all tests pass, 1 if any fails, and 2 if none was found. */
   static void main() {
     SummaryGeneratingListener listener = new SummaryGeneratingListener();
     LauncherFactory.create().execute(LauncherDiscoveryRequestBuilder.request()
-        .selectors(DiscoverySelectors.selectPackage(SCENARIO_PACKAGE),
-            DiscoverySelectors.selectClass(STORAGE_SCENARIO_CLASS))
+        .selectors(DiscoverySelectors.selectPackage(SCENARIO_PACKAGE))
+        .selectors(OTHER_SCENARIO_CLASSES.stream().map(DiscoverySelectors::selectClass).toList())
         .build(), listener);
     TestExecutionSummary summary = listener.getSummary();
     for (TestExecutionSummary.Failure failure : summary.getFailures()) {
