@@ -32,6 +32,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
@@ -53,6 +55,7 @@ class FailoverTest {
         member = joinGroup(client, "group", log);
         assertThat(commitOffset(client, "group", member, log, 1)).isEqualTo(Errors.NONE);
       }
+      checkLeaveAtOtherNode(cluster, member);
       int leaderId = cluster.findLeader(log);
       List<Integer> followerIds = NODE_IDS.stream().filter(id -> id != leaderId).toList();
       checkFollower(cluster, log, leaderId, followerIds.getFirst());
@@ -98,6 +101,16 @@ class FailoverTest {
       var partition = fetchRecords(client, log, 0);
       assertThat(partition.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
       assertThat(listOffsetsOf(partition)).isEmpty();
+    }
+  }
+
+  /** kafkajs does not survive an error of the whole response. */
+  private static void checkLeaveAtOtherNode(TestCluster cluster, JoinGroupResponseData member) throws IOException {
+    try (WireClient client = cluster.connectTo(cluster.findCoordinator() % NODE_IDS.size() + 1)) {
+      LeaveGroupResponseData response = client.call(new LeaveGroupRequestData().setGroupId("other")
+          .setMembers(List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId(member.memberId()))));
+      assertThat(response.errorCode()).isZero();
+      assertThat(response.members().getFirst().errorCode()).isNotZero();
     }
   }
 

@@ -68,9 +68,12 @@ public record MembershipHandler(Cluster cluster, GroupCoordinator coordinator, C
     }
     List<MemberKey> keys = request
         .readArray(() -> new MemberKey(groupId, -1, request.readString(), request.readNullableString()));
+    // kafkajs ends its process with an unhandled rejection on an error of the whole response. A member that leaves
+    // learns of the error from its own entry; only a tool, which removes others, needs it to find the coordinator.
+    boolean isMemberLeaving = keys.size() == 1 && !keys.getFirst().memberId().isEmpty();
     return Futures.mapAll(keys, key -> coordinator.leaveGroup(caller, key).thenApply(error -> Map.entry(key, error)))
         .thenApply(results -> output -> output.writeThrottleTime(1)
-            .writeError(cluster.isCoordinator() ? KafkaError.NONE : KafkaError.NOT_COORDINATOR)
+            .writeError(isMemberLeaving || cluster.isCoordinator() ? KafkaError.NONE : KafkaError.NOT_COORDINATOR)
             .writeArray(results, result -> output.writeString(result.getKey().memberId())
                 .writeString(result.getKey().instanceId()).writeError(result.getValue())));
   }

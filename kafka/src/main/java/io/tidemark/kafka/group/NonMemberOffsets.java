@@ -65,14 +65,19 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
             + "' of log '" + location.name() + "' was moved, registered or opened elsewhere, so offset " + offset
             + " is refused; read the committed offset again and seek to it (" + checkpointOffset + ")"));
       }
-      ConsumerLease lease = ConsumerLease.createForNonMember(location, name, eventLoop, start,
-          observedEpochs.hasEpoch(location.name(), name));
-      return lease.commitOffset(caller, offset).whenComplete((_, _) -> {
+      boolean hasEpoch = observedEpochs.hasEpoch(location.name(), name);
+      ConsumerLease lease = ConsumerLease.createForNonMember(location, name, eventLoop, start, hasEpoch);
+      return lease.commitOffset(caller, offset).thenCompose(response -> {
         if (lease.mayHaveNewEpoch()) {
           observedEpochs.forgetEpoch(location.name(), name);
-        } else {
+        } else if (!(response instanceof Failure failure) || lease.getEpoch() != ConsumerLease.getEpoch(start)) {
           observedEpochs.recordEpoch(location.name(), name, lease.getEpoch());
+        } else if (!hasEpoch
+            && (failure.code() == ErrorCode.CONSUMER_EXISTS || failure.code() == ErrorCode.CONSUMER_FENCED)) {
+          // The change since the query may be this reader's own earlier command, whose outcome was unknown.
+          return commitForReader(eventLoop, offset);
         }
+        return CompletableFuture.completedFuture(response);
       });
     });
   }
