@@ -20,4 +20,8 @@ segments without one. `StorageCrashTest` caught it.
 **Cost.** A log with a large state holds fewer records in the same budget, and is cut in coarser steps. Sealing a segment may
 truncate its file. Startup reads the size of every file.
 
+**Open.** A log whose budget is below 64 MiB keeps up to 4 MiB of decision archives, of which 1/16 of the budget is counted. Charging
+the rest would make a log of 1 MiB refuse appends for good, and expiring them sooner would weaken a promise; the controller would have
+to count them. `ArchiveSpaceTest` shows it.
+
 **Tests.** `DiskCapacityTest`, `FullStorageTest`.

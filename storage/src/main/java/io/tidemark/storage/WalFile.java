@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -31,9 +32,6 @@ final class WalFile implements Closeable {
   record Header(long sequence, long salt) {}
 
   record LoggedEntry(long logId, WalEpoch epoch, Entry entry) {}
-
-  /** The records of a file up to the first invalid one. Their memory needs no release. */
-  record Content(long sequence, List<LoggedEntry> entries) {}
 
   private final Header header;
   private final FileHandle file;
@@ -60,12 +58,19 @@ final class WalFile implements Closeable {
     unwrittenParts.add(ByteBuffer.wrap(HEADER_FORMAT.encodePadded(header, HEADER_BYTES)));
   }
 
-  /** Returns what the file holds, or nothing if its header is invalid. */
-  static Optional<Content> readContent(FileSystem fileSystem, Path path) throws IOException {
+  /** Returns the file's sequence, or nothing if its header is invalid. */
+  static Optional<Long> readSequence(FileSystem fileSystem, Path path) throws IOException {
+    try (FileHandle file = fileSystem.openFile(path, OpenOption.WRITE, OpenOption.DIRECT)) {
+      return HEADER_FORMAT.readBlock(file, 0, path).map(Header::sequence);
+    }
+  }
+
+  /** Passes on the file's records up to the first invalid one. Their memory needs no release. */
+  static void readEntries(FileSystem fileSystem, Path path, Consumer<LoggedEntry> onEntry) throws IOException {
     try (FileHandle file = fileSystem.openFile(path, OpenOption.WRITE, OpenOption.DIRECT)) {
       Optional<Header> header = HEADER_FORMAT.readBlock(file, 0, path);
       if (header.isEmpty()) {
-        return Optional.empty();
+        return;
       }
       byte[] bytes = new byte[Math.toIntExact(Blocks.alignUp(file.getSize()))];
       for (int position = 0; position < bytes.length; position += Blocks.MAX_TRANSFER_BYTES) {
@@ -74,7 +79,7 @@ final class WalFile implements Closeable {
             position);
       }
       ByteBuf buffer = Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(bytes));
-      return Optional.of(new Content(header.get().sequence(), parseRecords(buffer, header.get().salt())));
+      parseRecords(buffer, header.get().salt(), onEntry);
     }
   }
 
@@ -101,8 +106,7 @@ final class WalFile implements Closeable {
     file.close();
   }
 
-  private static List<LoggedEntry> parseRecords(ByteBuf buffer, long salt) {
-    List<LoggedEntry> entries = new ArrayList<>();
+  private static void parseRecords(ByteBuf buffer, long salt, Consumer<LoggedEntry> onEntry) {
     int position = HEADER_BYTES;
     while (position + RECORD_PREFIX_BYTES + EntryHeader.BYTES <= buffer.writerIndex()) {
       long logId = buffer.getLong(position);
@@ -112,15 +116,16 @@ final class WalFile implements Closeable {
           buffer.getInt(framePosition))) {
         break;
       }
+      Entry entry;
       try {
-        entries.add(new LoggedEntry(logId, epoch, Entry.read(buffer, framePosition)));
+        entry = Entry.read(buffer, framePosition);
       } catch (MalformedDataException _) {
         // A torn write ends the file. If damage does, the restart rules cover the loss, as for a segment's tail.
         break;
       }
-      position = framePosition + entries.getLast().entry().getSize();
+      onEntry.accept(new LoggedEntry(logId, epoch, entry));
+      position = framePosition + entry.getSize();
     }
-    return entries;
   }
 
   /** A frame begins with the checksum of its header, which includes that of its payload. */

@@ -5,7 +5,6 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.LogTail;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Restores the entries that a replica had reported as durable but had not written back to its segment. */
@@ -18,8 +17,7 @@ final class WalReplay {
     RecoveredReplica replica = directory.recoverFiles(descriptor);
     WalEpoch epoch = WalEpoch.readFile(directory);
     LogTail tail = replica.log().tail();
-    List<Entry> later = removeReplacedEntries(wal.listEntries(descriptor.logId(), epoch)).stream()
-        .filter(entry -> entry.getIndex() > tail.getIndex()).toList();
+    List<Entry> later = wal.listEntries(descriptor.logId(), epoch, tail.getIndex());
     Segment last = replica.directory().findSegment(tail.getIndex() + 1);
     // No logged entry starts a segment, so only damage leaves one without an unsealed segment.
     if (last != null && last.getUnsealedIndex() != null) {
@@ -38,18 +36,6 @@ final class WalReplay {
     }
     wal.releaseChunks(descriptor.logId(), Integer.MAX_VALUE);
     return replica;
-  }
-
-  /** An entry replaces the earlier ones from its index on. The first release could log an index twice in one epoch. */
-  private static List<Entry> removeReplacedEntries(List<Entry> logged) {
-    List<Entry> current = new ArrayList<>();
-    for (Entry entry : logged) {
-      while (!current.isEmpty() && current.getLast().getIndex() >= entry.getIndex()) {
-        current.removeLast();
-      }
-      current.add(entry);
-    }
-    return current;
   }
 
   private static int countContinuation(LogTail tail, List<Entry> entries) {

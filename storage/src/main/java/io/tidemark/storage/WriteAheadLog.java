@@ -1,13 +1,13 @@
 package io.tidemark.storage;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tidemark.core.log.Entry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +33,7 @@ final class WriteAheadLog implements Closeable {
   private static final int MAX_FILE_AGE = 6;
   /** The number of segment flushes in progress from which further ones are worth sharing. */
   private static final int MIN_CONCURRENT_FLUSHES = 4;
+  private static final int RECOVERED_CHUNK_BYTES = 32 << 10;
 
   /**
    * The frames of entries that may be durable only here. It holds one reference.
@@ -68,18 +69,21 @@ final class WriteAheadLog implements Closeable {
     FileOperations.createDirectories(context.fileSystem(), directory);
     // A killed process may have left a file whose name is visible but not durable.
     context.fileSystem().flushDirectory(directory);
-    List<WalFile.Content> contents = new ArrayList<>();
+    Map<Long, Path> pathsBySequence = new TreeMap<>();
     for (int slot = 0; slot < FILE_COUNT; slot++) {
-      if (context.fileSystem().exists(getFilePath(directory, slot))) {
-        WalFile.readContent(context.fileSystem(), getFilePath(directory, slot)).ifPresent(contents::add);
+      Path path = getFilePath(directory, slot);
+      if (context.fileSystem().exists(path)) {
+        WalFile.readSequence(context.fileSystem(), path).ifPresent(found -> pathsBySequence.put(found, path));
       }
     }
-    contents.sort(Comparator.comparingLong(WalFile.Content::sequence));
-    for (WalFile.Content content : contents) {
-      sequence = content.sequence();
-      content.entries().forEach(logged -> recordEntry(logged.logId(), logged.epoch(), logged.entry()));
-      content.entries().stream().filter(logged -> isStored.test(logged.logId()))
-          .forEach(logged -> addUnwritten(logged.logId(), logged.epoch(), logged.entry().frame()));
+    for (Map.Entry<Long, Path> file : pathsBySequence.entrySet()) {
+      sequence = file.getKey();
+      WalFile.readEntries(context.fileSystem(), file.getValue(), logged -> {
+        recordEntry(logged.logId(), logged.epoch(), logged.entry());
+        if (isStored.test(logged.logId())) {
+          addRecoveredEntry(logged);
+        }
+      });
     }
   }
 
@@ -163,13 +167,22 @@ final class WriteAheadLog implements Closeable {
   }
 
   /**
-   * Returns the log's entries of {@code epoch} that were not released, oldest first. They stay valid until they are.
+   * Returns the log's unreleased entries of {@code epoch} after {@code afterIndex}, oldest first. They stay valid until
+   * they are released. An entry replaces the earlier ones from its index on: release 1 could log an index twice.
    */
-  synchronized List<Entry> listEntries(long logId, WalEpoch epoch) {
-    Deque<UnwrittenChunk> unwritten = unwrittenByLogId.get(logId);
-    return unwritten == null ? List.of()
-        : unwritten.stream().filter(logged -> logged.epoch().equals(epoch))
-            .flatMap(logged -> Entry.readAll(logged.frames()).stream()).toList();
+  synchronized List<Entry> listEntries(long logId, WalEpoch epoch, long afterIndex) {
+    List<Entry> entries = new ArrayList<>();
+    for (UnwrittenChunk chunk : unwrittenByLogId.getOrDefault(logId, new ArrayDeque<>())) {
+      for (Entry entry : chunk.epoch().equals(epoch) ? Entry.readAll(chunk.frames()) : List.<Entry>of()) {
+        while (!entries.isEmpty() && entries.getLast().getIndex() >= entry.getIndex()) {
+          entries.removeLast();
+        }
+        if (entry.getIndex() > afterIndex) {
+          entries.add(entry);
+        }
+      }
+    }
+    return entries;
   }
 
   /** Returns the highest index that the files may hold for the log in {@code epoch}, released or not, or 0. */
@@ -230,6 +243,22 @@ final class WriteAheadLog implements Closeable {
     if (fileSequence == sequence) {
       remainingFileBytes = 0;
       retryAtNodeBytes = nodeBytes.get() + fileBytes;
+    }
+  }
+
+  /** Packs the frames into chunks, because objects for each small entry would take several times the files' size. */
+  private void addRecoveredEntry(WalFile.LoggedEntry logged) {
+    Entry entry = logged.entry();
+    Deque<UnwrittenChunk> unwritten = unwrittenByLogId.get(logged.logId());
+    UnwrittenChunk last = unwritten == null ? null : unwritten.getLast();
+    if (last != null && last.sequence() == sequence && last.epoch().equals(logged.epoch())
+        && last.frames().maxWritableBytes() >= entry.getSize()) {
+      last.frames().writeBytes(entry.frame(), 0, entry.getSize());
+    } else {
+      addUnwritten(logged.logId(), logged.epoch(),
+          Unpooled.buffer(entry.getSize(), Math.max(entry.getSize(), RECOVERED_CHUNK_BYTES)).writeBytes(entry.frame(),
+              0,
+              entry.getSize()));
     }
   }
 

@@ -1,13 +1,17 @@
 package io.tidemark.core.consensus;
 
 import io.tidemark.core.watermark.DurablePoint;
+import java.time.Duration;
 
 /**
  * What a leader knows about one follower.
  *
  * @param nonce the run of the follower that last replied, or 0
  * @param responsive whether it replied within the election timeout
- * @param flushWaitNanos for how long it has reported received entries without a higher durable point
+ * @param diskHung whether it keeps reporting received entries without a higher durable point
  */
 public record FollowerStatus(int nodeId, long nonce, boolean active, boolean responsive, DurablePoint durable,
-    long flushWaitNanos) {}
+    boolean diskHung) {
+  /** A disk counts as hung once a flush has been awaited for this long. */
+  static final long HUNG_FLUSH_NANOS = Duration.ofSeconds(5).toNanos();
+}

@@ -205,9 +205,8 @@ public final class RaftReplica {
     log.readEntries(target, getWatermarks().getVisible().getIndex(), maxBytes, onRead);
   }
 
-  /** Returns the age of the oldest flush in progress, or 0. */
-  public long getFlushAgeNanos() {
-    return log.getFlushAgeNanos();
+  public boolean isDiskHung() {
+    return log.getFlushAgeNanos() >= FollowerStatus.HUNG_FLUSH_NANOS;
   }
 
   /** Returns the size of the entries that wait for the disk. */

@@ -66,7 +66,7 @@ final class Replicator {
 
   FollowerStatus getStatus() {
     return new FollowerStatus(nodeId, nonce, active, wasResponsiveSince(context.getNanoTime()), durable,
-        flushWaitNanos);
+        flushWaitNanos >= FollowerStatus.HUNG_FLUSH_NANOS);
   }
 
   /** Returns whether the last reply came later than an election timeout before {@code nanoTime}. */

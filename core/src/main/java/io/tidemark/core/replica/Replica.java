@@ -146,6 +146,9 @@ public final class Replica {
   }
 
   private String describeWait() {
+    if (raft.isDiskHung()) {
+      return "waiting for a flush that does not complete; check the disk";
+    }
     boolean active = raft.getState() == ReplicaStatus.State.ACTIVE
         || raft.getState() == ReplicaStatus.State.READ_REPLICA;
     Membership membership = raft.getMembership();

@@ -19,6 +19,8 @@ import org.slf4j.LoggerFactory;
 final class CatalogFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogFile.class);
   private static final long MIN_DELAY_NANOS = Duration.ofMillis(20).toNanos();
+  /** The delay after a failed write of the catalog or the rights. */
+  static final long RETRY_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
   /** The delay grows with the catalog, which bounds the bytes that are written per second. */
   private static final long DELAY_PER_ENTRY_NANOS = Duration.ofMillis(2).toNanos();
   private static final long URGENT_DELAY_PER_ENTRY_NANOS = DELAY_PER_ENTRY_NANOS / 20;
@@ -75,6 +77,11 @@ final class CatalogFile {
     return lastWrite;
   }
 
+  private void retryWrite() {
+    writtenOffset = -1;
+    scheduleWrite(false);
+  }
+
   private void writeCatalog() {
     if (closed || writtenOffset == metadataLog.getCatalog().getNextOffset()) {
       return;
@@ -88,6 +95,7 @@ final class CatalogFile {
       } catch (IOException e) {
         LOGGER.warn("cannot store the catalog, so a restart without the controller would find an older one: {}",
             e.toString());
+        eventLoop.execute(() -> eventLoop.schedule(RETRY_DELAY_NANOS, this::retryWrite));
       }
       written.complete(null);
     }));

@@ -86,7 +86,8 @@ public final class MetadataService {
     bootNonce = replicas.getBootNonce();
     capacityBytes = config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes();
     locator = new MetadataLocator(replicas);
-    accessStore = new AccessStore(environment.storage(), config.dataDirectory());
+    accessStore = new AccessStore(environment.storage(), config.dataDirectory(),
+        retry -> shard.eventLoop().execute(() -> shard.eventLoop().schedule(CatalogFile.RETRY_DELAY_NANOS, retry)));
     metadataLog = new MetadataLog(shard.client(), locator, accessStore, this::applyChanges);
     Catalog catalog = metadataLog.getCatalog();
     catalogFile = new CatalogFile(environment.storage(), config.dataDirectory(), eventLoop, metadataLog);

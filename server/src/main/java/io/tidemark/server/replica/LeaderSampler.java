@@ -9,15 +9,12 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.metrics.ReplicaSample;
 import io.tidemark.server.shard.PeerMonitor;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Describes a log from its leader's own state, without a barrier, a message or a timer. */
 record LeaderSampler(long logId, RaftReplica raft, ReplicaService retention, PeerMonitor peers) {
-  /** A voter whose disk has completed no flush for this long counts as hung. */
-  private static final long MAX_FLUSH_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
 
   Optional<ReplicaSample.LeaderView> takeSample() {
     Leader leader = raft.getLeader();
@@ -28,9 +25,9 @@ record LeaderSampler(long logId, RaftReplica raft, ReplicaService retention, Pee
     // The clock of an idle log stands still, so its followers stay responsive until their nodes are found down.
     long followerCount = leader.getFollowers().stream().filter(follower -> voters.contains(follower.nodeId())
         && follower.active() && follower.responsive() && peers.isUp(follower.nodeId())
-        && follower.flushWaitNanos() < MAX_FLUSH_WAIT_NANOS).count();
+        && !follower.diskHung()).count();
     boolean isHealthyVoter = raft.getState() == ReplicaStatus.State.ACTIVE && voters.contains(raft.getLeaderId())
-        && raft.getFlushAgeNanos() < MAX_FLUSH_WAIT_NANOS;
+        && !raft.isDiskHung();
     return Optional.of(new ReplicaSample.LeaderView(voters.size(), (int) followerCount + (isHealthyVoter ? 1 : 0),
         ((Response.Explanation) runQuery(new Query.ExplainRetention())).explanation(),
         ((Response.ConsumerList) runQuery(new Query.ListConsumers())).consumers()));

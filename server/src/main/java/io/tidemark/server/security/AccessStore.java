@@ -24,6 +24,7 @@ public final class AccessStore {
   private final AccessPolicy policy = new AccessPolicy();
   private final ValueFile<AccessPolicy.Image> file;
   private final Executor executor;
+  private final Executor retryExecutor;
   /**
    * The rights after exactly the records that the catalog covers, until the node has read the metadata log to its end.
    * They then replace {@code policy}, whose stored copy may be ahead of the catalog or from a history that a restore
@@ -34,8 +35,9 @@ public final class AccessStore {
   private boolean modified;
   private boolean writing;
 
-  /** Loads the stored copy, if there is one. */
-  public AccessStore(StorageContext storage, Path dataDirectory) throws IOException {
+  /** Loads the stored copy, if there is one. {@code retryExecutor} delays the next attempt after a failed write. */
+  public AccessStore(StorageContext storage, Path dataDirectory, Executor retryExecutor) throws IOException {
+    this.retryExecutor = retryExecutor;
     file = new ValueFile<>(storage.fileSystem(), dataDirectory.toAbsolutePath().resolve(FILE_NAME), "TMAC",
         AccessPolicy.Image.class);
     executor = storage.maintenanceExecutor();
@@ -127,6 +129,7 @@ public final class AccessStore {
         writing = false;
         modified = true;
       }
+      retryExecutor.execute(this::startWrite);
       return;
     }
     synchronized (this) {

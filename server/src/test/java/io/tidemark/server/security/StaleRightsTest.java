@@ -184,7 +184,7 @@ class StaleRightsTest implements MetadataPort, Connection {
 
   private void restartNode() throws IOException {
     store = new AccessStore(new StorageContext(new RealFileSystem(false), Runnable::run, Runnable::run, Runnable::run,
-        network.getAllocator(), new SplittableRandom(1)), directory);
+        network.getAllocator(), new SplittableRandom(1)), directory, _ -> {});
     security = new NodeSecurity(config, network, store, this);
     appliedCount = 0;
   }

@@ -116,6 +116,7 @@ class DiskStallTest extends Scenario {
     cluster.runFor(ofSeconds(6));
 
     assertThat(countHealthyVoters()).isEqualTo(2);
+    assertThat(getStatus(nodeC).waitingFor()).contains("check the disk");
     hung.forEach(SimulatedNode::resumeDisk);
     cluster.runFor(ofSeconds(1));
     assertThat(countHealthyVoters()).isEqualTo(5);

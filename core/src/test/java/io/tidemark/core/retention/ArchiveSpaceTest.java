@@ -1,0 +1,27 @@
+package io.tidemark.core.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.message.Command;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ArchiveSpaceTest {
+  /** A known issue: remove {@code assertThatThrownBy} once the division of space counts these bytes. */
+  @Test
+  void expectedToFailUncountedArchivesOfSmallLogFitInItsOverhead() {
+    RetentionFixture log = new RetentionFixture(Map.of());
+    log.applyCommand(new Command.SetBudget(Budget.MIN_BYTES, 1, false));
+    RetentionData data = log.state.getData();
+    for (int index = 0; index < 3000; index++) {
+      log.registerConsumer("audit", 0, false, "");
+      log.applyCommand(new Command.EvictConsumer("audit", "x".repeat(1000)));
+      log.runPlanner();
+    }
+    long uncountedBytes = data.decisions.getArchiveBytes() - data.getBlobBytes();
+
+    assertThatThrownBy(() -> assertThat(uncountedBytes).isLessThanOrEqualTo(SpaceDivision.LOG_OVERHEAD_BYTES))
+        .isInstanceOf(AssertionError.class);
+  }
+}
