@@ -11,8 +11,11 @@ Readers get it with their records and send it back when they resume, and the rep
 shorter than its offset or lacks its consumer. Comparing the record before the offset was rejected: it costs a disk read per failover,
 and is impossible at the floor.
 
+A Kafka group skipped 100 of 300 records of a re-created log, since the coordinator only dropped its lease. It now removes the
+members, who then ask for the checkpoint. After a restore they already did. A Kafka reader with `assign` sends nothing but an offset.
+
 **Cost.** Up to 5 KiB per state checkpoint. A projection with a durable offset, no stored history and no registration must be
 registered first. One that stores no history still cannot see a restore that happened while it was stopped, once the log has regrown.
 
 **Test.** `IdentityTest.endsReaderWhoseRecordsWereDiscardedByRestore`; `AccountBalancesTest.restartedProjectionRefusesLogThatWasCreatedAgain`
-and `restartedProjectionRefusesOtherHistoryOfItsLog`.
+and `restartedProjectionRefusesOtherHistoryOfItsLog`; `GroupTest.removesMembersWhoseLogWasCreatedAgain`.

@@ -39,6 +39,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SharedCluster.class)
 class GroupTest {
@@ -208,6 +210,19 @@ class GroupTest {
       assertThat(commitOffset(client, group, null, log, 7)).isEqualTo(Errors.NONE);
     }
     assertThat(cluster.countRefusals(KafkaRefusal.OFFSET_COMMIT)).isEqualTo(previousCount + 8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removesMembersWhoseLogWasCreatedAgain(boolean hasResolvedNewLog) throws IOException {
+    JoinGroupResponseData member = joinGroup(client, group, log);
+    cluster.getAdmin().deleteLog(log);
+    cluster.getAdmin().createLog(log);
+    if (hasResolvedNewLog) {
+      reconnect();
+    }
+
+    assertThat(commitOffset(client, group, member, log, 0)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
   }
 
   @Test

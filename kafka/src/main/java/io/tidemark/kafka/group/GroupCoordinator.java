@@ -36,7 +36,7 @@ public final class GroupCoordinator {
   private static final int MAX_SESSION_TIMEOUT_MILLIS = 1_800_000;
   private static final long MAX_RETAINED_BYTES = 64 << 20;
   private static final Set<ErrorCode> FENCING_CODES = Set.of(ErrorCode.CONSUMER_FENCED, ErrorCode.CONSUMER_EVICTED,
-      ErrorCode.CONSUMER_EXISTS, ErrorCode.UNKNOWN_CONSUMER);
+      ErrorCode.CONSUMER_EXISTS, ErrorCode.UNKNOWN_CONSUMER, ErrorCode.UNKNOWN_LOG);
 
   private final Cluster cluster;
   private final Refusals refusals;
@@ -142,6 +142,7 @@ public final class GroupCoordinator {
                 : offsets.commitForReader(eventLoop, offset.value()))
                 .thenApply(response -> translateCommit(header, key, caller.checkLocation(offset.topic(), response)));
           }
+          resetIfRecreated(group, location);
           KafkaError error = group.checkCommit(key);
           if (error != KafkaError.NONE) {
             return CompletableFuture.completedFuture(error);
@@ -242,7 +243,16 @@ public final class GroupCoordinator {
     group.removeMembers(member -> !mayBeMember(member.caller, groupId, group), KafkaError.GROUP_AUTHORIZATION_FAILED);
   }
 
+  /** Members know a log only by its name, and would continue in its successor at their old positions. */
+  private static void resetIfRecreated(Group group, Response.LogLocation location) {
+    if (!group.leases.containsKey(location.logId()) && group.listLogNames().anyMatch(location.name()::equals)) {
+      LOGGER.info("the members of a Kafka group must join again: log {} was created again", location.name());
+      group.resetGroup(KafkaError.UNKNOWN_MEMBER_ID);
+    }
+  }
+
   private ConsumerLease findLease(Group group, String groupId, Response.LogLocation location) {
+    resetIfRecreated(group, location);
     return group.leases.computeIfAbsent(location.logId(),
         _ -> ConsumerLease.createForMembers(location, groupId, eventLoop));
   }
@@ -250,9 +260,6 @@ public final class GroupCoordinator {
   private boolean resetIfFenced(Group group, ConsumerLease lease, Response response) {
     if (!(response instanceof Failure failure)) {
       return false;
-    }
-    if (failure.code() == ErrorCode.UNKNOWN_LOG) {
-      group.leases.remove(lease.getLocation().logId(), lease);
     }
     boolean isFenced = FENCING_CODES.contains(failure.code());
     if (isFenced && group.leases.get(lease.getLocation().logId()) == lease) {
