@@ -9,6 +9,9 @@ after `max-bytes` had been lowered. Another log shrank from 114 to 18 MiB and lo
 query before any log on those nodes shrinks, and before a command repeats it. Ordering by index alone would not help a new
 controller, whose first report may be the old one.
 
-**Cost.** One query per changed log before a shrink.
+The first version asked only before a shrink, so an old report could still keep a neighbor from growing. A report that
+changes a known budget is now always confirmed.
 
-**Test.** `BudgetDivisionTest.delayedReportOfAHigherBudgetShrinksNoOtherLog`.
+**Cost.** One query per change of `max-bytes`, and one per log before a new controller shrinks its neighbor.
+
+**Test.** `BudgetDivisionTest.delayedReportOfAHigherBudgetTakesNoSpaceFromOtherLogs`.

@@ -186,7 +186,8 @@ final class BudgetController {
         : allocation.nextBytes();
     boolean needsCommand =
         nextBytes != budgetBytes || allocation.canGrow() != log.getUsage().canGrow() || log.hasUnconfirmedCommand();
-    if (needsCommand && !log.isConfirmed() || nextBytes < budgetBytes && !log.hasUsageSince(previousRoundNanos)) {
+    if (log.isChangedByReport() || needsCommand && !log.isConfirmed()
+        || nextBytes < budgetBytes && !log.hasUsageSince(previousRoundNanos)) {
       // Reports are coarse, and a budget below the log's real need would evict its consumers.
       callLog(log, null, true);
     } else if (nextBytes < budgetBytes && !mayShrink.test(log.getEntry().listHosts())) {

@@ -18,6 +18,8 @@ final class TrackedLog {
   private boolean known;
   /** Whether the log has itself answered with the budget and {@code max-bytes} of {@code usage}. */
   private boolean confirmed;
+  /** Whether a report has changed the budget or {@code max-bytes} since the log last answered. */
+  private boolean changedByReport;
   /** Whether no command of an earlier controller can still change the budget. */
   private boolean fenced;
   /** While the log is not {@code known}: what its replicas report to occupy, or -1 until they have been asked. */
@@ -105,6 +107,10 @@ final class TrackedLog {
     return confirmed;
   }
 
+  boolean isChangedByReport() {
+    return changedByReport;
+  }
+
   boolean isFenced() {
     return fenced;
   }
@@ -158,8 +164,9 @@ final class TrackedLog {
     if (reported.fencingToken() < usage.fencingToken()) {
       return;
     }
-    confirmed = isAnswer
-        || confirmed && reported.budgetBytes() == usage.budgetBytes() && reported.maxBytes() == usage.maxBytes();
+    changedByReport = !isAnswer && (changedByReport
+        || known && (reported.budgetBytes() != usage.budgetBytes() || reported.maxBytes() != usage.maxBytes()));
+    confirmed = isAnswer || confirmed && !changedByReport;
     usage = reported;
     known = true;
     silent = false;

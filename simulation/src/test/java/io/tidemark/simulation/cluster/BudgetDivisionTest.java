@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The controller shrinks a budget only from current figures, and only for a claim that it grants. */
 class BudgetDivisionTest extends ControllerScenario {
@@ -75,8 +77,9 @@ class BudgetDivisionTest extends ControllerScenario {
     assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
   }
 
-  @Test
-  void delayedReportOfAHigherBudgetShrinksNoOtherLog() {
+  @ParameterizedTest
+  @ValueSource(strings = {"auto", "2MiB"})
+  void delayedReportOfAHigherBudgetTakesNoSpaceFromOtherLogs(String maxBytes) {
     startCluster(3, SMALL_DISKS);
     List<Message> reports = new ArrayList<>();
     cluster.getNetwork().addObserver(frame -> {
@@ -89,7 +92,8 @@ class BudgetDivisionTest extends ControllerScenario {
     cluster.runFor(Duration.ofSeconds(1));
     Message delayed = reports.getLast();
     commitCommand(lowered, new Command.UpdateSettings(Map.of("max-bytes", "1MiB")));
-    long budgetBytes = observeBudget(cluster.createLog("events", POSITION_POLICY));
+    Response.LogLocation log = cluster.createLog("events", Map.of("max-bytes", maxBytes));
+    long budgetBytes = observeBudget(log);
 
     cluster.awaitResult(
         cluster.getClient().getAsyncClient().callNode(cluster.awaitLeader(METADATA_LOG_ID).getInfo(), delayed,
@@ -97,6 +101,8 @@ class BudgetDivisionTest extends ControllerScenario {
     cluster.runFor(Duration.ofSeconds(2));
 
     assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
+    commitCommand(log, new Command.UpdateSettings(Map.of("max-bytes", "20MiB")));
+    waitUntil("the budget is granted", () -> getBudget(log) == 20 << 20);
   }
 
   @Test

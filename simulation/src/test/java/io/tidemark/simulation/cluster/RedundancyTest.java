@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeState;
+import io.tidemark.simulation.network.MessageRule;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +68,28 @@ class RedundancyTest extends ControllerScenario {
     callAnyNode(new NodeRequest.SetNodeState(5, NodeState.DECOMMISSIONING, "operator"));
 
     waitUntil("the voter is replaced", () -> getVoters(log).equals(REPAIRED_VOTERS));
+  }
+
+  @Test
+  void cancellationKeepsTheRackSafeVotersThatTheLogHasReached() {
+    startCluster(4, SETTINGS);
+    Response.LogLocation log = cluster.createLog("orders", Map.of());
+    MessageRule progress = cluster.getNetwork()
+        .addRule(frame -> frame.findConsensusBody(log.logId(), ConsensusMessage.ChangeProgress.class).isPresent());
+    SimulatedNode leaving = addNode("rack-2", "16MiB");
+    waitUntil("the growth has begun", () -> cluster.getCommittedLog(log.logId()).getMembership().isChanging());
+    addNode("rack-2", "16MiB");
+    MessageRule cancellations =
+        cluster.getNetwork().addRule(frame -> frame.message() instanceof LogRequest.ChangeMembership change
+            && change.logId() == log.logId() && change.voters().size() == 4);
+    callAnyNode(new NodeRequest.SetNodeState(5, NodeState.DECOMMISSIONING, "operator"));
+    waitUntil("the move is cancelled", () -> cancellations.getMatchCount() > 0);
+    progress.remove();
+    waitUntil("the log has five voters", () -> getVoters(log).size() == 5);
+
+    cancellations.remove();
+
+    waitUntil("the node is removed", () -> getSummary(leaving).state() == NodeState.REMOVED);
   }
 
   @Test
