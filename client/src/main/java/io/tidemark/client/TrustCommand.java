@@ -53,8 +53,9 @@ final class TrustCommand {
             "log " + Names.quote(location.name())
                 + " has no leader, and no disk " + (mayHaveArrived ? "is known to be trusted: " : "was trusted: ")
                 + (problems.isEmpty()
-                    ? "no selected replica is recovering beside a copy of the log; see 'log status'"
-                    : problems.stream().distinct().collect(Collectors.joining("; "))));
+                    ? "no selected replica is recovering"
+                    : problems.stream().distinct().collect(Collectors.joining("; ")))
+                + ". An emptied node learns of the log only once log tidemark.metadata has a leader; see 'log status'");
       }
     }
   }
@@ -62,13 +63,17 @@ final class TrustCommand {
   private void sendRequests() {
     problems.clear();
     List<LogStatus.Replica> replicas = client.await(LogStatusQuery.describeReplicas(client.async, location));
-    boolean hasCopy = replicas.stream().flatMap(replica -> replica.status().stream()).anyMatch(
-        status -> status.state() == ReplicaStatus.State.ACTIVE || status.state() == ReplicaStatus.State.RECOVERING);
+    boolean hasCopy = replicas.stream().flatMap(replica -> replica.status().stream()).anyMatch(TrustCommand::hasCopy);
+    if (nodeIds.isEmpty() && !hasCopy) {
+      problems.add("no reachable replica has any data; to start from empty disks, name their nodes");
+    }
     Map<LogStatus.Replica, CompletableFuture<Response>> calls = new LinkedHashMap<>();
     for (LogStatus.Replica replica : replicas) {
       // An active replica is asked too: if it was trusted earlier, it may wait for a copy that has gone since.
       if (nodeIds.isEmpty() ? hasCopy && replica.status().isPresent() : nodeIds.contains(replica.node().nodeId())) {
         calls.put(replica, client.async.callNode(replica.node(), request, client.timeout));
+      } else if (nodeIds.isEmpty() && replica.status().isEmpty()) {
+        problems.add("node " + replica.node().nodeId() + " gives no report (" + replica.problem() + ")");
       }
     }
     calls.forEach((replica, call) -> recordResponse(replica, client.await(call)));
@@ -86,6 +91,11 @@ final class TrustCommand {
     } else if (before.status().filter(TrustCommand::isServing).isEmpty()) {
       trustedByNodeId.put(status.nodeId(), status);
     }
+  }
+
+  /** A replica of release 1 reports no position. */
+  private static boolean hasCopy(ReplicaStatus status) {
+    return status.lastPosition().map(last -> last.index() > 0).orElse(isServing(status) || status.durableOffset() > 0);
   }
 
   private static boolean isServing(ReplicaStatus status) {

@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,6 +51,19 @@ class MappedWitnessStoreTest {
 
       assertThat(store.readWitness()).contains(createWitness(term));
     }
+  }
+
+  @Test
+  void readsSlotOfVersion1() {
+    ByteBuffer slot = ByteBuffer.allocate(84).putInt(0).putShort((short) 1).putLong(1).putLong(2).putShort((short) 1);
+    LongStream.of(3, 20, 3, 200, 10, 1, 100).forEach(slot::putLong);
+    CRC32C crc = new CRC32C();
+    crc.update(slot.array(), 4, 80);
+    ByteBuffer memory = ByteBuffer.allocateDirect(384).putInt(0, 1);
+    memory.put(128, slot.putInt(0, (int) crc.getValue()).array());
+
+    assertThat(new MappedWitnessStore(directory, memory, BOOT_ID).readWitness()).contains(
+        new Witness(3, true, new LogPosition(20, 3, 200), new LogPosition(10, 1, 100), 0, Witness.State.ACTIVE));
   }
 
   @Test

@@ -166,7 +166,7 @@ final class Election {
       phase = Phase.IDLE;
     }
     context.outbox().send(senderId, new ConsensusMessage.PreVoteReply(envelope.senderNonce(), request.round(), granted,
-        log.getHardState().lost(), history.getToken(), log.getHardState().rollback()));
+        context.guard().isVoteLost(), history.getToken(), log.getHardState().rollback()));
     if (phase == Phase.PRE_VOTE && !preVoteBallot.hasGrant(senderId) && preVoteBallot.getVoters().contains(senderId)
         && !isAtLeastAsCurrent(request.lastIndex(), request.lastTerm())) {
       // The sender is reachable, has no leader and cannot get this vote, so it need not wait for the next round.
@@ -298,7 +298,7 @@ final class Election {
   }
 
   private ConsensusMessage.Vote createVote(long candidateNonce) {
-    return new ConsensusMessage.Vote(candidateNonce, log.getHardState().lost(), log.getHardState().rollback());
+    return new ConsensusMessage.Vote(candidateNonce, context.guard().isVoteLost(), log.getHardState().rollback());
   }
 
   private List<Integer> listPeers() {

@@ -120,7 +120,7 @@ public final class RaftReplica {
     if (guard.isActive()) {
       return ReplicaStatus.State.ACTIVE;
     }
-    return log.getHardState().lost() ? ReplicaStatus.State.LOST : ReplicaStatus.State.RECOVERING;
+    return isLost() ? ReplicaStatus.State.LOST : ReplicaStatus.State.RECOVERING;
   }
 
   /** Returns the leader role, if this replica has it. */
@@ -161,6 +161,11 @@ public final class RaftReplica {
     boolean isRecovering =
         snapshots.isFetching() || (snapshots.isPending() && guard.hasProof(ReplicaEvent.ACTIVE_BY_UNANIMOUS_ELECTION));
     return isRecovering && !context.isReadReplica() ? ReplicaStatus.State.RECOVERING : getState();
+  }
+
+  /** Returns whether the replica started without its state, and has no proof yet other than an operator's trust. */
+  public boolean isLost() {
+    return log.getHardState().lost();
   }
 
   /** Returns whether the witness has shown that the disk was restored or damaged since the replica was last active. */

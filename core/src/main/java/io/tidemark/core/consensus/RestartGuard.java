@@ -30,6 +30,8 @@ final class RestartGuard {
   private boolean active;
   /** Set once this run must end. It then sends nothing more. */
   private boolean revoked;
+  /** Whether the witness showed that the log had left this node. */
+  private boolean removed;
   /** The proof that the replica has. It becomes active once its disk no longer marks it as faulty. */
   private @Nullable ReplicaEvent proof;
   /** The nonce of this run, or of the earlier one whose activation it has inherited. */
@@ -70,6 +72,14 @@ final class RestartGuard {
 
   boolean isActive() {
     return active;
+  }
+
+  /**
+   * Returns whether the replica's votes say nothing about what was committed. The disks of former voters look like
+   * those of a restored cluster, and only the catalog tells whether the log has other voters now.
+   */
+  boolean isVoteLost() {
+    return log.getHardState().lost() || (removed && !active && !host.isListedInCatalog());
   }
 
   boolean isRevoked() {
@@ -203,7 +213,8 @@ final class RestartGuard {
     Optional<LogPosition> rollback = witnessStore.readWitness()
         .filter(witness -> witness.state() != Witness.State.UNPROVEN)
         .map(witness -> witness.durable().chooseNewer(state.rollback().orElse(LogPosition.START))).or(state::rollback);
-    witnessStore.writeWitness(rollback.map(Witness::createRollback).orElse(Witness.UNPROVEN));
+    removed = witnessStore.readWitness().filter(witness -> witness.state() == Witness.State.REMOVED).isPresent();
+    witnessStore.writeWitness(rollback.map(end -> Witness.createRollback(end, removed)).orElse(Witness.UNPROVEN));
     if (!rollback.equals(state.rollback())) {
       log.saveHardState(state.withRollback(rollback));
     }

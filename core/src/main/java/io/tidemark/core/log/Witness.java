@@ -21,11 +21,13 @@ public record Witness(long term, boolean voted, LogPosition durable, LogPosition
     /** The replica was not active when it last ran. */
     UNPROVEN,
     /** The replica had reached {@code durable}, and has not been active on its present disk. */
-    ROLLED_BACK
+    ROLLED_BACK,
+    /** Like {@link #ROLLED_BACK}, and the entry at {@code durable} removed the node from the log. */
+    REMOVED
   }
 
   /** Returns a witness that activates no disk, and marks each as rolled back from {@code durable}. */
-  public static Witness createRollback(LogPosition durable) {
-    return new Witness(0, false, durable, LogPosition.START, 0, State.ROLLED_BACK);
+  public static Witness createRollback(LogPosition durable, boolean removed) {
+    return new Witness(0, false, durable, LogPosition.START, 0, removed ? State.REMOVED : State.ROLLED_BACK);
   }
 }

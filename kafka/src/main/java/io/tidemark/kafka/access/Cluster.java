@@ -149,7 +149,8 @@ public final class Cluster {
     Futures.mapAll(listDialedNodes(candidates), candidate -> client
         .callNode(candidate, new LogRequest.DescribeReplica(location.logId()), PROBE_TIMEOUT)
         .thenApply(response -> response instanceof Response.ReplicaReport(ReplicaStatus status, _, _)
-            && (status.state() == ReplicaStatus.State.ACTIVE || status.state() == ReplicaStatus.State.FAILED)
+            && (status.state() == ReplicaStatus.State.ACTIVE || status.state() == ReplicaStatus.State.FAILED
+                || status.leaderId() == status.nodeId())
             && status.leaderId() != 0
             && result.complete(Optional.of(status))))
         .whenComplete((_, _) -> result.complete(Optional.empty()));

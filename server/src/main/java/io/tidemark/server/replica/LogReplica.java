@@ -66,6 +66,7 @@ public final class LogReplica {
   private volatile boolean discardingFiles;
   private String failureReason = "";
   private volatile int leaderId;
+  private volatile boolean listedInCatalog;
 
   LogReplica(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory, Shard shard,
       LogDescriptor descriptor, NodeSpace.Account spaceAccount, BootNonce bootNonce) {
@@ -212,6 +213,15 @@ public final class LogReplica {
     return spaceAccount;
   }
 
+  boolean isListedInCatalog() {
+    return listedInCatalog;
+  }
+
+  /** Records that a current catalog has this node among the log's hosts. May be called from any thread. */
+  public void markListedInCatalog() {
+    listedInCatalog = true;
+  }
+
   void setLeaderId(int nodeId) {
     leaderId = nodeId;
   }
@@ -271,7 +281,7 @@ public final class LogReplica {
     try {
       // A restored disk has no tombstone, and former voters must not elect a leader of the outdated membership.
       environment.witnessStores().apply(descriptor.logId())
-          .writeWitness(Witness.createRollback(new LogPosition(removal.index(), removal.term(), 0)));
+          .writeWitness(Witness.createRollback(new LogPosition(removal.index(), removal.term(), 0), true));
       dataDirectory.retireReplica(descriptor.logId(), removal);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -271,6 +271,11 @@ final class ReplicaRun implements ReplicaHost {
   }
 
   @Override
+  public boolean isListedInCatalog() {
+    return owner.isListedInCatalog();
+  }
+
+  @Override
   public void restartReplica(String reason) {
     owner.restart(reason);
   }

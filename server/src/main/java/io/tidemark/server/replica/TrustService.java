@@ -56,7 +56,7 @@ final class TrustService implements ReplicaService {
   public void onTick() {
     Optional<Duration> delay = context.config().trustDisksAfter();
     long nowNanos = context.eventLoop().getNanoTime();
-    if (delay.isPresent() && (raft.getState() == ReplicaStatus.State.RECOVERING || raft.isTrusted())
+    if (delay.isPresent() && (raft.getState() == ReplicaStatus.State.RECOVERING || (raft.isTrusted() && !raft.isLost()))
         && raft.getLeaderSilenceNanos() > delay.get().toNanos() && nowNanos - nextAttemptNanos >= 0) {
       nextAttemptNanos = nowNanos + delay.get().toNanos();
       var _ = trustDisk(Shard.NODE_ACTOR_PREFIX + context.config().nodeId(),
