@@ -6,6 +6,6 @@
 
 **Cause.** Ids are assigned before the commit, so they do not become visible in order. The log cannot see a row that it is never sent.
 
-**Fix.** The recipe lets the one relay number rows after they have committed. The SQLite example is unchanged, since SQLite has one writer.
+**Fix.** The recipe lets the one relay number rows after they have committed. The first version numbered them in a subquery, which PostgreSQL may run once per row; an independent model-run test saw rows out of order, so it is now `MATERIALIZED`. The SQLite example is unchanged, since SQLite has one writer.
 
 **Test.** The script that showed it, with the new statements: eight writers, 4,000 rows. The build has no test, because it needs PostgreSQL.

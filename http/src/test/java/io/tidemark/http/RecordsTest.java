@@ -102,6 +102,18 @@ class RecordsTest {
   }
 
   @Test
+  void reportsNoDuplicateForANumberThatOneBatchSkipped() {
+    try (TidemarkClient client = NODE.getNode().connectNativeClient()) {
+      AppendSession session = client.openSession(logName, "s");
+      // Only the first record is sent alone.
+      IntStream.range(0, 1000).forEach(index -> session.append(2L * index, null, new byte[]{'a'}));
+      session.flush();
+    }
+
+    api.send("POST", records + "?session=s&first_number=1997", "{'value':'a'}").assertFailure(409, "NUMBER_GAP");
+  }
+
+  @Test
   void answersNo413AfterAPrefixWasStored() {
     api.send("POST", records, "{'value':'opens the session'}").assertSuccess();
     api.send("PATCH", "logs/" + logName + "/settings", "{'settings':{'max-record-bytes':'4KiB'}}").assertSuccess();

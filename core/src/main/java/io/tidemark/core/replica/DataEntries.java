@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.session.SessionTable;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.record.ProducerHeader;
 import io.tidemark.protocol.record.RecordBatches;
@@ -11,10 +12,12 @@ import java.util.List;
 
 /**
  * The payload of a data entry: the record batches as readers get them; then for each batch its session id, sequence and
- * last record number, 8 bytes each; then the number of batches in 4 bytes.
+ * last record number, 8 bytes each; then the number of batches in 4 bytes. From format 2 on, the sequence of a
+ * session's batch has {@link #SPARSE_FLAG} if its numbers are not one for each record, consecutively.
  */
 public final class DataEntries {
   private static final int ROW_BYTES = 3 * Long.BYTES;
+  private static final long SPARSE_FLAG = 1L << 62;
 
   private DataEntries() {}
 
@@ -33,7 +36,7 @@ public final class DataEntries {
   }
 
   /** Copies the batches into {@code frame} and numbers their records from {@code firstOffset}. */
-  static void writePayload(ByteBuf frame, long firstOffset, List<Proposal.Batch> batches) {
+  static void writePayload(ByteBuf frame, long firstOffset, List<Proposal.Batch> batches, int formatVersion) {
     long offset = firstOffset;
     for (Proposal.Batch batch : batches) {
       int start = frame.writerIndex();
@@ -43,22 +46,35 @@ public final class DataEntries {
     }
     for (Proposal.Batch batch : batches) {
       LogRequest.Append append = batch.append();
-      frame.writeLong(append.sessionId()).writeLong(append.sequence()).writeLong(append.lastNumber());
+      boolean isSparse = hasNumbers(append.sessionId(), append.lastNumber(), formatVersion)
+          && append.lastNumber() - append.firstNumber() != batch.getRecordCount() - 1;
+      frame.writeLong(append.sessionId()).writeLong(append.sequence() | (isSparse ? SPARSE_FLAG : 0))
+          .writeLong(append.lastNumber());
     }
     frame.writeInt(batches.size());
   }
 
-  static void recordBatches(Entry entry, SessionTable sessions) {
+  static void recordBatches(Entry entry, SessionTable sessions, int formatVersion) {
     ByteBuf frame = entry.frame();
     int tableIndex = findTable(entry);
     int row = tableIndex;
     for (int start = EntryHeader.BYTES; start < tableIndex; start += RecordBatches.getSize(frame, start)) {
-      sessions.recordNumbers(frame.getLong(row), frame.getLong(row + 2 * Long.BYTES),
-          RecordBatches.getBaseOffset(frame, start), RecordBatches.getRecordCount(frame, start));
-      sessions.recordBatch(frame.getLong(row), frame.getLong(row + Long.BYTES), frame.getLong(row + 2 * Long.BYTES),
-          RecordBatches.getBaseOffset(frame, start), ProducerHeader.readHeader(frame, start));
+      long sessionId = frame.getLong(row);
+      long sequence = frame.getLong(row + Long.BYTES);
+      long lastNumber = frame.getLong(row + 2 * Long.BYTES);
+      long baseOffset = RecordBatches.getBaseOffset(frame, start);
+      if (hasNumbers(sessionId, lastNumber, formatVersion)) {
+        sessions.recordNumbers(sessionId, lastNumber, baseOffset,
+            (sequence & SPARSE_FLAG) != 0 ? 0 : RecordBatches.getRecordCount(frame, start));
+        sequence &= ~SPARSE_FLAG;
+      }
+      sessions.recordBatch(sessionId, sequence, lastNumber, baseOffset, ProducerHeader.readHeader(frame, start));
       row += ROW_BYTES;
     }
+  }
+
+  private static boolean hasNumbers(long sessionId, long lastNumber, int formatVersion) {
+    return formatVersion >= FormatVersion.V2 && sessionId > 0 && lastNumber != LogRequest.NO_NUMBER;
   }
 
   private static int findTable(Entry entry) {

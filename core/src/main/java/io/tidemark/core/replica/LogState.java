@@ -90,7 +90,7 @@ final class LogState implements StateMachine {
   public void applyEntry(Entry entry) {
     Response response = switch (entry.header().type()) {
       case DATA -> {
-        DataEntries.recordBatches(entry, sessions);
+        DataEntries.recordBatches(entry, sessions, retention.getFormatVersion());
         retention.applyData(entry.header());
         yield Response.DONE;
       }

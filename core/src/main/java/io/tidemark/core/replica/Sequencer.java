@@ -229,7 +229,8 @@ final class Sequencer {
       return;
     }
     ByteBuf frame = leader.allocateFrame(DataEntries.computePayloadBytes(openBatches.size(), openBatchBytes));
-    DataEntries.writePayload(frame, leader.getTail().getEndOffset(), openBatches);
+    DataEntries.writePayload(frame, leader.getTail().getEndOffset(), openBatches,
+        state.getRetention().getFormatVersion());
     appendEntry(EntryType.DATA, openRecordCount, frame);
     openBatches.forEach(batch -> batch.bytes().release());
     openBatches.clear();

@@ -88,9 +88,9 @@ public final class SessionTable {
     return session.checkBatch(append);
   }
 
-  /** Records where the numbers of a committed batch are. Call it before {@link #recordBatch}. */
+  /** Passes a committed batch to {@link NumberHistory#withBatch}. Call it before {@link #recordBatch}. */
   public void recordNumbers(long sessionId, long lastNumber, long baseOffset, int recordCount) {
-    Session session = lastNumber == LogRequest.NO_NUMBER ? null : sessionsById.get(sessionId);
+    Session session = sessionsById.get(sessionId);
     if (session != null) {
       session.recordNumbers(lastNumber, baseOffset, recordCount);
     }

@@ -22,10 +22,16 @@ public record NumberHistory(List<Run> runs, long gapEndNumber) {
     }
   }
 
-  /** Adds a batch whose {@code recordCount} records end at {@code lastNumber}, and follow {@code previousNumber}. */
+  /**
+   * Adds a batch whose numbers follow {@code previousNumber} and end at {@code lastNumber}.
+   *
+   * @param recordCount the number of its records, or 0 if their numbers are not consecutive and so are unknown
+   */
   public NumberHistory withBatch(long previousNumber, long lastNumber, long baseOffset, int recordCount) {
-    long numberedCount = Math.min(recordCount - 1, lastNumber - 1 - previousNumber) + 1;
-    Run added = new Run(lastNumber - numberedCount + 1, lastNumber, baseOffset + recordCount - numberedCount);
+    if (recordCount == 0) {
+      return new NumberHistory(List.of(), Math.max(lastNumber, lastNumber + 1));
+    }
+    Run added = new Run(lastNumber - recordCount + 1, lastNumber, baseOffset);
     boolean isContiguous = added.firstNumber() == previousNumber + 1;
     if (runs.isEmpty()) {
       return new NumberHistory(List.of(added), isContiguous ? gapEndNumber : added.firstNumber());
