@@ -9,4 +9,9 @@ import io.netty.buffer.ByteBuf;
  * @param toOffset the offset that follows the last record to deliver; the payload may end later
  * @param historyId that of the payload's last record
  */
-record Chunk(ByteBuf batches, long fromOffset, long toOffset, long historyId) {}
+record Chunk(ByteBuf batches, long fromOffset, long toOffset, long historyId) {
+  /** Returns this chunk without the records below {@code offset}. It may then be empty. */
+  Chunk skipRecordsBelow(long offset) {
+    return offset <= fromOffset ? this : new Chunk(batches, Math.min(offset, toOffset), toOffset, historyId);
+  }
+}

@@ -28,8 +28,15 @@ final class ChunkQueue implements SubscriptionListener {
   /** Owned by the event loop. */
   private long historyId;
 
-  ChunkQueue(ByteBufAllocator allocator) {
+  /** Absent once the reader's first record is known. */
+  private @Nullable StartTimeSearch search;
+  private boolean searching;
+  /** The records below this offset are before the reader's start time. */
+  private long skippedOffset;
+
+  ChunkQueue(ByteBufAllocator allocator, @Nullable StartTimeSearch search) {
     this.allocator = allocator;
+    this.search = search;
   }
 
   CompletableFuture<Response.Subscribed> getOpened() {
@@ -60,8 +67,20 @@ final class ChunkQueue implements SubscriptionListener {
           : allocator.ioBuffer(size).writeBytes(batches, batches.readerIndex(), size);
       chunks.addLast(new Chunk(owned, fromOffset, toOffset, historyId));
       endOffset = Math.max(endOffset, visibleOffset);
+      continueSearch();
       notifyAll();
     }
+  }
+
+  /** Takes the result of a {@link StartTimeSearch}: {@code isStart} if the record at {@code offset} is the first. */
+  synchronized void skipRecords(long offset, boolean isStart) {
+    skippedOffset = Math.max(skippedOffset, offset);
+    searching = false;
+    if (isStart) {
+      search = null;
+    }
+    continueSearch();
+    notifyAll();
   }
 
   @Override
@@ -83,18 +102,18 @@ final class ChunkQueue implements SubscriptionListener {
   synchronized List<Chunk> pollChunks(long timeoutNanos) throws InterruptedException {
     long startNanos = System.nanoTime();
     long remainingNanos = timeoutNanos;
-    while (chunks.isEmpty() && failure == null && !completed && remainingNanos > 0) {
+    while (!hasCheckedChunk() && failure == null && !(completed && chunks.isEmpty()) && remainingNanos > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
       remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
     }
-    if (chunks.isEmpty() && failure != null) {
+    if (!hasCheckedChunk() && failure != null) {
       throw BlockingClient.recreateOnThisThread(failure);
     }
     List<Chunk> polled = new ArrayList<>();
     int polledBytes = 0;
-    while (!chunks.isEmpty() && polledBytes < MAX_POLL_BYTES) {
+    while (hasCheckedChunk() && polledBytes < MAX_POLL_BYTES) {
       polledBytes += chunks.getFirst().batches().readableBytes();
-      polled.add(chunks.removeFirst());
+      polled.add(chunks.removeFirst().skipRecordsBelow(skippedOffset));
     }
     return polled;
   }
@@ -104,5 +123,17 @@ final class ChunkQueue implements SubscriptionListener {
     chunks.clear();
     failure = TidemarkException.of(ErrorCode.CLOSED, "the reader is closed");
     notifyAll();
+  }
+
+  private boolean hasCheckedChunk() {
+    return !chunks.isEmpty() && (search == null || chunks.getFirst().toOffset() <= skippedOffset);
+  }
+
+  private void continueSearch() {
+    if (search != null && !searching && failure == null && !chunks.isEmpty()
+        && chunks.getLast().toOffset() > skippedOffset) {
+      searching = true;
+      search.checkRecords(this, chunks.getLast().toOffset());
+    }
   }
 }

@@ -38,8 +38,8 @@ public final class LogReader implements AutoCloseable {
   }
 
   static LogReader open(BlockingClient client, Response.LogLocation location, SubscriptionSpec spec,
-      Consumer<LogReader> onClose) {
-    ChunkQueue queue = new ChunkQueue(client.async.getAllocator());
+      @Nullable StartTimeSearch search, Consumer<LogReader> onClose) {
+    ChunkQueue queue = new ChunkQueue(client.async.getAllocator(), search);
     AsyncSubscription subscription = client.async.subscribe(location, spec, queue);
     try {
       Response.Subscribed opened = client.await(queue.getOpened());
@@ -55,7 +55,8 @@ public final class LogReader implements AutoCloseable {
 
   /**
    * Returns the next records, and invalidates the previous batch. The batch is empty if none arrive within
-   * {@code timeout}, or if the reader {@linkplain #isAtEnd() is at its end}.
+   * {@code timeout}, if they are all before {@link ReadOptions#fromTime}, or if the reader
+   * {@linkplain #isAtEnd() is at its end}.
    *
    * @throws BelowFloorException if the next record was deleted before it was read
    */

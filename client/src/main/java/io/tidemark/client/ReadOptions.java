@@ -8,6 +8,7 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,10 @@ public final class ReadOptions {
     return new ReadOptions(LogRequest.FROM_END, null, "", false, false, 0, null);
   }
 
-  /** Starts at the first record that was appended at or after {@code time}, by the leader's clock. */
+  /**
+   * Starts at the first record that is appended at or after {@code time}, by the leader's clock. If there is none yet,
+   * the reader opens at the end of the log, and skips records until there is one.
+   */
   public static ReadOptions fromTime(Instant time) {
     return new ReadOptions(0, time, "", false, false, 0, null);
   }
@@ -99,11 +103,15 @@ public final class ReadOptions {
     return history == null ? spec : history.restrictSpec(spec, location);
   }
 
-  SubscriptionSpec createSpec(BlockingClient client, Response.LogLocation location) {
+  LogReader openReader(BlockingClient client, Response.LogLocation location, Consumer<LogReader> onClose) {
     long startOffset = fromOffset;
+    StartTimeSearch search = null;
     if (fromTime != null) {
+      // A lookup that finds no record returns the end of the log, which is at or beyond any earlier end.
+      long endOffset = client.queryLog(location, new Query.GetOffsets(), Response.Offsets.class).endOffset();
       startOffset = client.queryLog(location, new Query.FindOffset(fromTime.toEpochMilli()), Response.OffsetFound.class)
           .offset();
+      search = startOffset < endOffset ? null : new StartTimeSearch(client, location, fromTime.toEpochMilli(), follow);
     } else if (!consumerName.isEmpty()) {
       startOffset = client.queryLog(location, new Query.ListConsumers(), Response.ConsumerList.class).consumers()
           .stream().filter(consumer -> consumer.name().equals(consumerName)).findFirst()
@@ -111,6 +119,6 @@ public final class ReadOptions {
               + " has no consumer " + Names.quote(consumerName) + "; register it first"))
           .checkpointOffset();
     }
-    return createSpec(location, startOffset, client.timeout);
+    return LogReader.open(client, location, createSpec(location, startOffset, client.timeout), search, onClose);
   }
 }

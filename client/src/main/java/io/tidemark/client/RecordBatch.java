@@ -21,14 +21,16 @@ public final class RecordBatch implements Iterable<LogRecord> {
   private final Thread ownerThread = Thread.currentThread();
   private volatile boolean released;
 
-  RecordBatch(List<Chunk> chunks, long firstOffset) {
+  RecordBatch(List<Chunk> chunks, long previousOffset) {
     this.chunks = chunks;
-    this.firstOffset = firstOffset;
-    nextOffset = chunks.isEmpty() ? firstOffset : chunks.get(chunks.size() - 1).toOffset();
+    nextOffset = chunks.isEmpty() ? previousOffset : chunks.get(chunks.size() - 1).toOffset();
     int totalBytes = 0;
+    long recordCount = 0;
     for (Chunk chunk : chunks) {
       totalBytes += chunk.batches().readableBytes();
+      recordCount += chunk.toOffset() - chunk.fromOffset();
     }
+    firstOffset = nextOffset - recordCount;
     sizeBytes = totalBytes;
   }
 
@@ -60,7 +62,7 @@ public final class RecordBatch implements Iterable<LogRecord> {
   /** Returns a cursor before the first record. */
   public BatchCursor openCursor() {
     checkAccessible();
-    return new BatchCursor(this, chunks);
+    return new BatchCursor(this, chunks.stream().filter(chunk -> chunk.fromOffset() < chunk.toOffset()).toList());
   }
 
   @Override

@@ -95,8 +95,7 @@ public final class TidemarkClient implements AutoCloseable {
    * @throws BelowFloorException if the start has been deleted
    */
   public LogReader openReader(String logName, ReadOptions options) {
-    Response.LogLocation location = client.resolveLog(logName);
-    return createReader(location, options.createSpec(client, location));
+    return addReader(options.openReader(client, client.resolveLog(logName), readers::remove));
   }
 
   /**
@@ -123,8 +122,8 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Reads from the checkpoint as the instance that holds the epoch of {@code consumer}, and fences nobody. */
   LogConsumer resumeConsumer(Response.LogLocation location, ConsumerInfo consumer, ReadOptions options) {
-    LogReader reader =
-        createReader(location, options.createSpec(location, consumer.checkpointOffset(), client.timeout));
+    SubscriptionSpec spec = options.createSpec(location, consumer.checkpointOffset(), client.timeout);
+    LogReader reader = addReader(LogReader.open(client, location, spec, null, readers::remove));
     return new LogConsumer(client, consumer, reader, new CheckpointWriter(client.async, location, consumer));
   }
 
@@ -183,8 +182,7 @@ public final class TidemarkClient implements AutoCloseable {
     return session;
   }
 
-  private LogReader createReader(Response.LogLocation location, SubscriptionSpec spec) {
-    LogReader reader = LogReader.open(client, location, spec, readers::remove);
+  private LogReader addReader(LogReader reader) {
     readers.add(reader);
     return reader;
   }

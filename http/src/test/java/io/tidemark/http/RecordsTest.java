@@ -11,6 +11,7 @@ import io.tidemark.client.ReadOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.http.routing.MediaTypes;
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -18,9 +19,12 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -212,6 +217,69 @@ class RecordsTest {
 
     assertThat(failure.get("message").asString()).contains(message);
     assertThat(readValues("")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UTF-8, c080", "UTF-8, eda0bdedb880", "UTF-16BE, d8000061", "UTF-16LE, 00dc"})
+  void refusesABodyWhoseEncodingIsInvalid(Charset charset, String invalidHex) {
+    byte[] invalidBytes = HexFormat.of().parseHex(invalidHex);
+    Map.of(records, "{\"value\":\"", "logs/" + logName + "/consumers", "{\"name\":\"c\",\"from\":0,\"owner\":\"")
+        .forEach((path, prefix) -> {
+          var body = new ByteArrayOutputStream();
+          List.of(prefix.getBytes(charset), invalidBytes, "\"}".getBytes(charset)).forEach(body::writeBytes);
+
+          api.send("POST", path, "application/json", body.toByteArray()).assertFailure(400, "MALFORMED_REQUEST");
+        });
+
+    assertThat(readValues("")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UTF-8, true", "UTF-16BE, true", "UTF-16BE, false", "UTF-16LE, true", "UTF-16LE, false"})
+  void acceptsAValidBodyInUtf16OrWithAByteOrderMark(Charset charset, boolean hasByteOrderMark) {
+    String body = (hasByteOrderMark ? "\uFEFF" : "") + "{\"value\":\"é😀\"}";
+
+    api.send("POST", records, "application/json", body.getBytes(charset)).assertSuccess();
+
+    assertThat(readValues("")).containsExactly("é😀");
+  }
+
+  @Test
+  void refusesAnUnpairedSurrogateInATextOrAHeaderName() {
+    api.send("POST", "logs/" + logName + "/consumers", "{'name':'c','from':0,'owner':'\\ud800'}").assertFailure(400,
+        "INVALID_ARGUMENT");
+    api.send("POST", "logs/" + logName + "/consumers", "{'name':'c','from':0,'owner':'😀'}").assertSuccess();
+    assertThatThrownBy(() -> NewRecord.of(null, new byte[0]).withHeader("a\uDC00", null))
+        .hasMessageContaining("surrogate");
+  }
+
+  @Test
+  void readerFromAFutureTimeStartsAtTheFirstRecordAppendedAfterIt() throws InterruptedException {
+    try (TidemarkClient client = NODE.getNode().connectNativeClient();
+        AppendSession session = client.openSession(logName)) {
+      Instant startTime = Instant.now().plusMillis(500);
+      try (LogReader reader = client.openReader(logName, ReadOptions.fromTime(startTime).follow(true));
+          LogReader distantReader =
+              client.openReader(logName, ReadOptions.fromTime(startTime.plusSeconds(86_400)).follow(true))) {
+        long lastOffset;
+        do {
+          Thread.sleep(50);
+          lastOffset = session.append(null, new byte[1]).join();
+        } while (client.getAdmin().findOffset(logName, startTime) > lastOffset);
+
+        assertThat(pollOffsets(distantReader, lastOffset)).isEmpty();
+        assertThat(pollOffsets(reader, lastOffset)).isNotEmpty().isEqualTo(
+            LongStream.rangeClosed(client.getAdmin().findOffset(logName, startTime), lastOffset).boxed().toList());
+      }
+    }
+  }
+
+  private static List<Long> pollOffsets(LogReader reader, long lastOffset) {
+    List<Long> offsets = new ArrayList<>();
+    while (reader.getNextOffset() <= lastOffset) {
+      reader.poll(Duration.ofSeconds(1)).forEach(record -> offsets.add(record.offset()));
+    }
+    return offsets;
   }
 
   @Test

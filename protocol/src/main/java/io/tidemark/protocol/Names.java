@@ -52,6 +52,20 @@ public final class Names {
       throw new IllegalArgumentException(role + " " + quote(text) + " is invalid: use at most "
           + Limits.MAX_TEXT_LENGTH + " characters and no control characters");
     }
+    return requireEncodable(role, text);
+  }
+
+  /**
+   * Returns {@code text} if UTF-8 can represent it. {@link String#getBytes} would replace an unpaired surrogate.
+   *
+   * @throws IllegalArgumentException otherwise
+   */
+  public static String requireEncodable(String role, String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index)) && Character.isBmpCodePoint(text.codePointAt(index++))) {
+        throw new IllegalArgumentException(role + " has an unpaired surrogate at index " + (index - 1));
+      }
+    }
     return text;
   }
 

@@ -72,11 +72,7 @@ public final class LocalCluster {
             + "earlier cluster; delete it if its data is not needed, or choose another directory");
       }
       // Invalid settings and occupied ports must leave nothing behind, so that the corrected command succeeds.
-      NodeConfig config = NodeConfig.parse(settingsByNode.get(node.nodeId() - 1));
-      NodeProbe.requireFreePort(node.nodeId(), node.address());
-      if (config.httpListenAddress().isPresent()) {
-        NodeProbe.requireFreePort(node.nodeId(), config.httpListenAddress().get());
-      }
+      NodeProbe.requireFreePorts(NodeConfig.parse(settingsByNode.get(node.nodeId() - 1)));
     }
     var cluster = new LocalCluster(Files.createDirectories(directory), options.nodeCount());
     cluster.divideFreeSpace(settingsByNode);

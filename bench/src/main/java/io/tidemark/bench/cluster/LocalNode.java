@@ -122,7 +122,7 @@ public final class LocalNode {
         throw new IllegalArgumentException("witness-directory=" + config.witnessDirectory().get() + " is under the "
             + "cluster directory, so restoring an old copy of that would restore the witness too; choose another");
       }
-      NodeProbe.requireFreePort(nodeId, config.listenAddress());
+      NodeProbe.requireFreePorts(config);
       LaunchedCommand command = LaunchedCommand.launch(this, environment);
       Files.writeString(getPidFile(), command.process().pid() + "\n");
       return Optional.of(command);

@@ -47,7 +47,7 @@ public final class NodeAddition {
     if (cluster.findAdminFiles().isPresent()) {
       LocalCertificates.addNodeCertificate(cluster.getDirectory(), nodeId, settings);
     }
-    NodeProbe.requireFreePort(nodeId, NodeConfig.parse(settings).listenAddress());
+    NodeProbe.requireFreePorts(NodeConfig.parse(settings));
     LocalNode node = cluster.createNextNode(settings);
     node.start(timeout);
     waitUntilJoined(cluster, node, timeout);

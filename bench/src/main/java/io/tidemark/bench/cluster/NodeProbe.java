@@ -5,6 +5,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.model.Address;
+import io.tidemark.server.config.NodeConfig;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.Credentials;
@@ -30,8 +31,17 @@ final class NodeProbe implements AutoCloseable {
 
   private final Network network = NettyNetwork.create("tidemark-probe", 1);
 
-  /** Throws if another process listens on {@code address}, whose answers would be mistaken for the node's. */
-  static void requireFreePort(int nodeId, Address address) throws IOException {
+  /**
+   * Throws if another process listens on one of the node's addresses. Its answers would be mistaken for the node's, or
+   * the node would answer and then exit, because it opens its other listeners later.
+   */
+  static void requireFreePorts(NodeConfig config) throws IOException {
+    for (Address address : config.listListenAddresses()) {
+      requireFreePort(config.nodeId(), address);
+    }
+  }
+
+  private static void requireFreePort(int nodeId, Address address) throws IOException {
     long deadlineNanos = System.nanoTime() + PORT_RELEASE_TIMEOUT.toNanos();
     while (true) {
       try (var socket = new ServerSocket()) {

@@ -90,12 +90,10 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
 
   private Failure createDiskFull(String consequence) {
     String logName = data.getLogName();
-    String release = data.findRefusalHolder()
-        .map(limit -> "release it with '" + limit.listReleaseCommands(logName).getFirst() + "', or ").orElse("");
+    RefusalAdvice advice = new RefusalAdvice(data, segments);
     return Failure.of(ErrorCode.DISK_FULL, "log '" + logName + "' " + consequence + ": it needs "
         + Units.formatSize(data.getUsedBytes(segments, data.floorOffset, endBytePosition)) + " of its budget of "
-        + Units.formatSize(data.budget.totalBytes()) + ", and its floor is held by " + data.describeRefusalHolder()
-        + "; "
-        + release + "raise max-bytes");
+        + Units.formatSize(data.budget.totalBytes()) + ", and " + advice.describeCause() + "; "
+        + advice.describeRemedy());
   }
 }

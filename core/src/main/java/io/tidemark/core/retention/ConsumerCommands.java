@@ -129,7 +129,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "reason is blank; an eviction's record needs one");
     }
     LogExtent extent = LogExtent.approximateAt(entry);
-    Response.Eviction preview = previewEviction(data, consumer, extent);
+    Response.Eviction preview = previewEviction(data, consumer, extent, data.formatVersion);
     ConsumerRecord evicted = recordEviction(consumer, command.reason());
     data.removeObsoleteSnapshots();
     return new Response.Eviction(evicted.toInfo(extent, data.originTimeMillis), evicted.evictionDecisionId(),
@@ -152,7 +152,8 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     return Response.DONE;
   }
 
-  static Response.Eviction previewEviction(RetentionData data, ConsumerRecord consumer, LogExtent extent) {
+  static Response.Eviction previewEviction(RetentionData data, ConsumerRecord consumer, LogExtent extent,
+      int formatVersion) {
     long limit = Math.min(extent.getEndOffset(), data.computeSafeLimit(other -> other.name().equals(consumer.name())));
     // Under pressure, the next cut also evicts the evictable consumers that this one has shielded.
     long cutLimit = Math.min(extent.getEndOffset(),
@@ -160,7 +161,9 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     return new Response.Eviction(consumer.toInfo(extent, data.originTimeMillis), 0, limit,
         extent.estimateBytesFrom(data.getSafeLimit()) - extent.estimateBytesFrom(limit),
         data.snapshots.findRestorable(consumer.snapshotKind(), snapshot -> snapshot.offset() >= cutLimit
-            || snapshot.kind().equals(consumer.snapshotKind()) && canRetainFrom(data, extent, snapshot.offset())));
+            || snapshot.kind().equals(consumer.snapshotKind()) && canRetainFrom(data, extent, snapshot.offset()))
+            .filter(snapshot -> formatVersion < FormatVersion.V2 || consumer.snapshotKind().isEmpty()
+                || snapshot.kind().equals(consumer.snapshotKind())));
   }
 
   /** The planner keeps the snapshot of an evicted consumer's kind only while that leaves the log below 90%. */

@@ -71,9 +71,13 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
   }
 
   ConsumerInfo toInfo(LogExtent extent, long originTimeMillis) {
+    return describeWithLag(extent, extent.estimateAgeMillis(getCheckpointOffset(), originTimeMillis));
+  }
+
+  ConsumerInfo describeWithLag(LogExtent extent, long lagMillis) {
     long offset = getCheckpointOffset();
     return new ConsumerInfo(name, isRegistered() ? ConsumerInfo.State.REGISTERED : ConsumerInfo.State.EVICTED, offset,
         epoch, evictable, snapshotKind, owner, extent.getEndOffset() - offset, extent.estimateBytesFrom(offset),
-        extent.estimateAgeMillis(offset, originTimeMillis), evictionDecisionId);
+        lagMillis, evictionDecisionId);
   }
 }

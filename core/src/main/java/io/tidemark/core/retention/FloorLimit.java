@@ -20,6 +20,10 @@ record FloorLimit(RetentionExplanation.Type type, String name, long offset, bool
     return type == RetentionExplanation.Type.SNAPSHOT;
   }
 
+  boolean isEvictable() {
+    return type == RetentionExplanation.Type.EVICTABLE_CONSUMER;
+  }
+
   String formatDescription() {
     String snapshot = name.isEmpty() ? "snapshot" : "snapshot of kind '" + name + "'";
     return switch (type) {

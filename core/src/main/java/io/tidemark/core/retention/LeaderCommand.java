@@ -45,9 +45,14 @@ public sealed interface LeaderCommand {
   @WireTag(4)
   record AbortUpload(long snapshotId) implements LeaderCommand {}
 
-  /** {@code headroomBytes} is the refusal threshold minus the use of the budget; it may be negative. */
+  /**
+   * Starts to refuse appends.
+   *
+   * @param headroomBytes the refusal threshold minus the use of the budget; it may be negative
+   * @param subject with {@code cause}, what the decision names from format 2 on; both are empty from an older leader
+   */
   @WireTag(5)
-  record StartRefusal(long headroomBytes, String reason) implements LeaderCommand {}
+  record StartRefusal(long headroomBytes, String reason, String subject, String cause) implements LeaderCommand {}
 
   @WireTag(6)
   record EndRefusal(String reason) implements LeaderCommand {}

@@ -86,10 +86,14 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
 
   Response startRefusal(LeaderCommand.StartRefusal command) {
     if (data.refusal.isEmpty()) {
-      String subject = data.findRefusalHolder().filter(limit -> !limit.isSnapshot())
-          .map(FloorLimit::name).orElse(data.getLogName());
-      long decisionId = addDecision(Decision.Type.REFUSAL_START, subject,
-          command.reason() + "; the floor is held by " + data.describeRefusalHolder());
+      String subject = command.subject();
+      String cause = command.cause();
+      if (data.formatVersion < FormatVersion.V2 || subject.isEmpty()) {
+        subject = data.findRefusalHolder().filter(limit -> !limit.isSnapshot()).map(FloorLimit::name)
+            .orElse(data.getLogName());
+        cause = "the floor is held by " + data.describeRefusalHolder();
+      }
+      long decisionId = addDecision(Decision.Type.REFUSAL_START, subject, command.reason() + "; " + cause);
       data.refusal = Optional.of(
           new RetentionData.Refusal(decisionId, command.headroomBytes(), entry.bytePosition(), entry.firstOffset()));
     }

@@ -158,8 +158,8 @@ final class RetentionData {
   }
 
   /**
-   * Returns the limit that an operator must release to end a refusal. The log evicts evictable consumers by itself, so
-   * one that is still registered is shielded by the lowest other limit.
+   * Returns the limit that a refusal's decision names in format 1: the lowest that the log does not evict by itself.
+   * Everything else uses {@link RefusalAdvice}.
    */
   Optional<FloorLimit> findRefusalHolder() {
     List<FloorLimit> limits = listLimits();
@@ -172,10 +172,17 @@ final class RetentionData {
   }
 
   private String describeHolder(Optional<FloorLimit> holder) {
-    return holder.map(limit -> {
-      String owner = findOwner(limit);
-      return limit.formatDescription() + (owner.isEmpty() ? "" : " (owner: " + owner + ")");
-    }).orElse("the end of the log");
+    return holder.map(this::describeLimit).orElse("the end of the log");
+  }
+
+  String describeLimit(FloorLimit limit) {
+    String owner = findOwner(limit);
+    return limit.formatDescription() + (owner.isEmpty() ? "" : " (owner: " + owner + ")");
+  }
+
+  /** Returns whether {@code limit} is a snapshot that the settings require, whatever consumers there are. */
+  boolean outlastsEvictions(FloorLimit limit) {
+    return limit.isSnapshot() && (limit.name().isEmpty() || budget.settings().snapshotKinds().contains(limit.name()));
   }
 
   String findOwner(FloorLimit limit) {

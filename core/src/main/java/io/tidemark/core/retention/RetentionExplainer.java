@@ -1,6 +1,7 @@
 package io.tidemark.core.retention;
 
 import io.tidemark.core.log.LogTail;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
@@ -20,10 +21,13 @@ public final class RetentionExplainer {
 
   private final RetentionData data;
   private final LogExtent extent;
+  private final AppendTimes times;
   private final long nowMillis;
   private final long appendBytesPerSecond;
 
-  public RetentionExplainer(RetentionState state, LogExtent extent, long nowMillis, long appendBytesPerSecond) {
+  public RetentionExplainer(RetentionState state, LogExtent extent, AppendTimes times, long nowMillis,
+      long appendBytesPerSecond) {
+    this.times = times;
     this.data = state.getData();
     this.extent = extent;
     this.nowMillis = nowMillis;
@@ -31,13 +35,16 @@ public final class RetentionExplainer {
   }
 
   public List<ConsumerInfo> listConsumers() {
-    return data.consumers.values().stream().map(consumer -> consumer.toInfo(extent, data.originTimeMillis)).toList();
+    return data.consumers.values().stream().map(this::describeConsumer).toList();
   }
 
   /** Returns the {@link Response.Eviction} that evicting a consumer would give, or the {@link Failure}. */
   public Response previewEviction(String name) {
     try {
-      return ConsumerCommands.previewEviction(data, ConsumerCommands.requireRegistered(data, name), extent);
+      ConsumerRecord consumer = ConsumerCommands.requireRegistered(data, name);
+      Response.Eviction preview = ConsumerCommands.previewEviction(data, consumer, extent, FormatVersion.CURRENT);
+      return new Response.Eviction(describeConsumer(consumer), 0, preview.safeLimitOffset(), preview.releasedBytes(),
+          preview.snapshot());
     } catch (RefusedException e) {
       return e.getFailure();
     }
@@ -51,14 +58,17 @@ public final class RetentionExplainer {
 
   public RetentionExplanation explainRetention() {
     Budget budget = data.budget;
-    List<FloorLimit> limits = data.listLimits();
+    // No eviction helps while the log itself needs a snapshot at the same offset, so that comes first.
+    List<FloorLimit> limits = data.listLimits().stream()
+        .sorted(Comparator.comparingLong(FloorLimit::offset).thenComparing(limit -> !data.outlastsEvictions(limit)))
+        .toList();
     long retainBytes = budget.getRetainBytes(data.getBlobBytes());
     long limitAfterEvictions = data.computeSafeLimit(ConsumerRecord::evictable);
     Optional<Long> millisUntilCut = estimateMillis(retainBytes - extent.getStoredBytesFrom(data.floorOffset), 1);
     Optional<Long> millisUntilEviction = estimateMillisUntil(budget.getEvictionBytes(), limits.stream()
-        .filter(limit -> isEvictable(limit) && isSegmentFreed(limit.offset(), limitAfterEvictions)));
+        .filter(limit -> limit.isEvictable() && isSegmentFreed(limit.offset(), limitAfterEvictions)));
     Optional<Long> millisUntilRefusal = data.refusal.map(_ -> 0L).or(
-        () -> estimateMillisUntil(budget.getRefusalBytes(), limits.stream().filter(limit -> !isEvictable(limit))));
+        () -> estimateMillisUntil(budget.getRefusalBytes(), limits.stream().filter(limit -> !limit.isEvictable())));
     return new RetentionExplanation(budget.totalBytes(), getUsedBytes(data.floorOffset), retainBytes,
         budget.getEvictionBytes(), budget.getRefusalBytes(), data.floorOffset,
         Math.min(data.getSafeLimit(), extent.getEndOffset()), extent.getEndOffset(), appendBytesPerSecond,
@@ -67,9 +77,21 @@ public final class RetentionExplainer {
         describeNextAction(limits, retainBytes, limitAfterEvictions));
   }
 
+  private ConsumerInfo describeConsumer(ConsumerRecord consumer) {
+    return consumer.describeWithLag(extent, estimateLagMillis(consumer.getCheckpointOffset()));
+  }
+
+  /** Returns the age of the record at {@code offset}, or 0 if there is none yet. */
+  private long estimateLagMillis(long offset) {
+    return offset >= extent.getEndOffset()
+        ? 0
+        : Math.max(0, nowMillis - times.findTimeMillis(offset)
+            .orElseGet(() -> extent.end().timeMillis() - extent.estimateAgeMillis(offset, data.originTimeMillis)));
+  }
+
   private Holder describeHolder(FloorLimit limit) {
     return new Holder(limit.type(), limit.name(), data.findOwner(limit), limit.exists(), limit.offset(),
-        extent.estimateBytesFrom(limit.offset()), extent.estimateAgeMillis(limit.offset(), data.originTimeMillis),
+        extent.estimateBytesFrom(limit.offset()), estimateLagMillis(limit.offset()),
         findConsumer(limit).map(this::classifyTrend).orElse(Trend.UNKNOWN),
         limit.listReleaseCommands(data.getLogName()));
   }
@@ -121,7 +143,8 @@ public final class RetentionExplainer {
 
   private String describeNextAction(List<FloorLimit> limits, long retainBytes, long limitAfterEvictions) {
     if (data.refusal.isPresent()) {
-      return "Appends are refused until the floor is released by " + data.describeRefusalHolder() + ".";
+      RefusalAdvice advice = new RefusalAdvice(data, extent.segments());
+      return "Appends are refused, and " + advice.describeCause() + "; " + advice.describeRemedy() + ".";
     }
     Optional<FloorLimit> missingSnapshot = limits.stream().filter(limit -> !limit.exists()).findFirst();
     if (missingSnapshot.isPresent() && limitAfterEvictions <= data.floorOffset) {
@@ -134,7 +157,7 @@ public final class RetentionExplainer {
       return "The log is cut to " + Units.formatSize(retainBytes) + " whenever it exceeds that size.";
     }
     boolean evictionFreesSpace = isSegmentFreed(data.getSafeLimit(), limitAfterEvictions);
-    return "The floor is held by " + data.describeHolder() + "; if that lasts, " + (evictionFreesSpace
+    return "The floor is held by " + data.describeLimit(limits.getFirst()) + "; if that lasts, " + (evictionFreesSpace
         ? "evictable consumers are evicted at " + Units.formatSize(data.budget.getEvictionBytes())
         : "appends are refused at " + Units.formatSize(data.budget.getRefusalBytes())) + ".";
   }
@@ -152,9 +175,5 @@ public final class RetentionExplainer {
 
   private long getUsedBytes(long floorOffset) {
     return data.getUsedBytes(extent.segments(), floorOffset, extent.end().bytePosition());
-  }
-
-  private static boolean isEvictable(FloorLimit limit) {
-    return limit.type() == RetentionExplanation.Type.EVICTABLE_CONSUMER;
   }
 }

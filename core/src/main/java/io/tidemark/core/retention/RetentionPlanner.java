@@ -125,10 +125,13 @@ public final class RetentionPlanner {
   }
 
   private Optional<LeaderCommand> planRefusalStart() {
-    return data.refusal.isEmpty() && exceedsRefusalThreshold(0)
-        ? Optional.of(new LeaderCommand.StartRefusal(getHeadroomBytes(),
-            describeUse() + ", and the next append exceeds the refusal threshold of 95%"))
-        : Optional.empty();
+    if (data.refusal.isPresent() || !exceedsRefusalThreshold(0)) {
+      return Optional.empty();
+    }
+    RefusalAdvice advice = new RefusalAdvice(data, extent.segments());
+    return Optional.of(new LeaderCommand.StartRefusal(getHeadroomBytes(),
+        describeUse() + ", and the next append exceeds the refusal threshold of 95%", advice.getSubject(),
+        advice.describeCause()));
   }
 
   /** A refusal ends when space was freed, or when smaller appends show that only an oversized one caused it. */

@@ -17,8 +17,10 @@ import io.tidemark.protocol.model.EpochUse;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.LinkedHashSet;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
@@ -134,6 +136,11 @@ public final class RetentionState {
 
   public Floor getFloor() {
     return new Floor(data.floorOffset);
+  }
+
+  /** Returns the offsets of the checkpoints and snapshots that limit the floor. */
+  public NavigableSet<Long> getHeldOffsets() {
+    return new TreeSet<>(data.listLimits().stream().map(FloorLimit::offset).toList());
   }
 
   public LogSettings getSettings() {

@@ -25,6 +25,7 @@ final class RetentionFixture {
   final LogDescriptor descriptor;
   final SegmentTable segments = new SegmentTable(List.of(LogTail.START));
   final List<Decision> archivedDecisions = new ArrayList<>();
+  final AppendTimes appendTimes = new AppendTimes();
   RetentionState state;
   LogTail tail = LogTail.START;
   Map<Integer, Long> durableOffsets = Map.of();
@@ -129,7 +130,7 @@ final class RetentionFixture {
   }
 
   RetentionExplainer createExplainer(long appendBytesPerSecond) {
-    return new RetentionExplainer(state, getExtent(), timeMillis, appendBytesPerSecond);
+    return new RetentionExplainer(state, getExtent(), appendTimes, timeMillis, appendBytesPerSecond);
   }
 
   long getFloorOffset() {
@@ -165,6 +166,7 @@ final class RetentionFixture {
     EntryHeader header = new EntryHeader(type, startsSegment, tail.getIndex() + 1, 1, tail.position().term(),
         tail.getEndOffset(), recordCount, tail.bytePosition(), timeMillis, payloadBytes);
     tail = header.getTailAfter();
+    appendTimes.addEntry(header);
     return header;
   }
 }

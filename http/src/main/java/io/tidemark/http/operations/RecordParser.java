@@ -3,6 +3,7 @@ package io.tidemark.http.operations;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tidemark.client.NewRecord;
 import io.tidemark.http.exchange.HttpFailure;
+import io.tidemark.http.routing.JsonBodies;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
@@ -10,6 +11,7 @@ import io.tidemark.protocol.record.Header;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -47,8 +49,11 @@ final class RecordParser {
 
   /** Reads the whole body, so that an invalid record is found before any record is stored. */
   static List<NewRecord> parseRecords(InputStream body, MemoryBudget.Reservation reservation, boolean base64) {
-    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), new MeteredStream(body, reservation))) {
+    try (JsonParser parser =
+        FACTORY.createParser(ObjectReadContext.empty(), JsonBodies.openReader(new MeteredStream(body, reservation)))) {
       return new RecordParser(parser, reservation, base64).parseBody();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -6,6 +6,7 @@ import io.tidemark.http.exchange.HttpFailure;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -107,7 +108,7 @@ public final class Arguments {
       throw new HttpFailure(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, ErrorCode.LIMIT_EXCEEDED.name(),
           "the body exceeds " + Units.formatSize(MAX_BODY_BYTES) + ", the limit of this operation");
     }
-    JsonNode root = MapperHolder.MAPPER.readTree(bytes);
+    JsonNode root = MapperHolder.MAPPER.readTree(JsonBodies.openReader(new ByteArrayInputStream(bytes)));
     if (!root.isObject() && !root.isMissingNode()) {
       throw new IllegalArgumentException("the body must be a JSON object with fields of " + new TreeSet<>(knownNames));
     }

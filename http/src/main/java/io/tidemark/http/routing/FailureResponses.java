@@ -7,6 +7,7 @@ import io.tidemark.http.exchange.HttpFailure;
 import io.tidemark.protocol.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,8 @@ public final class FailureResponses {
           convertException(exception.getCause());
       case TimeoutException _ ->
           createFailure(ErrorCode.OVERLOADED, "an event loop of the node did not answer in time");
+      case CharacterCodingException _ -> createFailure(ErrorCode.MALFORMED_REQUEST,
+          "the body is not valid UTF-8 or UTF-16; send binary keys and values in Base64");
       case IOException _ -> new OperationFailure("IO_ERROR", String.valueOf(exception.getMessage()));
       default -> {
         LOGGER.error("An HTTP request failed on a defect; report this stack trace", exception);

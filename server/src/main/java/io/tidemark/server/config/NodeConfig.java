@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The settings of one node. {@link #parse} and {@link #load} validate them.
@@ -69,6 +70,12 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the addresses that the node binds. */
+  public List<Address> listListenAddresses() {
+    return Stream.of(Optional.of(listenAddress), httpListenAddress, kafkaListenAddress).flatMap(Optional::stream)
+        .toList();
   }
 
   /**

@@ -147,6 +147,11 @@ final class NodeConfigParser {
     }
     config.checkListenAddress(config.listenAddress());
     config.kafkaListenAddress().ifPresent(config::checkListenAddress);
+    List<Address> addresses = config.listListenAddresses();
+    if (addresses.stream().distinct().count() < addresses.size()) {
+      throw new IllegalArgumentException(
+          "the native, HTTP and Kafka listeners have the addresses " + addresses + "; give each its own port");
+    }
   }
 
   private <T> T parseValue(NodeSetting setting, Function<String, T> parser) {

@@ -3,6 +3,7 @@ package io.tidemark.server.retention;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
+import io.tidemark.core.retention.AppendTimes;
 import io.tidemark.core.retention.RetentionExplainer;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.message.LogRequest;
@@ -19,6 +20,8 @@ public final class RetentionService implements ReplicaService {
 
   private final ReplicaAccess replica;
   private final AppendRateMeter appendRate = new AppendRateMeter();
+  private final AppendTimes appendTimes = new AppendTimes();
+  private final AppendTimeLoader appendTimeLoader;
   private final PlannerDriver planner;
   private final SnapshotReceiver receiver;
   private final UploadCoordinator uploads;
@@ -31,6 +34,7 @@ public final class RetentionService implements ReplicaService {
   public RetentionService(ReplicaContext context, SpaceService space) {
     replica = new ReplicaAccess(context);
     TransferPacer pacer = new TransferPacer(replica, appendRate);
+    appendTimeLoader = new AppendTimeLoader(replica, appendTimes);
     planner = new PlannerDriver(replica);
     receiver = new SnapshotReceiver(replica);
     uploads = new UploadCoordinator(replica, receiver, pacer);
@@ -96,6 +100,7 @@ public final class RetentionService implements ReplicaService {
   /** Plans at every segment start and command, because a small log can pass all its thresholds between two ticks. */
   @Override
   public void onEntryApplied(EntryHeader header) {
+    appendTimes.addEntry(header);
     if (header.startsSegment() || header.type() != EntryType.DATA) {
       reconciler.writeDueArchive();
       planner.schedulePlan();
@@ -123,8 +128,11 @@ public final class RetentionService implements ReplicaService {
     // An idle log has no ticks, and would forecast forever with the rate of its last appends.
     appendRate.addSample(replica.getNanoTime(), replica.getVisibleTail().bytePosition());
     RetentionState state = replica.getState();
-    RetentionExplainer explainer = new RetentionExplainer(state, replica.getExtent(),
+    RetentionExplainer explainer = new RetentionExplainer(state, replica.getExtent(), appendTimes,
         replica.context().eventLoop().getTimeMillis(), appendRate.getBytesPerSecond());
+    if (query instanceof Query.ListConsumers || query instanceof Query.ExplainRetention) {
+      appendTimeLoader.loadMissingTimes();
+    }
     switch (query) {
       case Query.GetSettings _ -> responder.respond(new Response.Settings(state.getSettings(), state.getBudgetBytes()));
       case Query.ListConsumers _ -> responder.respond(new Response.ConsumerList(explainer.listConsumers()));

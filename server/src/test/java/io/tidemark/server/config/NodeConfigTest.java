@@ -62,6 +62,12 @@ class NodeConfigTest {
   }
 
   @Test
+  void refusesTwoListenersOnOneAddress() {
+    assertThatIllegalArgumentException().isThrownBy(() -> loadText(CLEAN_FILE + "kafka-address=127.0.0.1:7403"))
+        .withMessageContaining("its own port");
+  }
+
+  @Test
   void readsWhatItWrote() throws IOException {
     Path file = directory.resolve("written.properties");
     Map<String, String> settings = Map.of("nodes", "1@a@[::1]:7400", "data-directory", "/données/a\\:b=c");

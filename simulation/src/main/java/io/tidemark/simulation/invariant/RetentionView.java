@@ -2,6 +2,7 @@ package io.tidemark.simulation.invariant;
 
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.replica.Replica;
+import io.tidemark.core.retention.AppendTimes;
 import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.core.retention.LogExtent;
 import io.tidemark.core.retention.RetentionExplainer;
@@ -29,7 +30,8 @@ public record RetentionView(long floorOffset, List<ConsumerView> consumers, List
     RetentionState state = replica.getRetention();
     RaftReplica raft = replica.getRaft();
     LogExtent extent = new LogExtent(raft.getSegments(), raft.getWatermarks().getVisible().tail());
-    List<ConsumerView> consumers = new RetentionExplainer(state, extent, 0, 0).listConsumers().stream()
+    var explainer = new RetentionExplainer(state, extent, new AppendTimes(), 0, 0);
+    List<ConsumerView> consumers = explainer.listConsumers().stream()
         .map(consumer -> new ConsumerView(consumer.name(), consumer.checkpointOffset(), consumer.epoch(),
             consumer.evictable(), consumer.snapshotKind(), consumer.evictionDecisionId()))
         .toList();

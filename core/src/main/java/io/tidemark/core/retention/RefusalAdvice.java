@@ -1,0 +1,52 @@
+package io.tidemark.core.retention;
+
+import io.tidemark.core.log.SegmentTable;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Tells an operator what to release to end a refusal of appends. It uses one replica's segments. */
+final class RefusalAdvice {
+  private final RetentionData data;
+  /** The limits that must all be released before a segment is freed, in the order in which to release them. */
+  private final List<FloorLimit> holders;
+
+  RefusalAdvice(RetentionData data, SegmentTable segments) {
+    this.data = data;
+    int segmentIndex = segments.findSegment(data.getSafeLimit());
+    // No cut frees the last segment, so nothing within it is a cause.
+    List<FloorLimit> limits = segmentIndex == segments.getStarts().size() - 1
+        ? List.of()
+        : data.listLimits().stream().filter(limit -> segments.findSegment(limit.offset()) == segmentIndex).toList();
+    // The log evicts evictable consumers by itself once the others are released.
+    List<FloorLimit> others = limits.stream().filter(limit -> !limit.isEvictable()).toList();
+    holders = (others.isEmpty() ? limits : others).stream()
+        .sorted(Comparator.comparing(limit -> !data.outlastsEvictions(limit))).toList();
+  }
+
+  /** Returns the consumer to release first, or else the log's name. */
+  String getSubject() {
+    return findFirstHolder().filter(limit -> !limit.isSnapshot()).map(FloorLimit::name).orElse(data.getLogName());
+  }
+
+  /** Returns a clause that names the holders. */
+  String describeCause() {
+    if (holders.isEmpty()) {
+      return "no consumer or snapshot pins space that a cut could free";
+    }
+    List<String> descriptions = holders.stream().limit(2).map(data::describeLimit).toList();
+    return "the floor is held by " + String.join(" and by ", descriptions)
+        + (holders.size() > 2 ? " and by " + (holders.size() - 2) + " more" : "");
+  }
+
+  /** Returns a clause with the next step. */
+  String describeRemedy() {
+    return findFirstHolder().map(limit -> (holders.size() == 1 ? "release it with '" : "release each, beginning with '")
+        + limit.listReleaseCommands(data.getLogName()).getFirst() + "', or raise max-bytes")
+        .orElse("append smaller batches, or raise max-bytes");
+  }
+
+  private Optional<FloorLimit> findFirstHolder() {
+    return holders.stream().findFirst();
+  }
+}
