@@ -181,6 +181,98 @@ class ConsoleTest(BrowserTestCase):
         self.assertEqual(self.api.call("GET", "logs?search=target"), [])
 
 
+class StaleStateTest(BrowserTestCase):
+    """The console must not present what it last saw as the present state."""
+
+    @classmethod
+    def setUpClass(cls):
+        cls.cluster = Cluster("--nodes", 1, "--footprint", "small", port_offset=60)
+        cls.addClassCleanup(cls.cluster.close)
+        cls.node = cls.cluster.get_node(1)
+        cls.start_browser()
+
+    def setUp(self):
+        self.api = ApiClient(self.node["http_address"])
+        self.addCleanup(self.api.connection.close)
+
+    def open_page(self, fragment, node=None):
+        self.browser.get("about:blank")
+        self.browser.get(f"http://{(node or self.node)['http_address']}/#/{fragment}")
+
+    def create_log(self, log_name, record_count=0, evicted_names=()):
+        self.api.call("POST", "logs", {"log": log_name, "settings": {"max-bytes": "8MiB"}})
+        for name in evicted_names:
+            self.api.call("POST", f"logs/{log_name}/consumers", {"name": name, "from": 0})
+            self.api.call("POST", f"logs/{log_name}/consumers/{name}/evict", {"reason": "retired"})
+        if record_count:
+            self.api.call("POST", f"logs/{log_name}/records", [{"value": "x"}] * record_count)
+
+    def check_recreated_log(self, log_name, fails_decision_requests):
+        self.create_log(log_name, evicted_names=["predecessor"])
+        self.open_page(f"logs/{log_name}")
+        self.wait_for_text("#decisions", "predecessor")
+        self.wait_for_text("#consumers", "predecessor")
+        self.browser.execute_script(MIXTURE_SCRIPT, fails_decision_requests)
+
+        self.api.call("DELETE", f"logs/{log_name}")
+        self.create_log(log_name, 4321, ["successor-1", "successor-2"])
+        self.wait_for_text("#summary", "4,321")
+        if fails_decision_requests:
+            self.browser.execute_script("window.failureCount = 0")
+            self.wait_until(lambda: self.browser.execute_script("return window.failureCount"), "no request has failed")
+            self.wait_for_text("#decisions", "UNREACHABLE")
+            self.browser.execute_script("window.failsDecisionRequests = false")
+        self.wait_for_text("#decisions", "successor-2")
+        self.wait_for_text("#consumers", "successor-2")
+
+        self.assertIn("successor-1", self.find_one("#decisions").text)
+        self.assertFalse(self.browser.execute_script("return window.hasShownMixture"))
+
+    def test_recreated_log_shows_nothing_of_its_predecessor(self):
+        self.check_recreated_log("recreated", fails_decision_requests=False)
+
+    def test_recreated_log_shows_nothing_of_its_predecessor_after_a_failed_request(self):
+        self.check_recreated_log("recreated-with-failure", fails_decision_requests=True)
+
+    def test_pager_counts_only_the_logs_that_still_exist(self):
+        for log in self.api.call("GET", "logs"):
+            self.api.call("DELETE", f"logs/{log['name']}")
+        for index in range(30):
+            self.create_log(f"paged-{index:02}")
+        self.open_page("")
+        self.wait_for_text("#logs .pager", "1–25 of")
+        for index in range(3):
+            self.api.call("DELETE", f"logs/paged-{index:02}")
+        self.browser.execute_script("document.getElementById('next-page').click()")
+        self.wait_for_text("#logs .pager", "–27 of 27 logs")
+
+    def test_paused_serving_node_is_shown_until_it_resumes(self):
+        self.create_log("watched")
+        for fragment, selector, healthy_text in (("logs/watched", "#summary", "1 of 1 replicas active"),
+                                                 ("nodes", "#nodes", "all are up")):
+            self.open_page(fragment)
+            self.wait_for_text(selector, healthy_text)
+            os.kill(self.node["pid"], signal.SIGSTOP)
+            try:
+                self.wait_until(lambda: "NO_ANSWER" in self.find_one("main").text
+                                and healthy_text not in self.find_one(selector).text, f"{selector} stays healthy")
+            finally:
+                os.kill(self.node["pid"], signal.SIGCONT)
+            self.wait_for_text(selector, healthy_text)
+
+    def test_no_node_is_called_up_without_a_majority(self):
+        cluster = Cluster("--nodes", 3, "--footprint", "small", port_offset=70)
+        self.addCleanup(cluster.close)
+        self.open_page("nodes", cluster.get_node(1))
+        self.wait_for_text("#nodes", "all are up")
+        for pid in [cluster.get_node(node_id)["pid"] for node_id in (2, 3)]:
+            os.kill(pid, signal.SIGKILL)
+
+        self.wait_for_text("#nodes", "No controller answers")
+        self.assertNotIn("all are up", self.find_one("#nodes").text)
+        self.assertEqual(self.find_all("#nodes .node.good"), [])
+
+
 class SignInTest(BrowserTestCase):
     def submit_token(self, token):
         self.wait_for_count("#sign-in", 1)
@@ -214,6 +306,24 @@ class SignInTest(BrowserTestCase):
         run_command("token", "revoke", created["token_id"], *selector)
         self.wait_for_text("#sign-in", "revoked")
 
+
+# Checks every change of the page for the old log's consumer beside the new log's commit offset.
+MIXTURE_SCRIPT = """
+window.failsDecisionRequests = arguments[0];
+window.failureCount = 0;
+window.hasShownMixture = false;
+const originalFetch = window.fetch;
+window.fetch = (url, options) => {
+  if (!window.failsDecisionRequests || !url.includes('/decisions')) return originalFetch(url, options);
+  window.failureCount++;
+  return Promise.reject(new TypeError('injected failure'));
+};
+const page = document.getElementById('page');
+new MutationObserver(() => {
+  window.hasShownMixture ||= document.getElementById('summary').textContent.includes('4,321')
+    && page.textContent.includes('predecessor');
+}).observe(page, {subtree: true, childList: true, characterData: true});
+"""
 
 REQUEST_SCRIPT = """
 const [node, done] = arguments;

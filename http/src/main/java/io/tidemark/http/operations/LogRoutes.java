@@ -37,6 +37,8 @@ public final class LogRoutes {
     List<Response.LogLocation> matches = call.getAdmin().listLogs().stream()
         .filter(log -> log.name().toLowerCase(Locale.ROOT).contains(search)).toList();
     call.getExchange().getResponseHeaders().set("x-total-count", matches.size());
+    call.getExchange().getResponseHeaders().set("x-start-index",
+        matches.stream().filter(log -> log.name().compareTo(after) <= 0).count());
     return matches.stream().filter(log -> log.name().compareTo(after) > 0)
         .sorted(Comparator.comparing(Response.LogLocation::name)).limit(limit).toList();
   }

@@ -1,6 +1,7 @@
 // Requests to the node that served the page.
 
 const TOKEN_KEY = 'tidemark-token';
+const MAX_ANSWER_MILLIS = 5000;
 
 /** Dispatches 'unauthenticated' when the node asks for credentials. */
 export const sessionEvents = new EventTarget();
@@ -55,17 +56,27 @@ export async function fetchLines(path, signal) {
 /**
  * Calls loadValue repeatedly until signal aborts, one call at a time and only while the tab is visible. Returns
  * {value, error}, which it keeps current: value is the last success, and error is set while that is out of date.
+ * A slow call sets error but is not cancelled, because the node's own error may follow.
  */
 export function startPolling(loadValue, intervalMillis, signal, onChange) {
   const result = { value: undefined, error: undefined };
   const pollOnce = async () => {
     if (signal.aborted) return;
     if (!document.hidden) {
+      const timer = setTimeout(() => {
+        result.error ??= new ApiError({
+          error: 'NO_ANSWER',
+          message: `${location.host} has not answered for ${MAX_ANSWER_MILLIS / 1000} s. Any other node serves this page.`,
+        });
+        if (!signal.aborted) onChange(result);
+      }, MAX_ANSWER_MILLIS);
       try {
         Object.assign(result, { value: await loadValue(), error: undefined });
       } catch (error) {
         result.error = convertError(error);
+        if (result.error.code === 'UNKNOWN_LOG') result.value = undefined;
       }
+      clearTimeout(timer);
       if (!signal.aborted) onChange(result);
     }
     setTimeout(pollOnce, document.hidden ? 500 : intervalMillis);

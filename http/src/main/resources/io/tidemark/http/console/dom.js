@@ -57,7 +57,7 @@ export function createCard(id, title, ...controls) {
     problem.hidden = !error;
     updateChildren(problem, error && `${error.code}: ${error.message}`);
     body.classList.toggle('stale', Boolean(error));
-    if (value !== undefined || error) updateChildren(body, value !== undefined && renderValue(value));
+    updateChildren(body, value === undefined ? !error && createNote('Loading…') : renderValue(value));
   };
   return { element, body, showResult };
 }

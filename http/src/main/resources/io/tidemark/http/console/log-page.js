@@ -26,37 +26,58 @@ export function showLogPage(page, logName, signal) {
     createHtml('div', { class: 'column' }, cards.bar.element, cards.racks.element, cards.consumers.element),
     createHtml('div', { class: 'column' }, cards.forecast.element, cards.holders.element, cards.decisions.element)));
 
+  // The polls of the log that has the id detailsLogId. The name may later belong to another log.
+  let details;
+  let detailsLogId;
+  let detailsController = new AbortController();
+
   const showBar = () => {
-    updateChildren(summary, renderSummary(logName, status, retention.value));
+    updateChildren(summary, renderSummary(logName, status, details.retention.value));
     cards.bar.showResult(status, (value) => renderLogBar({
-      status: value, retention: retention.value, consumers: consumers.value, snapshots: snapshots.value,
-      filterText: filter.value, width: cards.bar.body.clientWidth,
+      status: value, retention: details.retention.value, consumers: details.consumers.value,
+      snapshots: details.snapshots.value, filterText: filter.value, width: cards.bar.body.clientWidth,
     }));
   };
-  const showConsumers = () => cards.consumers.showResult(consumers,
-    (value) => renderConsumers(value, retention.value?.holders ?? [], filter.value));
-  const pollJson = (suffix, intervalMillis, onChange) =>
-    startPolling(() => fetchJson(path + suffix, signal), intervalMillis, signal, onChange);
+  const showConsumers = () => cards.consumers.showResult(details.consumers,
+    (value) => renderConsumers(value, details.retention.value?.holders ?? [], filter.value));
+  const showRetention = () => {
+    cards.forecast.showResult(details.retention, renderForecast);
+    cards.holders.showResult(details.retention, renderHolders);
+  };
+  const showDecisions = () => cards.decisions.showResult(details.decisions, renderDecisions);
 
-  const status = pollJson('', 500, () => {
+  const restartDetails = () => {
+    detailsController.abort();
+    detailsController = new AbortController();
+    const detailsSignal = AbortSignal.any([signal, detailsController.signal]);
+    const pollJson = (suffix, intervalMillis, onChange) =>
+      startPolling(() => fetchJson(path + suffix, detailsSignal), intervalMillis, detailsSignal, onChange);
+    const decisions = startPolling(async () => {
+      const known = decisions.value ?? [];
+      const fromId = (known.at(-1)?.decision_id ?? 0) + 1;
+      const added = await fetchLines(`${path}/decisions?from_id=${fromId}&last=${DECISION_COUNT}`, detailsSignal);
+      return [...known, ...added].slice(-DECISION_COUNT);
+    }, 2000, detailsSignal, showDecisions);
+    details = {
+      retention: pollJson('/retention', 1000, showRetention),
+      consumers: pollJson('/consumers', 1000, showConsumers),
+      snapshots: pollJson('/snapshots', 2000, () => {}),
+      decisions,
+    };
+    showRetention();
+    showConsumers();
+    showDecisions();
+  };
+
+  const status = startPolling(() => fetchJson(path, signal), 500, signal, () => {
+    if (status.value?.log_id !== detailsLogId) {
+      detailsLogId = status.value?.log_id;
+      restartDetails();
+    }
     showBar();
     cards.racks.showResult(status, renderReplicasByRack);
   });
-  const retention = pollJson('/retention', 1000, () => {
-    cards.forecast.showResult(retention, renderForecast);
-    cards.holders.showResult(retention, renderHolders);
-  });
-  const consumers = pollJson('/consumers', 1000, showConsumers);
-  const snapshots = pollJson('/snapshots', 2000, () => {});
-  let decisionsLogId;
-  const decisions = startPolling(async () => {
-    // A log that was deleted and created again has a new chain.
-    const known = (decisionsLogId === status.value?.log_id && decisions.value) || [];
-    decisionsLogId = status.value?.log_id;
-    const fromId = (known.at(-1)?.decision_id ?? 0) + 1;
-    const added = await fetchLines(`${path}/decisions?from_id=${fromId}&last=${DECISION_COUNT}`, signal);
-    return [...known, ...added].slice(-DECISION_COUNT);
-  }, 2000, signal, () => cards.decisions.showResult(decisions, renderDecisions));
+  restartDetails();
 
   filter.addEventListener('input', () => {
     showConsumers();

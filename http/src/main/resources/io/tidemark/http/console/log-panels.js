@@ -6,6 +6,7 @@ import { formatDuration, formatEnum, formatInteger, formatSize, formatTime, form
 
 const WARNING_MILLIS = 2 * 3_600_000;
 const MAX_HOLDER_COUNT = 4;
+const MAX_RELEASED_HOLDER_COUNT = 3;
 const DECISION_SEVERITIES = { eviction: 'warning', refusal_start: 'critical', disk_trusted: 'critical', refusal_end: 'good' };
 
 export function getSeverity(retention) {
@@ -36,14 +37,18 @@ export function renderForecast(retention) {
     createNote(retention.next_action)];
 }
 
-export function renderHolders({ holders }) {
+export function renderHolders({ holders, retain_bytes: retainBytes }) {
   if (holders.length === 0) return createNote('Nothing holds the floor.');
-  const [first] = holders;
+  // The first holder, and each other one that would still prevent a cut to retain-bytes without it.
+  const blockers = holders.slice(0, MAX_RELEASED_HOLDER_COUNT)
+    .filter((holder) => holder.offset === holders[0].offset || holder.pinned_bytes > retainBytes);
   return [
     createTable(['Holder', '', 'Pinned#'], holders.slice(0, MAX_HOLDER_COUNT).map((holder) => [
       createClippedText(describeHolder(holder)), createTrendBadge(holder.trend), formatSize(holder.pinned_bytes)])),
-    createNote(`To release ${describeHolder(first)}`, first.owner && ` (owner: ${first.owner})`, ':'),
-    first.commands.map((command) => createHtml('code', { class: 'command' }, command))];
+    blockers.length > 1 && createNote('Releasing only one of these may free nothing.'),
+    blockers.map((holder) => [
+      createNote(`To release ${describeHolder(holder)}`, holder.owner && ` (owner: ${holder.owner})`, ':'),
+      holder.commands.map((command) => createHtml('code', { class: 'command' }, command))])];
 }
 
 export function renderDecisions(decisions) {

@@ -43,25 +43,28 @@ export function showLogsPage(page, pageSignal) {
 
 function showLogsByName(card, search, cursors, signal) {
   const query = new URLSearchParams({ search, after: cursors.at(-1) ?? '', limit: PAGE_SIZE });
+  // By log id, because a name may later belong to another log.
   const explanations = new Map();
-  const renderPage = ({ names, totalCount }) => {
-    const firstIndex = cursors.length * PAGE_SIZE;
-    const endIndex = firstIndex + names.length;
+  const renderPage = ({ logs, firstIndex, totalCount }) => {
+    const endIndex = firstIndex + logs.length;
     if (totalCount === 0) return createEmptyNote(search);
-    return [createLogTable(names.map((log) => explanations.get(log) ?? { log })),
+    return [createLogTable(logs.map((log) => explanations.get(log.log_id) ?? { log: log.name })),
       createHtml('div', { class: 'pager' },
-        createNote(`${formatInteger(firstIndex + 1)}–${formatInteger(endIndex)} of ${formatCount(totalCount, 'log')}`),
+        createNote(logs.length > 0 ? `${formatInteger(firstIndex + 1)}–${formatInteger(endIndex)}` : 'No more',
+          ` of ${formatCount(totalCount, 'log')}`),
         createHtml('button', { id: 'previous-page', disabled: firstIndex === 0 }, 'Previous'),
-        createHtml('button', { id: 'next-page', disabled: endIndex >= totalCount, 'data-after': names.at(-1) }, 'Next'))];
+        createHtml('button', { id: 'next-page', disabled: endIndex >= totalCount, 'data-after': logs.at(-1)?.name }, 'Next'))];
   };
   startPolling(async () => {
     const response = await sendRequest(`logs?${query}`, signal);
     const value = {
-      names: (await response.json()).map((log) => log.name), totalCount: Number(response.headers.get('x-total-count')),
+      logs: await response.json(), firstIndex: Number(response.headers.get('x-start-index')),
+      totalCount: Number(response.headers.get('x-total-count')),
     };
+    const logIds = new Map(value.logs.map((log) => [log.name, log.log_id]));
     card.showResult({ value }, renderPage);
     await streamLines(`retention?${query}`, signal, (lines) => {
-      lines.forEach((line) => explanations.set(line.log, line));
+      lines.forEach((line) => explanations.set(logIds.get(line.log), line));
       card.showResult({ value }, renderPage);
     });
     return value;

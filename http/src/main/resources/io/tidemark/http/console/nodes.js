@@ -43,20 +43,22 @@ export function showNodesPage(page, signal) {
   const nodes = createCard('nodes', 'Nodes by rack');
   const moves = createCard('moves', 'Moves');
   page.replaceChildren(nodes.element, moves.element);
-  startPolling(() => fetchJson('nodes', signal), 2000, signal, (result) => nodes.showResult(result, renderNodes));
+  startPolling(() => fetchJson('nodes', signal), 2000, signal,
+    (result) => nodes.showResult(result, (value) => renderNodes(value, Boolean(result.error))));
   startPolling(() => fetchJson('moves', signal), 2000, signal, (result) => moves.showResult(result, renderMoves));
 }
 
-function renderNodes(allNodes) {
+function renderNodes(allNodes, isStale) {
   const nodes = allNodes.filter((node) => node.state !== 'removed');
   const downIds = nodes.filter((node) => !node.up).map((node) => node.node_id);
-  return [createNote(`${formatCount(nodes.length, 'node')}; `, downIds.length > 0 ? `down: ${downIds.join(', ')}` : 'all are up',
-    !nodes[0].confirmed && '. No controller answers, so this may be out of date.'),
-    renderRacks(nodes, renderNode)];
+  const isCurrent = !isStale && nodes[0].confirmed;
+  const summary = isCurrent ? `; ${downIds.length > 0 ? `down: ${downIds.join(', ')}` : 'all are up'}`
+    : `. ${isStale ? 'The list is not current' : 'No controller answers'}, so it is unknown which of them are up.`;
+  return [createNote(formatCount(nodes.length, 'node'), summary), renderRacks(nodes, (node) => renderNode(node, isCurrent))];
 }
 
-function renderNode(node) {
-  const operatingSeverity = node.state === 'active' ? 'good' : 'warning';
+function renderNode(node, isCurrent) {
+  const operatingSeverity = isCurrent && node.state === 'active' ? 'good' : 'warning';
   const outage = node.repair_at_millis
     ? `down; repair ${formatTimeUntil(Math.max(0, node.repair_at_millis - Date.now()))}` : 'down';
   return createHtml('div', { class: `node ${node.up ? operatingSeverity : 'critical'}`, title: node.address },
