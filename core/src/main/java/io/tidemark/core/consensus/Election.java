@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,12 @@ final class Election {
   /** The consecutive pre-vote rounds that are repeated without backoff. An ordinary failover needs one or two. */
   private static final int FAST_PRE_VOTE_COUNT = 4;
 
+  /**
+   * An only voter has nobody to ask whether its disk is from before the log gained voters. Their leader reaches it
+   * within this time, if the network does.
+   */
+  private static final long SOLE_VOTER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private enum Phase {
     IDLE, PRE_VOTE, VOTE
   }
@@ -42,6 +49,7 @@ final class Election {
   /** The peers that were active at their last reply to a pre-vote. */
   private final Set<Integer> activeVoters = new TreeSet<>();
   private final VoteHistory history;
+  private final long startNanos;
 
   private Phase phase = Phase.IDLE;
   private Ballot preVoteBallot;
@@ -60,6 +68,7 @@ final class Election {
     this.context = context;
     config = context.config();
     log = context.log();
+    startNanos = context.getNanoTime();
     history = new VoteHistory(log, config.nonce());
     preVoteBallot = createBallot();
     List<Integer> voters = preVoteBallot.getVoters();
@@ -138,6 +147,10 @@ final class Election {
     LogPosition last = log.getTail().position();
     if (!log.getMemberships().isEligible(config.nodeId())
         || !isAtLeastAsCurrent(last.index(), last.term())) {
+      return;
+    }
+    if (log.getTerm() > 0 && !context.guard().isActive() && listPeers().isEmpty()
+        && context.getNanoTime() - startNanos < SOLE_VOTER_DELAY_NANOS) {
       return;
     }
     phase = Phase.PRE_VOTE;

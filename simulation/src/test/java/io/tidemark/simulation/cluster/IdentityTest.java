@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -231,6 +232,22 @@ class IdentityTest {
     // A formatted single founder is a new cluster, with which the others exchange nothing.
     assertThat(cluster.getNode(1).isActive(log.logId())).isEqualTo(!isFormatted);
     assertThat(List.of(2, 3, 4, 5)).allMatch(nodeId -> cluster.getNode(nodeId).isActive(log.logId()));
+  }
+
+  @Test
+  void keepsLogsWhenOnlyFounderIsRestoredAfterClusterHasGrown() {
+    startCluster(1, 1);
+    backUpNodes(List.of(1));
+    IntStream.range(0, 4).forEach(_ -> cluster.addNode());
+    cluster.runFor(Duration.ofSeconds(20));
+    Response.LogLocation log = createLog("payments");
+    appendValue(log, "payment");
+
+    restoreBackups();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getNodes()).allMatch(node -> node.isActive(log.logId()));
+    assertThat(readValues(resolveLog("payments"))).containsExactly("payment");
   }
 
   @Test
