@@ -11,6 +11,9 @@ were not consulted.
 **Fix.** A fetch whose read-ahead has been full queries the visible offset. A lookup scans the records, from the floor and then
 from the append time, within a limit. Metadata uses the catalog's list of nodes that are down. An evicted group gets error 44.
 
+**Failed attempt.** Omitting every dead broker, as Kafka does, stopped the kafkajs consumer of `KafkaFaultsSuite`: it has no fetcher for a
+preferred replica that is not listed, and no error makes it ask again. The replicas of requested topics therefore stay listed.
+
 **Cost.** One read barrier per fetch while a consumer catches up. A lookup reads up to 256 MiB, and beyond that is approximate; an
 exact one needs an index of record timestamps.
 

@@ -17,11 +17,11 @@ public record Brokers(NodeDirectory directory, int ownId) {
     return nodeId != ownId && directory.isDown(nodeId);
   }
 
-  /** Admin clients ask every listed broker, so one that is down is listed only if it is among {@code leaderIds}. */
-  public List<NodeInfo> listBrokers(Set<Integer> leaderIds) {
+  /** Admin clients ask every listed broker, so one that is down is listed only if it is among {@code keptIds}. */
+  public List<NodeInfo> listBrokers(Set<Integer> keptIds) {
     return directory.listNodes().stream()
         .filter(
-            node -> node.kafkaAddress().isPresent() && (!isDown(node.nodeId()) || leaderIds.contains(node.nodeId())))
+            node -> node.kafkaAddress().isPresent() && (!isDown(node.nodeId()) || keptIds.contains(node.nodeId())))
         .toList();
   }
 

@@ -14,8 +14,10 @@ import io.tidemark.protocol.model.NodeInfo;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Answers Metadata. Topics are never created by being named. */
 public record MetadataHandler(Cluster cluster, Caller caller) {
@@ -34,10 +36,19 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
             name -> caller.resolveTopic(name).thenCompose(response -> describeTopic(name, response)));
     return topics.thenCompose(found -> cluster.checkIsolation(found.stream().anyMatch(topic -> topic.leaderId() >= 0))
         .thenApply(isolation -> {
-          List<NodeInfo> brokers = isolation.map(this::redirectClient).orElseGet(
-              () -> cluster.getBrokers().listBrokers(found.stream().map(Topic::leaderId).collect(Collectors.toSet())));
+          List<NodeInfo> brokers = isolation.map(this::redirectClient)
+              .orElseGet(() -> cluster.getBrokers().listBrokers(listKeptIds(found, names != null && !names.isEmpty())));
           return output -> writeMetadata(output, brokers, found);
         }));
+  }
+
+  /**
+   * Returns the nodes to list even if they are down. kafkajs stops fetching for five minutes once its preferred replica
+   * is missing from the brokers, so a client that names its topics gets all their replicas.
+   */
+  private static Set<Integer> listKeptIds(List<Topic> topics, boolean areNamed) {
+    return topics.stream().flatMap(topic -> areNamed ? topic.replicaIds().stream() : Stream.of(topic.leaderId()))
+        .collect(Collectors.toSet());
   }
 
   /**

@@ -32,7 +32,7 @@ class BrokerSelectionTest {
   }
 
   @Test
-  void listsANodeThatIsDownOnlyIfItLeadsOrAnswers() {
+  void listsANodeThatIsDownOnlyIfItIsKeptOrAnswers() {
     List.of(2, 3, 4).forEach(nodeId -> directory.setDown(nodeId, true));
 
     assertThat(brokers.listBrokers(Set.of(3))).extracting(NodeInfo::nodeId).containsExactly(3, 4);
