@@ -6,6 +6,6 @@
 
 **Cause.** The right `snapshot` covered every kind.
 
-**Fix.** `SnapshotKindCheck` refuses a kind that a consumer outside the user's `checkpoint` grants declares, unless the user published its newest snapshot. Binding every kind to its first publisher was rejected: it would lock out dedicated snapshot jobs after one manual publication.
+**Fix.** `SnapshotKindCheck` refuses a kind that a consumer outside the user's `checkpoint` grants declares, unless the kind is the user's own. The first version went by the newest snapshot alone, and an independent model-run test locked a team out with one snapshot by an admin; now only users with limited grants count. Of two teams that choose one name, the first to publish still gets the kind. Binding every kind to its first publisher was rejected: it would lock out dedicated snapshot jobs after one manual publication.
 
 **Test.** `AccessControlTest.deniesTheSnapshotKindOfAnotherTeamsConsumer`.

@@ -8,6 +8,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.List;
@@ -30,7 +31,7 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
         .filter(_ -> security.isLimitedToOwnConsumers(identity, logName));
   }
 
-  /** Completes with the refusal, if any. The user who published the newest snapshot of a kind may continue to. */
+  /** Completes with the refusal, if any. */
   CompletableFuture<Optional<Failure>> checkKind(long logId, String kind) {
     return metadata.queryReplica(logId, new Query.ListSnapshots())
         .thenCombine(metadata.queryReplica(logId, new Query.ListConsumers()), (snapshots, consumers) -> {
@@ -40,10 +41,10 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
           if (!(consumers instanceof Response.ConsumerList consumerList)) {
             return Optional.of((Failure) consumers);
           }
-          return isOwnKind(snapshotList.snapshots(), kind)
+          return isOwnKind(snapshotList.snapshots(), consumerList.consumers(), kind)
               ? Optional.empty()
               : consumerList.consumers().stream().filter(consumer -> consumer.snapshotKind().equals(kind)
-                  && security.checkAccess(identity, Permission.ofCheckpoint(logName, consumer.name())).isPresent())
+                  && !isOwnConsumer(consumer))
                   .findFirst().map(consumer -> Failure.of(ErrorCode.ACCESS_DENIED, "user " + identity.name()
                       + " may not publish snapshot kind " + Names.quote(kind) + " of log " + Names.quote(logName)
                       + ", from which consumer " + Names.quote(consumer.name()) + " restores; use another kind, or "
@@ -51,9 +52,20 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
         });
   }
 
-  /** An actor is a user name, which has no space, and possibly a token's id after it. */
-  private boolean isOwnKind(List<SnapshotInfo> snapshots, String kind) {
-    return snapshots.reversed().stream().filter(snapshot -> snapshot.kind().equals(kind)).findFirst()
-        .filter(newest -> (newest.actor() + " ").startsWith(identity.name() + " ")).isPresent();
+  /**
+   * A kind belongs to the last limited user who published it, whatever an admin published since. Without one, it is
+   * open to the users whose consumers declare it.
+   */
+  private boolean isOwnKind(List<SnapshotInfo> snapshots, List<ConsumerInfo> consumers, String kind) {
+    // An actor is a user name, which has no space, and possibly a token's id after it.
+    return snapshots.reversed().stream().filter(snapshot -> snapshot.kind().equals(kind))
+        .map(snapshot -> snapshot.actor().split(" ", 2)[0])
+        .filter(user -> security.isLimitedToOwnConsumers(Identity.ofUser(user), logName)).findFirst()
+        .map(identity.name()::equals).orElseGet(() -> consumers.stream()
+            .anyMatch(consumer -> consumer.snapshotKind().equals(kind) && isOwnConsumer(consumer)));
+  }
+
+  private boolean isOwnConsumer(ConsumerInfo consumer) {
+    return security.checkAccess(identity, Permission.ofCheckpoint(logName, consumer.name())).isEmpty();
   }
 }

@@ -128,6 +128,7 @@ class AccessControlTest {
     assertFailure(ErrorCode.ACCESS_DENIED,
         () -> search.getSnapshots().publishExternalSnapshot(logName, 0, "state", "file:/state", 0, ""));
     search.getSnapshots().publishSnapshot(logName, 0, "index", new byte[2]);
+    cluster.admin.getSnapshots().publishSnapshot(logName, 0, "state", new byte[3]);
     payments.getSnapshots().publishSnapshot(logName, 0, "state", new byte[3]);
   }
 
