@@ -60,12 +60,12 @@ final class ProjectionConsumer {
 
   private ConsumerInfo takeOver(Response.LogLocation location, long checkpointOffset) {
     boolean wasHolder = epoch != 0;
-    epoch = 0;
     try {
       calls.commitCommand(location, new Command.RegisterConsumer(options.consumerName(), checkpointOffset,
           options.evictable(), options.snapshotKind(), options.owner()), Response.class);
     } catch (TidemarkException e) {
       if (e.getCode() != ErrorCode.CONSUMER_EXISTS) {
+        epoch = e.getCode() == ErrorCode.OUTCOME_UNKNOWN ? 0 : epoch;
         throw e;
       }
       if (wasHolder) {
@@ -73,6 +73,7 @@ final class ProjectionConsumer {
             + Names.quote(options.consumerName()) + " again; stop this instance");
       }
     }
+    epoch = 0;
     Command open = new Command.OpenConsumer(options.consumerName(),
         Optional.of(new Command.ConsumerOptions(options.evictable(), options.snapshotKind(), options.owner())));
     ConsumerInfo consumer = calls.commitCommand(location, open, Response.ConsumerResult.class).consumer();

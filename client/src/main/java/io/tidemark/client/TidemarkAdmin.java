@@ -175,6 +175,15 @@ public final class TidemarkAdmin {
         readEpoch.orElse(Command.Checkpoint.UNKNOWN_EPOCH)), Response.Done.class);
   }
 
+  /** Call it before reading from a consumer's checkpoint without opening it. Empty if there is no such consumer. */
+  public Optional<ConsumerRead> beginConsumerRead(String logName, String consumerName) {
+    Response.LogLocation location = client.resolveLog(logName);
+    Response.StartPoint start = client.queryLog(location,
+        new Query.FindStart(Arguments.requireConsumerName(consumerName)), Response.StartPoint.class);
+    return start.consumer()
+        .map(found -> new ConsumerRead(client, location, consumerName, found.epoch(), start.needsRecordedRead()));
+  }
+
   /** Moves a consumer's checkpoint back, and fences its running instance. */
   public ConsumerInfo rewindConsumer(String logName, String consumerName, long offset) {
     Command command = new Command.RewindConsumer(Arguments.requireConsumerName(consumerName),

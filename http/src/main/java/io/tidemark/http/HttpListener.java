@@ -6,7 +6,6 @@ import io.tidemark.http.exchange.HttpServer;
 import io.tidemark.http.metrics.MonitoringRoutes;
 import io.tidemark.http.operations.AppendRoute;
 import io.tidemark.http.operations.ClusterRoutes;
-import io.tidemark.http.operations.ConsumerReads;
 import io.tidemark.http.operations.ConsumerRoutes;
 import io.tidemark.http.operations.LogRoutes;
 import io.tidemark.http.operations.MemoryBudget;
@@ -74,12 +73,11 @@ public final class HttpListener implements AutoCloseable {
   /** Returns the routes that the OpenAPI description covers. */
   List<Route> listApiRoutes() {
     var memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR);
-    var reads = new ConsumerReads();
     return Stream.of(new MonitoringRoutes(config, node).listRoutes(), ClusterRoutes.listRoutes(),
-        LogRoutes.listRoutes(), ConsumerRoutes.listRoutes(reads), new SnapshotRoutes(memory).listRoutes(),
+        LogRoutes.listRoutes(), ConsumerRoutes.listRoutes(), new SnapshotRoutes(memory).listRoutes(),
         RetentionRoutes.listRoutes(),
         List.of(new AppendRoute(memory, () -> connectClient(node.getNetwork())).getRoute(),
-            new ReadRoute(memory, reads).getRoute(),
+            new ReadRoute(memory).getRoute(),
             StaticRoutes.getDescriptionRoute()))
         .flatMap(List::stream).toList();
   }

@@ -29,15 +29,17 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   }
 
   Optional<Failure> checkCommand(Command command) {
-    if (command instanceof Command.ReopenConsumer && data.formatVersion < FormatVersion.V2) {
+    if ((command instanceof Command.ReopenConsumer || command instanceof Command.RecordRead)
+        && data.formatVersion < FormatVersion.V2) {
       return Optional.of(Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
-          "log '" + data.getLogName() + "' cannot reopen a consumer until it has format 2"));
+          "log '" + data.getLogName() + "' cannot apply this command until it has format 2"));
     }
     long pinnedBytes = data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition);
     if (command instanceof Command.BeginSnapshot begin) {
       SnapshotCatalog snapshots = data.snapshots;
       long spareBytes = snapshots.getReservedBytes() - snapshots.getStoredBytes() - snapshots.getUploadBytes();
-      long availableBytes = data.budget.getPercentage(UPLOAD_LIMIT_PERCENT) - pinnedBytes + spareBytes;
+      long availableBytes = data.budget.getPercentage(UPLOAD_LIMIT_PERCENT) - pinnedBytes + spareBytes
+          + data.listExpendableSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum();
       return begin.sizeBytes() > Math.max(0, availableBytes)
           ? Optional.of(SnapshotCommands.createUploadTooLarge(data, begin.sizeBytes(), availableBytes))
           : Optional.empty();
@@ -63,6 +65,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
       case Command.Checkpoint checkpoint -> findHolder(checkpoint.name())
           .filter(holder -> checkpoint.offset() > holder.getCheckpointOffset()).isPresent();
       case Command.OpenConsumer open -> findHolder(open.name()).isPresent();
+      case Command.RecordRead read -> findHolder(read.name()).isPresent();
       case Command.ReopenConsumer reopen -> findHolder(reopen.name()).isPresent();
       case Command.RewindConsumer rewind -> findHolder(rewind.name()).isPresent();
       case Command.RegisterConsumer register ->

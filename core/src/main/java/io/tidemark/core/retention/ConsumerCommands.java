@@ -60,7 +60,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     long previousOffset = consumer.getCheckpointOffset();
     if (tracksOwnership() && command.epoch() == Command.Checkpoint.ANY_EPOCH && command.readEpoch() != 0
         && command.offset() != previousOffset
-        && consumer.getOwnership().isReplaced(command.readEpoch(), previousOffset)) {
+        && !consumer.acceptsFromReader(command, actor)) {
       throw new RefusedException(ErrorCode.CONSUMER_FENCED, describeConsumer(data, consumer.name())
           + " was opened elsewhere or rewound, and has epoch " + consumer.epoch() + "; read again from its checkpoint "
           + previousOffset + ", and give the epoch of that read with each checkpoint");
@@ -77,6 +77,16 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
         data.removeObsoleteSnapshots();
       }
     }
+    return Response.DONE;
+  }
+
+  Response recordRead(Command.RecordRead command) {
+    ConsumerRecord consumer = requireRegistered(data, command.name());
+    if (!consumer.isCurrentRead(command.readEpoch()) || !consumer.mayHaveReplacedReader()) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT,
+          describeConsumer(data, consumer.name()) + " needs no record of a read in epoch " + command.readEpoch());
+    }
+    data.putConsumer(consumer.withOwnership(consumer.getOwnership().withRead(actor, command.endOffset())));
     return Response.DONE;
   }
 

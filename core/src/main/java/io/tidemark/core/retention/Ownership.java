@@ -1,6 +1,5 @@
 package io.tidemark.core.retention;
 
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.model.EpochUse;
 
 /**
@@ -8,8 +7,14 @@ import io.tidemark.protocol.model.EpochUse;
  *
  * @param takeoverEpoch the epoch of the last opening, rewind or registration; whoever read before it is replaced
  * @param takeoverEndOffset the end of the log at the last opening or rewind, up to which a replaced reader has read
+ * @param readActor who has read since the takeover without opening the consumer, up to {@code readEndOffset}
  */
-record Ownership(Holder holder, long takeoverEpoch, long takeoverEndOffset, EpochUse epochUse) {
+record Ownership(Holder holder, long takeoverEpoch, long takeoverEndOffset, EpochUse epochUse, String readActor,
+    long readEndOffset) {
+  Ownership(Holder holder, long takeoverEpoch, long takeoverEndOffset, EpochUse epochUse) {
+    this(holder, takeoverEpoch, takeoverEndOffset, epochUse, "", 0);
+  }
+
   /** Encoded by ordinal. */
   enum Holder {
     NONE,
@@ -20,17 +25,15 @@ record Ownership(Holder holder, long takeoverEpoch, long takeoverEndOffset, Epoc
   }
 
   Ownership withHolder(Holder newHolder) {
-    return new Ownership(newHolder, takeoverEpoch, takeoverEndOffset, epochUse);
+    return new Ownership(newHolder, takeoverEpoch, takeoverEndOffset, epochUse, readActor, readEndOffset);
   }
 
   Ownership withEpochUse(EpochUse newUse) {
-    return new Ownership(holder, takeoverEpoch, takeoverEndOffset, newUse);
+    return new Ownership(holder, takeoverEpoch, takeoverEndOffset, newUse, readActor, readEndOffset);
   }
 
-  /** Returns whether a reader that began in {@code readEpoch} may have been replaced since. */
-  boolean isReplaced(long readEpoch, long checkpointOffset) {
-    return readEpoch == Command.Checkpoint.UNKNOWN_EPOCH
-        ? holder == Holder.INSTANCE || checkpointOffset < takeoverEndOffset
-        : readEpoch < takeoverEpoch;
+  Ownership withRead(String actor, long endOffset) {
+    return new Ownership(holder, takeoverEpoch, takeoverEndOffset, epochUse, actor,
+        actor.equals(readActor) ? Math.max(readEndOffset, endOffset) : endOffset);
   }
 }

@@ -91,6 +91,17 @@ final class RetentionData {
 
   void removeObsoleteSnapshots() {
     snapshots.removeObsolete(floorOffset, budget, consumers.values(), formatVersion);
+    snapshots.removeSnapshots(listExpendableSnapshots());
+  }
+
+  /** Returns the older snapshots of a log that refuses appends. Keeping them would leave no room for the next ones. */
+  List<SnapshotInfo> listExpendableSnapshots() {
+    if (formatVersion < FormatVersion.V2 || refusal.isEmpty()) {
+      return List.of();
+    }
+    List<SnapshotInfo> essential = listEssentialSnapshots();
+    return snapshots.listSnapshots().stream()
+        .filter(snapshot -> SnapshotCatalog.getStoredSize(snapshot) > 0 && !essential.contains(snapshot)).toList();
   }
 
   List<SnapshotInfo> listEssentialSnapshots() {

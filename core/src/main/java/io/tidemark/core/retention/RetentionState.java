@@ -87,6 +87,7 @@ public final class RetentionState {
       case Command.OpenConsumer open -> consumers.openConsumer(open);
       case Command.Checkpoint checkpoint -> consumers.moveCheckpoint(checkpoint);
       case Command.RewindConsumer rewind -> consumers.rewindConsumer(rewind);
+      case Command.RecordRead read -> consumers.recordRead(read);
       case Command.ReopenConsumer reopen -> consumers.reopenConsumer(reopen);
       case Command.EvictConsumer evict -> consumers.evictConsumer(evict);
       case Command.UnregisterConsumer unregister -> consumers.unregisterConsumer(unregister);
@@ -208,7 +209,8 @@ public final class RetentionState {
     Optional<ConsumerRecord> consumer = Optional.ofNullable(data.consumers.get(consumerName));
     return new Response.StartPoint(consumer.map(found -> found.toInfo(extent, data.originTimeMillis)), data.floorOffset,
         data.snapshots.findRestorable(consumer.map(ConsumerRecord::snapshotKind).orElse("")),
-        consumer.map(found -> found.getOwnership().epochUse()).orElse(EpochUse.EXCLUSIVE));
+        consumer.map(found -> found.getOwnership().epochUse()).orElse(EpochUse.EXCLUSIVE),
+        consumer.filter(ConsumerRecord::mayHaveReplacedReader).isPresent());
   }
 
   /**

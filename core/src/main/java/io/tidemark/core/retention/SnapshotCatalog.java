@@ -96,6 +96,10 @@ public final class SnapshotCatalog {
     snapshots.sort(ORDER);
   }
 
+  void removeSnapshots(List<SnapshotInfo> removed) {
+    snapshots.removeAll(removed);
+  }
+
   void addUpload(Upload upload) {
     uploads.add(upload);
   }

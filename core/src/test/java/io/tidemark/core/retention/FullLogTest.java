@@ -72,6 +72,26 @@ class FullLogTest {
   }
 
   @Test
+  void replacedSnapshotsLeaveRoomForTheOtherKindsOfAFullLog() {
+    long sizeBytes = BUDGET_BYTES / 100;
+    for (int index = 0; index < 10; index++) {
+      log.registerConsumer("consumer-" + index, 0, false, "kind-" + index);
+      log.publishStored(0, "kind-" + index, sizeBytes);
+    }
+    log.appendRecords(BUDGET_RECORD_COUNT);
+    long endOffset = log.tail.getEndOffset();
+
+    for (int index = 0; index < 10; index++) {
+      assertThat(checkCommand(0, new Command.BeginSnapshot(endOffset, "kind-" + index, sizeBytes))).isEmpty();
+      log.publishStored(endOffset, "kind-" + index, sizeBytes);
+      log.moveCheckpoint("consumer-" + index, endOffset);
+      log.runPlanner();
+    }
+
+    assertThat(log.appendBatch(8)).isEmpty();
+  }
+
+  @Test
   void declaredKindIsPublishedBeyondTheLimitOnKinds() {
     IntStream.range(0, SnapshotCommands.MAX_KIND_COUNT).forEach(index -> log.publishExternal(0, "old-" + index));
     log.registerConsumer("indexer", 0, false, "index");

@@ -51,6 +51,25 @@ class OwnershipTest {
   }
 
   @Test
+  void recordedReadLetsASuccessorWithoutAnEpochCheckpointWhatItWasSent() {
+    raiseFormat();
+    long epoch = getEpoch(log.applyCommand(new Command.RewindConsumer("audit", 0)));
+    assertThat(log.applyCommand(new Command.RecordRead("audit", firstEpoch, 100))).isInstanceOf(Failure.class);
+
+    assertThat(log.applyCommand(new Command.RecordRead("audit", epoch, 10))).isEqualTo(Response.DONE);
+
+    assertFenced(checkpointAsReader(100, UNKNOWN_EPOCH));
+    assertThat(checkpointAsReader(10, UNKNOWN_EPOCH)).isEqualTo(Response.DONE);
+  }
+
+  @Test
+  void readerWithTheHigherEpochOfADeletedLogIsFenced() {
+    raiseFormat();
+
+    assertFenced(checkpointAsReader(100, firstEpoch + 50));
+  }
+
+  @Test
   void readerThatReplacesAnInstanceKeepsItsOwnEpochValid() {
     raiseFormat();
     long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));

@@ -16,13 +16,13 @@ import java.util.OptionalLong;
 public final class ConsumerRoutes {
   private ConsumerRoutes() {}
 
-  public static List<Route> listRoutes(ConsumerReads reads) {
+  public static List<Route> listRoutes() {
     return List.of(
         Route.of("GET /api/v1/logs/{log}/consumers", ConsumerRoutes::listConsumers),
         Route.of("POST /api/v1/logs/{log}/consumers", ConsumerRoutes::registerConsumer)
             .withFields("name", "from", "evictable", "snapshot_kind", "owner"),
         Route.of("DELETE /api/v1/logs/{log}/consumers/{name}", ConsumerRoutes::unregisterConsumer),
-        Route.of("POST /api/v1/logs/{log}/consumers/{name}/checkpoint", call -> moveCheckpoint(call, reads))
+        Route.of("POST /api/v1/logs/{log}/consumers/{name}/checkpoint", ConsumerRoutes::moveCheckpoint)
             .withFields("offset", "epoch"),
         Route.of("POST /api/v1/logs/{log}/consumers/{name}/rewind", ConsumerRoutes::rewindConsumer)
             .withFields("offset"),
@@ -48,10 +48,9 @@ public final class ConsumerRoutes {
     call.sendObject(Results.convertUnregistration(call.getLogName(), getConsumerName(call)));
   }
 
-  private static void moveCheckpoint(Call call, ConsumerReads reads) {
+  private static void moveCheckpoint(Call call) {
     long offset = call.getArguments().requireNumber("offset");
-    OptionalLong epoch = call.getArguments().findNumber("epoch").map(OptionalLong::of)
-        .orElseGet(() -> reads.findEpoch(call, getConsumerName(call), offset));
+    OptionalLong epoch = call.getArguments().findNumber("epoch").map(OptionalLong::of).orElse(OptionalLong.empty());
     call.getAdmin().checkpointConsumer(call.getLogName(), getConsumerName(call), offset, epoch);
     call.sendObject(Results.convertCheckpoint(call.getLogName(), getConsumerName(call), offset));
   }

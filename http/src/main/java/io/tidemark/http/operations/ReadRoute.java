@@ -2,6 +2,7 @@ package io.tidemark.http.operations;
 
 import io.tidemark.api.RecordJson;
 import io.tidemark.api.TextArguments;
+import io.tidemark.client.ConsumerRead;
 import io.tidemark.client.LogReader;
 import io.tidemark.client.LogRecord;
 import io.tidemark.client.ReadOptions;
@@ -10,7 +11,6 @@ import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.JsonResponse;
 import io.tidemark.http.routing.Route;
-import io.tidemark.protocol.model.ConsumerInfo;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,10 +27,8 @@ public final class ReadRoute {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
   private final MemoryBudget memory;
-  private final ConsumerReads reads;
 
-  public ReadRoute(MemoryBudget memory, ConsumerReads reads) {
-    this.reads = reads;
+  public ReadRoute(MemoryBudget memory) {
     this.memory = memory;
   }
 
@@ -47,12 +45,9 @@ public final class ReadRoute {
     ReadOptions options = selectStart(arguments).follow(follow).local(arguments.isSet("local"))
         .node(arguments.findValue("node", TextArguments::parseNodeId).orElse(0));
     // The epoch is read before the checkpoint, so a rewind in between fences this reader and no other.
-    Optional<ConsumerInfo> consumer = arguments.findText("consumer").flatMap(name -> call.getAdmin()
-        .listConsumers(call.getLogName()).stream().filter(found -> found.name().equals(name)).findFirst());
-    consumer.ifPresent(found -> {
-      reads.beginRead(call, found.name(), found.epoch());
-      call.getExchange().getResponseHeaders().set("x-consumer-epoch", found.epoch());
-    });
+    Optional<ConsumerRead> consumer =
+        arguments.findText("consumer").flatMap(name -> call.getAdmin().beginConsumerRead(call.getLogName(), name));
+    consumer.ifPresent(read -> call.getExchange().getResponseHeaders().set("x-consumer-epoch", read.getEpoch()));
     try (MemoryBudget.Reservation reservation = memory.openReservation()) {
       reservation.addBytes(WINDOW_BYTES);
       try (LogReader reader = call.getClient().openReader(call.getLogName(), options)) {
@@ -64,7 +59,7 @@ public final class ReadRoute {
           }
           RecordBatch batch = reader.poll(POLL_TIMEOUT);
           long endOffset = reader.getNextOffset() - Math.max(0, batch.size() - remainingCount);
-          consumer.ifPresent(found -> reads.recordRead(call, found.name(), found.epoch(), endOffset));
+          consumer.filter(_ -> !batch.isEmpty()).ifPresent(read -> read.recordDelivery(endOffset));
           Iterator<LogRecord> records = batch.iterator();
           for (; remainingCount > 0 && records.hasNext(); remainingCount--) {
             LogRecord record = records.next();

@@ -79,6 +79,14 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * Says that a reader that began in {@code readEpoch} is sent the records below {@code endOffset}, so that its actor
+   * may checkpoint them with {@link Checkpoint#UNKNOWN_EPOCH}. Needs format 2. Answered with {@link Response.Done}, or
+   * refused if it has no effect.
+   */
+  @WireTag(50)
+  record RecordRead(String name, long readEpoch, long endOffset) implements RetentionCommand {}
+
   /** Moves a checkpoint back and fences the current instance. Answered with {@link Response.ConsumerResult}. */
   @WireTag(13)
   record RewindConsumer(String name, long offset) implements RetentionCommand {}

@@ -162,10 +162,14 @@ public sealed interface Response extends Message
   record Eviction(ConsumerInfo consumer, long decisionId, long safeLimitOffset, long releasedBytes,
       Optional<SnapshotInfo> snapshot) implements Response {}
 
-  /** Where a reader can begin: at the consumer's checkpoint, at the floor, or at the snapshot that suits it. */
+  /**
+   * Where a reader can begin: at the consumer's checkpoint, at the floor, or at the snapshot that suits it.
+   *
+   * @param needsRecordedRead whether a checkpoint without an epoch needs {@link Command.RecordRead} first
+   */
   @WireTag(96)
   record StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
-      EpochUse epochUse) implements Response {}
+      EpochUse epochUse, boolean needsRecordedRead) implements Response {}
 
   @WireTag(116)
   record UploadOpened(long snapshotId) implements Response {}
