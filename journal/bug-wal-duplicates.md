@@ -10,4 +10,5 @@ had been released, so the epoch stayed, they were logged again, and the next rep
 **Fix.** The write-ahead log remembers the highest index per log and epoch, and recovery starts a new epoch whenever the log ends
 below it. Replay also lets a later record replace earlier ones from its index on, for files that the release wrote.
 
-**Tests.** `WriteAheadLogTest.recoversEntriesThatWereLoggedAgainAfterReopeningCutDamage`, `WalReplayTest`.
+**Tests.** `WriteAheadLogTest.recoversEntriesThatWereLoggedAgainAfterReopeningCutDamage`, `WalReplayTest`,
+`AutoSharedFlushTest`.
