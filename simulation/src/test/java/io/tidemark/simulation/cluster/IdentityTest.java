@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
@@ -248,6 +249,42 @@ class IdentityTest {
 
     assertThat(cluster.getNodes()).allMatch(node -> node.isActive(log.logId()));
     assertThat(readValues(resolveLog("payments"))).containsExactly("payment");
+  }
+
+  /** A known issue: the founder cannot learn that it is no longer the only voter. */
+  @Test
+  void expectedToFailIsolatedRestoredFounderDeniesNoExistingLog() {
+    startCluster(1, 1);
+    backUpNodes(List.of(1));
+    IntStream.range(0, 4).forEach(_ -> cluster.addNode());
+    cluster.runFor(Duration.ofSeconds(20));
+    createLog("payments");
+    cluster.isolateNode(1);
+    restoreBackups();
+
+    CompletableFuture<?> lookup = cluster.createClient(1).getAsyncClient().resolveLog("payments", TIMEOUT);
+    cluster.runUntil("the end of the lookup", lookup::isDone);
+    ErrorCode code = Failures.unwrapFailure(lookup.exceptionNow()).code();
+
+    assertThatThrownBy(() -> assertThat(code).isNotEqualTo(ErrorCode.UNKNOWN_LOG)).isInstanceOf(AssertionError.class);
+  }
+
+  /** A known issue: an offset that is stored without its history cannot be checked. */
+  @Test
+  void expectedToFailReaderWithBareOffsetNoticesRestore() {
+    startCluster(5, 5);
+    Response.LogLocation log = createLog("payments");
+    backUpNodes(FOUNDER_IDS);
+    long storedOffset = appendValue(log, "discarded") + 1;
+    restoreBackups();
+    appendValue(log, "skipped");
+    appendValue(log, "next");
+
+    CompletableFuture<?> read =
+        cluster.client.readRecords(log, new SubscriptionSpec(storedOffset, false, false, 0, "", TIMEOUT));
+    cluster.runUntil("the end of the read", read::isDone);
+
+    assertThatThrownBy(() -> assertThat(read).isCompletedExceptionally()).isInstanceOf(AssertionError.class);
   }
 
   @Test
