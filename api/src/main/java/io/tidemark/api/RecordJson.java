@@ -1,5 +1,7 @@
 package io.tidemark.api;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tidemark.client.LogRecord;
 import io.tidemark.protocol.record.Header;
 import java.nio.charset.StandardCharsets;
@@ -62,7 +64,7 @@ public final class RecordJson {
       generator.writeNull();
     } else if (base64) {
       generator.writeBinary(bytes);
-    } else if (decodeUtf8(bytes) != null) {
+    } else if (ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), StandardCharsets.UTF_8)) {
       generator.writeUTF8String(bytes, 0, bytes.length);
     } else {
       generator.writeNull().writeBinaryProperty(name + "_base64", bytes);

@@ -123,6 +123,10 @@ public final class BatchCursor {
     return copy;
   }
 
+  long estimateHeapBytes() {
+    return getRecord().estimateHeapBytes();
+  }
+
   @SuppressWarnings("ReferenceEquality") // ByteBuffer.equals compares the content.
   private static boolean isSameBuffer(ByteBuffer first, @Nullable ByteBuffer second) {
     return first == second;

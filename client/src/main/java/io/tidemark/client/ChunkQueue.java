@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.client.internal.SubscriptionListener;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.transport.MemoryQuota;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,11 +21,14 @@ final class ChunkQueue implements SubscriptionListener {
   private static final int MAX_POLL_BYTES = 1 << 20;
 
   private final ByteBufAllocator allocator;
+  private final @Nullable ReadMemory memory;
   private final CompletableFuture<Response.Subscribed> opened = new CompletableFuture<>();
   private final Deque<Chunk> chunks = new ArrayDeque<>();
   private volatile long endOffset;
   private @Nullable TidemarkException failure;
   private boolean completed;
+  /** The memory for the next message, from its request until that message arrives. */
+  private MemoryQuota.@Nullable Reservation reservation;
   /** Owned by the event loop. */
   private long historyId;
 
@@ -34,7 +38,8 @@ final class ChunkQueue implements SubscriptionListener {
   /** The records below this offset are before the reader's start time. */
   private long skippedOffset;
 
-  ChunkQueue(ByteBufAllocator allocator, @Nullable StartTimeSearch search) {
+  ChunkQueue(ByteBufAllocator allocator, @Nullable StartTimeSearch search, @Nullable ReadMemory memory) {
+    this.memory = memory;
     this.allocator = allocator;
     this.search = search;
   }
@@ -59,12 +64,40 @@ final class ChunkQueue implements SubscriptionListener {
   }
 
   @Override
+  public synchronized boolean admitRecords(int sizeBytes, Runnable onRoom) {
+    if (memory == null || failure != null) {
+      return true;
+    }
+    if (reservation != null && sizeBytes <= 2 * reservation.getSizeBytes()) {
+      reservation.resize(sizeBytes);
+      return true;
+    }
+    releaseReservation();
+    MemoryQuota.Reservation requested = memory.quota().reserve(sizeBytes);
+    reservation = requested;
+    if (requested.isGranted()) {
+      return true;
+    }
+    requested.runWhenGranted(() -> {
+      // While the log is unavailable, other readers can use the memory.
+      requested.watchProgress(() -> 0, requested::close);
+      onRoom.run();
+    });
+    return false;
+  }
+
+  @Override
   public synchronized void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset) {
     if (failure == null) {
       int size = batches.readableBytes();
       ByteBuf owned = size >= MIN_RETAINED_BYTES
           ? batches.retainedSlice()
           : allocator.ioBuffer(size).writeBytes(batches, batches.readerIndex(), size);
+      if (reservation != null && memory != null) {
+        reservation.watchProgress(memory.getProgress(), memory.onStalled());
+        owned = reservation.attachTo(owned, () -> {});
+        reservation = null;
+      }
       chunks.addLast(new Chunk(owned, fromOffset, toOffset, historyId));
       endOffset = Math.max(endOffset, visibleOffset);
       continueSearch();
@@ -118,7 +151,15 @@ final class ChunkQueue implements SubscriptionListener {
     return polled;
   }
 
+  private void releaseReservation() {
+    if (reservation != null) {
+      reservation.close();
+      reservation = null;
+    }
+  }
+
   synchronized void close() {
+    releaseReservation();
     chunks.forEach(chunk -> chunk.batches().release());
     chunks.clear();
     failure = TidemarkException.of(ErrorCode.CLOSED, "the reader is closed");

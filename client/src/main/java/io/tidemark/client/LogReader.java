@@ -38,8 +38,8 @@ public final class LogReader implements AutoCloseable {
   }
 
   static LogReader open(BlockingClient client, Response.LogLocation location, SubscriptionSpec spec,
-      @Nullable StartTimeSearch search, Consumer<LogReader> onClose) {
-    ChunkQueue queue = new ChunkQueue(client.async.getAllocator(), search);
+      @Nullable StartTimeSearch search, @Nullable ReadMemory memory, Consumer<LogReader> onClose) {
+    ChunkQueue queue = new ChunkQueue(client.async.getAllocator(), search, memory);
     AsyncSubscription subscription = client.async.subscribe(location, spec, queue);
     try {
       Response.Subscribed opened = client.await(queue.getOpened());

@@ -26,7 +26,7 @@ public final class ProjectionRunner {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
   private static final Set<ErrorCode> RETRIED_CODES = Set.of(ErrorCode.NO_QUORUM, ErrorCode.UNREACHABLE,
-      ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNKNOWN_SNAPSHOT);
+      ErrorCode.OVERLOADED, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNKNOWN_SNAPSHOT);
 
   private final TidemarkClient client;
   private final TidemarkAdmin admin;

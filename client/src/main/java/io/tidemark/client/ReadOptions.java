@@ -103,7 +103,8 @@ public final class ReadOptions {
     return history == null ? spec : history.restrictSpec(spec, location);
   }
 
-  LogReader openReader(BlockingClient client, Response.LogLocation location, Consumer<LogReader> onClose) {
+  LogReader openReader(BlockingClient client, Response.LogLocation location, @Nullable ReadMemory memory,
+      Consumer<LogReader> onClose) {
     long startOffset = fromOffset;
     StartTimeSearch search = null;
     if (fromTime != null) {
@@ -119,6 +120,7 @@ public final class ReadOptions {
               + " has no consumer " + Names.quote(consumerName) + "; register it first"))
           .checkpointOffset();
     }
-    return LogReader.open(client, location, createSpec(location, startOffset, client.timeout), search, onClose);
+    return LogReader.open(client, location, createSpec(location, startOffset, client.timeout), search, memory,
+        onClose);
   }
 }

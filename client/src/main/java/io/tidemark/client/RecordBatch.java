@@ -59,6 +59,15 @@ public final class RecordBatch implements Iterable<LogRecord> {
     return sizeBytes;
   }
 
+  /** Returns about the most heap that iterating needs at once. It decompresses the records to find that out. */
+  public long estimateIterationBytes() {
+    long largestBytes = 0;
+    for (BatchCursor cursor = openCursor(); cursor.advance();) {
+      largestBytes = Math.max(largestBytes, cursor.estimateHeapBytes());
+    }
+    return largestBytes;
+  }
+
   /** Returns a cursor before the first record. */
   public BatchCursor openCursor() {
     checkAccessible();

@@ -95,7 +95,14 @@ public final class TidemarkClient implements AutoCloseable {
    * @throws BelowFloorException if the start has been deleted
    */
   public LogReader openReader(String logName, ReadOptions options) {
-    return addReader(options.openReader(client, client.resolveLog(logName), readers::remove));
+    return addReader(options.openReader(client, client.resolveLog(logName), null, readers::remove));
+  }
+
+  /**
+   * Like {@link #openReader(String, ReadOptions)}, for a process that bounds the memory of all its readers together.
+   */
+  public LogReader openReader(String logName, ReadOptions options, ReadMemory memory) {
+    return addReader(options.openReader(client, client.resolveLog(logName), memory, readers::remove));
   }
 
   /**
@@ -123,7 +130,7 @@ public final class TidemarkClient implements AutoCloseable {
   /** Reads from the checkpoint as the instance that holds the epoch of {@code consumer}, and fences nobody. */
   LogConsumer resumeConsumer(Response.LogLocation location, ConsumerInfo consumer, ReadOptions options) {
     SubscriptionSpec spec = options.createSpec(location, consumer.checkpointOffset(), client.timeout);
-    LogReader reader = addReader(LogReader.open(client, location, spec, null, readers::remove));
+    LogReader reader = addReader(LogReader.open(client, location, spec, null, null, readers::remove));
     return new LogConsumer(client, consumer, reader, new CheckpointWriter(client.async, location, consumer));
   }
 

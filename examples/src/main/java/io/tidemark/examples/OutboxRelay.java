@@ -30,7 +30,7 @@ public final class OutboxRelay {
   private static final long IDLE_MILLIS = 50;
   private static final long REOPEN_DELAY_MILLIS = 1000;
   private static final Set<ErrorCode> TEMPORARY_CODES = Set.of(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.NO_QUORUM,
-      ErrorCode.UNREACHABLE, ErrorCode.DISK_FULL);
+      ErrorCode.OVERLOADED, ErrorCode.UNREACHABLE, ErrorCode.DISK_FULL);
 
   private OutboxRelay() {}
 

@@ -10,6 +10,7 @@ import io.tidemark.http.operations.ConsumerRoutes;
 import io.tidemark.http.operations.LogRoutes;
 import io.tidemark.http.operations.MemoryBudget;
 import io.tidemark.http.operations.ReadRoute;
+import io.tidemark.http.operations.RecordMemory;
 import io.tidemark.http.operations.RetentionRoutes;
 import io.tidemark.http.operations.SnapshotRoutes;
 import io.tidemark.http.routing.Authenticator;
@@ -38,7 +39,6 @@ public final class HttpListener implements AutoCloseable {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(75);
   /** Below the timeouts of common HTTP clients and proxies, so that the caller learns the outcome. */
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(10);
-  private static final int HEAP_SHARE_DIVISOR = 4;
 
   private final NodeConfig config;
   private final Node node;
@@ -72,12 +72,12 @@ public final class HttpListener implements AutoCloseable {
 
   /** Returns the routes that the OpenAPI description covers. */
   List<Route> listApiRoutes() {
-    var memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR);
+    var memory = new MemoryBudget(node.getResources().getHttpRequestBytes());
     return Stream.of(new MonitoringRoutes(config, node).listRoutes(), ClusterRoutes.listRoutes(),
         LogRoutes.listRoutes(), ConsumerRoutes.listRoutes(), new SnapshotRoutes(memory).listRoutes(),
         RetentionRoutes.listRoutes(),
         List.of(new AppendRoute(memory, () -> connectClient(node.getNetwork())).getRoute(),
-            new ReadRoute(memory).getRoute(),
+            new ReadRoute(memory, new RecordMemory(node.getResources())).getRoute(),
             StaticRoutes.getDescriptionRoute()))
         .flatMap(List::stream).toList();
   }

@@ -10,6 +10,8 @@ import io.tidemark.client.NewRecord;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.http.routing.MediaTypes;
+import io.tidemark.server.NodeResources;
+import io.tidemark.transport.MemoryQuota;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -66,6 +68,24 @@ class RecordsTest {
         assertThat(readRecords(client, copyName)).hasSize(3).usingRecursiveComparison()
             .isEqualTo(readRecords(client, logName));
       }
+    }
+  }
+
+  @Test
+  void delaysAReadUntilItsRecordsHaveMemory() throws InterruptedException {
+    api.send("POST", records, "[{'value':'a'},{'value':'b'}]").assertSuccess();
+    NodeResources resources = NODE.getNode().getResources();
+    for (MemoryQuota quota : List.of(resources.getHttpReceiveQuota(), resources.getHttpRecordQuota())) {
+      CompletableFuture<List<String>> values;
+      try (MemoryQuota.Reservation reservation = quota.reserve(1)) {
+        reservation.resize(Long.MAX_VALUE / 2);
+        values = CompletableFuture.supplyAsync(() -> readValues(""));
+        while (!quota.hasWaiters() && !values.isDone()) {
+          Thread.sleep(1);
+        }
+        assertThat(values).isNotDone();
+      }
+      assertThat(values.join()).containsExactly("a", "b");
     }
   }
 

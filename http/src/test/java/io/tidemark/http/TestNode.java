@@ -2,6 +2,7 @@ package io.tidemark.http;
 
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.model.Address;
+import io.tidemark.server.NodeResources;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.process.NodeProcess;
 import java.io.IOException;
@@ -40,6 +41,10 @@ final class TestNode implements AutoCloseable {
 
   NodeConfig getConfig() {
     return config;
+  }
+
+  NodeResources getResources() {
+    return process.getNode().getResources();
   }
 
   HttpListener getListener() {

@@ -13,6 +13,7 @@ import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.transport.Connection;
+import io.tidemark.transport.MemoryQuota;
 import io.tidemark.transport.RawFrameListener;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -62,6 +63,11 @@ final class KafkaConnection implements RawFrameListener {
   @Override
   public int getMaxFrameBytes() {
     return authenticator.isRestricted() ? MAX_UNAUTHENTICATED_FRAME_BYTES : MAX_FRAME_BYTES;
+  }
+
+  @Override
+  public MemoryQuota getFrameQuota() {
+    return listener.cluster().getResources().getRequestQuota();
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
+import io.tidemark.protocol.record.CodecUnavailableException;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.server.metadata.MetadataService;
 import io.tidemark.server.read.Subscription;
@@ -99,6 +100,9 @@ final class ClientConnection implements ConnectionListener {
       if (append.logId() == LogDescriptor.METADATA_LOG_ID) {
         MetadataService.validateCatalogRecords(batch);
       }
+    } catch (CodecUnavailableException e) {
+      responder.respond(e.toFailure());
+      return;
     } catch (MalformedDataException e) {
       responder.respond(Failure.of(ErrorCode.MALFORMED_REQUEST, Objects.requireNonNull(e.getMessage())));
       return;
@@ -113,7 +117,8 @@ final class ClientConnection implements ConnectionListener {
           + " is in use, or the connection has " + MAX_SUBSCRIPTIONS + " subscriptions; close some"));
       return;
     }
-    Subscription subscription = new Subscription(connection, requestId, request, () -> subscriptions.remove(requestId));
+    Subscription subscription = new Subscription(connection, requestId, request,
+        replicas.getResources().getReadQuota(request.logId()), () -> subscriptions.remove(requestId));
     subscriptions.put(requestId, subscription);
     replica.submitSubscription(subscription);
   }

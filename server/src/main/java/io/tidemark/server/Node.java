@@ -48,7 +48,8 @@ public final class Node {
     replicas = new ReplicaManager(config, environment, dataDirectory, shards);
     metadata = new MetadataService(replicas, environment, dataDirectory, storedLogs);
     network = environment.network();
-    security = new NodeSecurity(config, network, metadata.getAccessStore(), metadata.getMetadataPort());
+    security = new NodeSecurity(config, network, metadata.getAccessStore(), metadata.getMetadataPort(),
+        replicas.getResources(), replicas.getClock()::getTimeMillis);
     RequestRouter router = new RequestRouter(replicas, metadata);
     network.listen(config.listenAddress(),
         connection -> security.guardConnection(connection, router.acceptConnection(connection),
@@ -118,6 +119,10 @@ public final class Node {
 
   public NodeSampler getSampler() {
     return new NodeSampler(replicas, shards);
+  }
+
+  public NodeResources getResources() {
+    return replicas.getResources();
   }
 
   public NodeDirectory getNodeDirectory() {

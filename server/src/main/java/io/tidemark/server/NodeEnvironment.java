@@ -21,7 +21,7 @@ import java.util.random.RandomGenerator;
  */
 public record NodeEnvironment(Network network, StorageContext storage, LongFunction<WitnessStore> witnessStores,
     RandomGenerator random, Consumer<Throwable> onFatalError, Consumer<ReplicaEvent> onReplicaEvent,
-    WarmUpControl warmUp, Executor computeExecutor, int formatVersion) {
+    WarmUpControl warmUp, Executor computeExecutor, int formatVersion, ResourceLimits limits) {
   /** Starts a thread for each task, so that a node keeps none for this purpose. */
   public static final Executor THREAD_PER_TASK =
       task -> Thread.ofPlatform().name("tidemark-compute").daemon().start(task);
@@ -30,6 +30,6 @@ public record NodeEnvironment(Network network, StorageContext storage, LongFunct
   public NodeEnvironment(Network network, StorageContext storage, LongFunction<WitnessStore> witnessStores,
       RandomGenerator random, Consumer<Throwable> onFatalError) {
     this(network, storage, witnessStores, random, onFatalError, _ -> {}, WarmUpControl.NONE, THREAD_PER_TASK,
-        FormatVersion.CURRENT);
+        FormatVersion.CURRENT, ResourceLimits.UNLIMITED);
   }
 }

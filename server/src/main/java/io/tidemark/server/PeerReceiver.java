@@ -31,6 +31,7 @@ final class PeerReceiver implements ConnectionListener {
   PeerReceiver(PeerMessage.Hello hello, ReplicaManager replicas) {
     this.hello = hello;
     this.replicas = replicas;
+    replicas.getClock().recordPeerTime(hello.senderId(), hello.timeMillis());
   }
 
   PeerMessage.Hello getHello() {
@@ -63,6 +64,7 @@ final class PeerReceiver implements ConnectionListener {
       connection.moveTo(replicas.getShard(0).eventLoop(), () -> true);
     }
     carriesHeartbeats = true;
+    replicas.getClock().recordPeerTime(hello.senderId(), heartbeat.timeMillis());
     replicas.getPeerMonitor().submitHeartbeat(hello.senderId(), heartbeat);
   }
 

@@ -8,6 +8,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.record.CodecUnavailableException;
 import io.tidemark.protocol.record.ProducerBatch;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.Responder;
@@ -25,6 +26,9 @@ final class ProducerBatches {
     ProducerBatch batch;
     try {
       batch = ProducerBatch.parseBatch(bytes);
+    } catch (CodecUnavailableException e) {
+      responder.respond(e.toFailure());
+      return;
     } catch (MalformedDataException e) {
       responder.respond(Failure.of(ErrorCode.MALFORMED_REQUEST, Objects.requireNonNull(e.getMessage())));
       return;

@@ -9,6 +9,7 @@ import io.tidemark.server.metadata.MetadataService;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
+import io.tidemark.transport.MemoryQuota;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,6 +53,11 @@ final class RequestRouter {
         if (delegate != null) {
           delegate.onFrameProgress(connection);
         }
+      }
+
+      @Override
+      public @Nullable MemoryQuota getFrameQuota() {
+        return delegate instanceof PeerReceiver ? null : replicas.getResources().getRequestQuota();
       }
 
       @Override

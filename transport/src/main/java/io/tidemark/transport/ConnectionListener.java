@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.Message;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the events of a connection, on that connection's event loop. */
 public interface ConnectionListener {
@@ -18,6 +19,11 @@ public interface ConnectionListener {
   /** Returns the largest length that the next frame may declare. A larger one closes the connection. */
   default int getMaxFrameBytes() {
     return Limits.MAX_FRAME_BYTES;
+  }
+
+  /** Returns the quota from which large incoming frames take their memory, or null if they never wait. */
+  default @Nullable MemoryQuota getFrameQuota() {
+    return null;
   }
 
   /** Called once, before any message, when an outgoing connection is established. */

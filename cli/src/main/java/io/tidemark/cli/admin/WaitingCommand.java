@@ -73,7 +73,8 @@ abstract class WaitingCommand extends ClientCommand {
     try {
       return findRemainingWork.get();
     } catch (TidemarkException e) {
-      if (e.getCode() != ErrorCode.NO_QUORUM && e.getCode() != ErrorCode.UNREACHABLE) {
+      if (e.getCode() != ErrorCode.NO_QUORUM && e.getCode() != ErrorCode.UNREACHABLE
+          && e.getCode() != ErrorCode.OVERLOADED) {
         throw e;
       }
       return Optional.of(e.getFailure().message());

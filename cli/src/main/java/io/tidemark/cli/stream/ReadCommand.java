@@ -94,7 +94,8 @@ public final class ReadCommand extends LogCommand {
       try {
         return open.get();
       } catch (TidemarkException e) {
-        if (!follow || e.getCode() != ErrorCode.NO_QUORUM && e.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+        if (!follow || e.getCode() != ErrorCode.NO_QUORUM && e.getCode() != ErrorCode.OUTCOME_UNKNOWN
+            && e.getCode() != ErrorCode.OVERLOADED) {
           throw e;
         }
       }

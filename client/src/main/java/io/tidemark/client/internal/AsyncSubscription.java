@@ -134,7 +134,8 @@ public final class AsyncSubscription {
       fail(Failure.of(ErrorCode.UNREACHABLE, "node " + spec.nodeId() + " did not answer within "
           + Units.formatDuration(spec.timeout()) + " (" + lastProblem + "); start it, or read from another node"));
     } else {
-      fail(context.createTimeoutFailure(LogRoute.describeLog(location), spec.timeout(), startFrameCount, lastProblem));
+      fail(context.createTimeoutFailure(LogRoute.describeLog(location), spec.timeout(), startFrameCount, lastProblem,
+          false));
     }
   }
 
@@ -229,6 +230,12 @@ public final class AsyncSubscription {
   }
 
   private void handleRecords(Address address, ByteBuf payload, Response.Records records) {
+    if (!listener.admitRecords(payload.readableBytes(), () -> context.loop.execute(this::sendSubscribe))) {
+      timeoutAlarm.cancel();
+      cancelExchange();
+      rotation.restart();
+      return;
+    }
     long endOffset;
     try {
       endOffset = verifyBatches(payload);

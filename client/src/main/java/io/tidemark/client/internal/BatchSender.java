@@ -227,7 +227,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       timeoutAlarm.scheduleIfIdle(remainingNanos);
     } else {
       failAllBatches(context.createTimeoutFailure(LogRoute.describeLog(location), context.options.getAppendTimeout(),
-          progressFrameCount, route.getLastProblem()));
+          progressFrameCount, route.getLastProblem(), route.isOverloaded()));
     }
   }
 

@@ -135,10 +135,15 @@ final class ClientContext {
    * Describes the timeout of work that had no effect.
    *
    * @param startFrameCount the value of {@link ConnectionPool#getFrameCount} when the work started
+   * @param isOverloaded whether the latest answer was {@code OVERLOADED}
    */
-  Failure createTimeoutFailure(String subject, Duration timeout, long startFrameCount, String lastProblem) {
+  Failure createTimeoutFailure(String subject, Duration timeout, long startFrameCount, String lastProblem,
+      boolean isOverloaded) {
     String detail =
         " within " + Units.formatDuration(timeout) + (lastProblem.isEmpty() ? "" : " (" + lastProblem + ")");
+    if (isOverloaded && connections.getFrameCount() != startFrameCount) {
+      return Failure.of(ErrorCode.OVERLOADED, subject + ": the node had no capacity" + detail + "; retry later");
+    }
     return connections.getFrameCount() == startFrameCount
         ? Failure.of(ErrorCode.UNREACHABLE,
             subject + ": no node answered" + detail + "; check the addresses and that the nodes are running")

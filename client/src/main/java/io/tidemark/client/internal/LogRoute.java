@@ -71,6 +71,7 @@ final class LogRoute {
   /** False until a replica has answered after the loss of a leader. That answer is immediate, and gives the reason. */
   private boolean hasReport;
   private String lastProblem = "";
+  private boolean overloaded;
 
   LogRoute(ClientContext context, Response.LogLocation location) {
     this.context = context;
@@ -106,6 +107,11 @@ final class LogRoute {
   @Nullable
   NodeInfo getLeader() {
     return leader;
+  }
+
+  /** Returns whether the present leader was the last to fail a request, and did so with {@code OVERLOADED}. */
+  boolean isOverloaded() {
+    return overloaded && leader != null;
   }
 
   /** Returns the latest reason why no leader is known, or an empty string. */
@@ -156,6 +162,7 @@ final class LogRoute {
   /** Forgets the leader if {@code failure} shows that {@code node} does not lead, or cannot be reached. */
   void reportFailure(NodeInfo node, Failure failure) {
     lastProblem = failure.message();
+    overloaded = failure.code() == ErrorCode.OVERLOADED || overloaded && failure.code() == ErrorCode.SEQUENCE_GAP;
     boolean isLeaderLost = failure.code() != ErrorCode.OVERLOADED && failure.code() != ErrorCode.SEQUENCE_GAP;
     if (isLeaderLost && node.equals(leader)) {
       // Asking only the named successor saves every client its connections to the other replicas.

@@ -37,6 +37,8 @@ abstract class RetryingCall implements Operation {
   private long startFrameCount;
   private boolean mayHaveArrived;
   private String lastProblem = "";
+  /** Whether a replica refused the latest attempt for lack of capacity. */
+  private boolean overloaded;
 
   /** {@code requestFactory} is called once, on the event loop, where it may draw a token. */
   RetryingCall(ClientContext context, String subject, Supplier<Message> requestFactory, Duration timeout) {
@@ -146,6 +148,8 @@ abstract class RetryingCall implements Operation {
   }
 
   private void handleFailure(Failure failure) {
+    overloaded = failure.code() == ErrorCode.OVERLOADED && request instanceof LogRequest
+        && !(request instanceof LogRequest.CallController);
     if (failure.isExpiry() && canStampAgain()) {
       stampQuery = CommandStamps.findQuery(Objects.requireNonNull(unstampedRequest));
       handleTransientFailure(Failure.of(ErrorCode.OVERLOADED, failure.message()));
@@ -170,7 +174,7 @@ abstract class RetryingCall implements Operation {
   }
 
   private void handleTimeout() {
-    abandonCall(context.createTimeoutFailure(subject, timeout, startFrameCount, getLastProblem()));
+    abandonCall(context.createTimeoutFailure(subject, timeout, startFrameCount, getLastProblem(), overloaded));
   }
 
   /** Ends the call with a failure that says nothing about earlier attempts. */

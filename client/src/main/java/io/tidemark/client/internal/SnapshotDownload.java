@@ -221,8 +221,8 @@ public final class SnapshotDownload {
         return;
       } else if (hasTriedAll && loop.getNanoTime() - progressNanos >= timeout.toNanos()) {
         result.completeExceptionally(TidemarkException.of(client.getContext()
-            .createTimeoutFailure("snapshot " + snapshot.snapshotId(), timeout, progressFrameCount,
-                failure.message())));
+            .createTimeoutFailure("snapshot " + snapshot.snapshotId(), timeout, progressFrameCount, failure.message(),
+                failure.code() == ErrorCode.OVERLOADED)));
         return;
       }
       loop.schedule(rotation.nextDelayNanos(), () -> beginAttempt(failure));

@@ -78,7 +78,8 @@ public final class SnapshotUpload {
 
   /** Before its last step an upload has no effect, whatever happened to its requests. */
   private void failUnpublished(Failure failure) {
-    boolean isTimeout = Failures.isTransient(failure) && failure.code() != ErrorCode.UNREACHABLE;
+    boolean isTimeout = Failures.isTransient(failure) && failure.code() != ErrorCode.UNREACHABLE
+        && failure.code() != ErrorCode.OVERLOADED;
     result.completeExceptionally(TidemarkException.of(new Failure(isTimeout ? ErrorCode.NO_QUORUM : failure.code(),
         "the snapshot was not published: " + failure.message(), 0, failure.missingRange())));
   }

@@ -8,6 +8,14 @@ public interface SubscriptionListener {
   /** Precedes the other calls, with the id of the history up to the start or to the last of the next records, or 0. */
   default void onHistory(long historyId) {}
 
+  /**
+   * Returns whether the listener has room for the next {@code sizeBytes} of records. If not, they are dropped, and
+   * requested again once the listener has run {@code onRoom}, on any thread.
+   */
+  default boolean admitRecords(int sizeBytes, Runnable onRoom) {
+    return true;
+  }
+
   /** Called once, first. {@code endOffset} is the end of the log at that time. */
   default void onOpened(long startOffset, long endOffset) {}
 

@@ -131,6 +131,17 @@ class AsyncSessionTest {
   }
 
   @Test
+  void timesOutAsOverloadedIfTheLeaderKeepsRefusingForThatReason() {
+    CompletableFuture<Long> result = appendRecord(1);
+    while (!result.isDone()) {
+      cluster.takeLogRequests(0).forEach(request -> request.refuse(ErrorCode.OVERLOADED));
+      cluster.loop.advanceMillis(50);
+    }
+
+    assertThat(getFailure(result)).hasMessageContaining("had no capacity").hasMessageNotContaining("majority");
+  }
+
+  @Test
   void resendsInOrderAfterAnOverloadAndTheGapThatFollowsIt() {
     Request first = appendAndTakeRequest();
     Request second = appendAndTakeRequest();

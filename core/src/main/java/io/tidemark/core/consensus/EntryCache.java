@@ -14,6 +14,8 @@ final class EntryCache {
 
   /** A ring whose length is a power of two; the entry with index i is at i modulo the length. */
   private @Nullable Entry[] ring = new Entry[INITIAL_CAPACITY];
+  /** When each entry of the ring was added, by the monotonic clock. */
+  private long[] arrivalNanos = new long[INITIAL_CAPACITY];
   private long firstIndex;
   private long endIndex;
   private long sizeBytes;
@@ -77,15 +79,23 @@ final class EntryCache {
     return low;
   }
 
-  void addEntry(Entry entry) {
+  long getFirstArrivalNanos() {
+    return arrivalNanos[computeSlot(firstIndex, ring.length)];
+  }
+
+  void addEntry(Entry entry, long nowNanos) {
     if (endIndex - firstIndex == ring.length) {
       @Nullable
       Entry[] larger = new Entry[ring.length * 2];
+      long[] largerArrivalNanos = new long[larger.length];
       for (long index = firstIndex; index < endIndex; index++) {
         larger[computeSlot(index, larger.length)] = getEntry(index);
+        largerArrivalNanos[computeSlot(index, larger.length)] = arrivalNanos[computeSlot(index, ring.length)];
       }
       ring = larger;
+      arrivalNanos = largerArrivalNanos;
     }
+    arrivalNanos[computeSlot(endIndex, ring.length)] = nowNanos;
     ring[computeSlot(endIndex++, ring.length)] = entry.retain();
     sizeBytes += entry.getSize();
   }

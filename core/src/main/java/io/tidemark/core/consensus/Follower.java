@@ -31,7 +31,7 @@ final class Follower {
   private long readRound;
   private long reportedMembershipIndex;
   private long nextChangeReportNanos;
-  /** The end of the entry that was last dropped for lack of space, or 0. */
+  /** The end of the entry that was last dropped for lack of space or memory, or 0. */
   private long droppedBytePosition;
   private boolean abandoned;
 
@@ -79,7 +79,7 @@ final class Follower {
   }
 
   void onAppendEntries(ConsensusMessage.AppendEntries message, List<Entry> entries) {
-    if (droppedBytePosition > 0 && applier.mustReclaimBefore(droppedBytePosition, message.commit().index())) {
+    if (droppedBytePosition > 0 && mustDropRecords(droppedBytePosition, message.commit().index())) {
       // A rejection would make the leader send its whole window again, once per round trip.
       log.advanceCommit(new CommitPoint(message.commit()), matched);
       return;
@@ -104,7 +104,7 @@ final class Follower {
         truncateAfter(entry.header().getTailBefore());
       }
       if (entry.header().type() == EntryType.DATA
-          && applier.mustReclaimBefore(entry.header().getTailAfter().bytePosition(), message.commit().index())) {
+          && mustDropRecords(entry.header().getTailAfter().bytePosition(), message.commit().index())) {
         // To the leader this is a lost message, and it sends the rest again.
         droppedBytePosition = entry.header().getTailAfter().bytePosition();
         end = entry.header().getTailBefore().position();
@@ -185,6 +185,10 @@ final class Follower {
       context.outbox().send(leaderId, new ConsensusMessage.ChangeProgress(membershipIndex,
           log.getWatermarks().getVisible().tail().bytePosition(), context.host().holdsRequiredSnapshots()));
     }
+  }
+
+  private boolean mustDropRecords(long endBytePosition, long commitIndex) {
+    return log.getMemory().mustDropRecords() || applier.mustReclaimBefore(endBytePosition, commitIndex);
   }
 
   private LogPosition getReportableDurable() {

@@ -67,7 +67,8 @@ public final class Leader {
 
   /** Returns whether memory and the state of a handover allow more entries. */
   public boolean canAppend() {
-    return !transfer.isInProgress() && log.getUnflushedBytes() < config.maxUnflushedBytes();
+    return !transfer.isInProgress() && log.getUnflushedBytes() < config.maxUnflushedBytes()
+        && !log.getMemory().mustAwaitFlush();
   }
 
   public LogTail getTail() {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /** Hands the leadership of one term to a follower: on request, or because the leader's disk has stalled. */
 public final class LeadershipTransfer {
@@ -79,7 +80,7 @@ public final class LeadershipTransfer {
   public Optional<Integer> chooseSuccessor(Set<Integer> eligibleIds, long rotation) {
     List<Integer> currentIds = leader.listUsableVoters().stream().map(FollowerStatus::nodeId)
         .filter(nodeId -> eligibleIds.contains(nodeId) && !isCatchingUp(nodeId)).toList();
-    long warmBeforeMillis = context.host().getTimeMillis() - WARM_UP_MILLIS;
+    long warmBeforeMillis = getUptimeMillis() - WARM_UP_MILLIS;
     List<Integer> warmIds = currentIds.stream()
         .filter(nodeId -> restartMillisByFollower.getOrDefault(nodeId, Long.MIN_VALUE) < warmBeforeMillis).toList();
     return warmIds.isEmpty()
@@ -114,7 +115,11 @@ public final class LeadershipTransfer {
   }
 
   void recordRestart(int followerId) {
-    restartMillisByFollower.put(followerId, context.host().getTimeMillis());
+    restartMillisByFollower.put(followerId, getUptimeMillis());
+  }
+
+  private long getUptimeMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(context.host().getUptimeNanos());
   }
 
   /** Starts a transfer if the disk has stalled, or ends one that has timed out, or tells its target to campaign. */

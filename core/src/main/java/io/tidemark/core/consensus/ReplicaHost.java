@@ -12,12 +12,18 @@ import java.util.Optional;
 public interface ReplicaHost {
   long getNanoTime();
 
+  /** Returns a monotonic clock that, unlike {@link #getNanoTime}, also runs while the replica sleeps. */
+  long getUptimeNanos();
+
+  /** Returns the wall clock, which may jump. */
   long getTimeMillis();
 
   /** Returns a seeded random number in {@code [0, bound)}. */
   long nextRandom(long bound);
 
   ByteBufAllocator getAllocator();
+
+  ReplicationMemory getReplicationMemory();
 
   /** Sends a message, or drops it. Takes over one reference to each payload buffer. */
   void sendMessage(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload);

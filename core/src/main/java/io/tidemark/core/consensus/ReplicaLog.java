@@ -22,9 +22,7 @@ import java.util.function.Consumer;
 
 /** One replica's entries and hard state, in memory and on their way to disk. It alone moves the durable point. */
 final class ReplicaLog {
-  private static final long CACHE_AGE_MILLIS = 2_000;
-  /** The oldest entry is rarely in the processor's cache, so its age is not read in every turn. */
-  private static final long CACHE_AGE_CHECK_MILLIS = 100;
+  private static final long CACHE_AGE_NANOS = 2_000_000_000;
 
   /** A flush in progress. A truncation lowers its position, so it never vouches for entries written after it. */
   private static final class PendingFlush {
@@ -47,6 +45,7 @@ final class ReplicaLog {
   private final Watermarks watermarks;
   private final SegmentTable segments;
   private final MembershipLog memberships;
+  private final ReplicationMemory.Share memory;
   private final TermIndex terms = new TermIndex();
   private final EntryCache cache = new EntryCache();
   private final Deque<PendingFlush> pendingFlushes = new ArrayDeque<>();
@@ -60,12 +59,13 @@ final class ReplicaLog {
   private boolean flushRequired;
   private long unflushedBytes;
   private long bytesSinceFlushStart;
-  private long lastTrimMillis;
+  private boolean closed;
 
   ReplicaLog(ConsensusConfig config, ReplicaHost host, LogStorage storage, RecoveredLog recovered) {
     this.config = config;
     this.host = host;
     this.storage = storage;
+    memory = host.getReplicationMemory().new Share();
     tail = recovered.tail();
     committedPrefix = recovered.checkpoint().tail().position();
     hardState = recovered.hardState();
@@ -132,6 +132,10 @@ final class ReplicaLog {
     return durableHardState.term() == hardState.term();
   }
 
+  ReplicationMemory.Share getMemory() {
+    return memory;
+  }
+
   long getUnflushedBytes() {
     return unflushedBytes;
   }
@@ -163,10 +167,11 @@ final class ReplicaLog {
     tail = entry.header().getTailAfter();
     terms.addEntry(entry.getIndex(), entry.header().term());
     memberships.onEntryAppended(entry);
-    cache.addEntry(entry);
+    cache.addEntry(entry, host.getUptimeNanos());
     storage.appendEntry(entry);
     unflushedBytes += entry.getSize();
     bytesSinceFlushStart += entry.getSize();
+    recordMemoryUsage();
     requireFlush();
   }
 
@@ -223,6 +228,7 @@ final class ReplicaLog {
       PendingFlush flush = pendingFlushes.removeFirst();
       host.recordFlush(host.getNanoTime() - flush.startNanos);
       unflushedBytes -= flush.sizeBytes;
+      recordMemoryUsage();
       durableHardState = flush.hardState;
       watermarks.advanceDurable(new DurablePoint(flush.position));
       onDurable.run();
@@ -279,21 +285,23 @@ final class ReplicaLog {
     while (cache.getFirstIndex() <= Math.min(maxIndex, unneededIndex)) {
       cache.removeFirst();
     }
-    long nowMillis = host.getTimeMillis();
-    if (cache.getSizeBytes() <= config.tailCacheBytes()
-        && Math.abs(nowMillis - lastTrimMillis) < CACHE_AGE_CHECK_MILLIS) {
-      return;
-    }
-    lastTrimMillis = nowMillis;
-    long oldestTimeMillis = nowMillis - CACHE_AGE_MILLIS;
-    while (cache.getFirstIndex() <= maxIndex && (cache.getSizeBytes() > config.tailCacheBytes()
-        || cache.getEntry(cache.getFirstIndex()).header().timeMillis() < oldestTimeMillis)) {
+    long nowNanos = host.getUptimeNanos();
+    long maxBytes = Math.min(config.tailCacheBytes(), memory.getCacheRoomBytes());
+    while (cache.getFirstIndex() <= maxIndex
+        && (cache.getSizeBytes() > maxBytes || nowNanos - cache.getFirstArrivalNanos() > CACHE_AGE_NANOS)) {
       cache.removeFirst();
     }
+    recordMemoryUsage();
   }
 
   void close() {
+    closed = true;
     cache.resetTo(tail.getIndex() + 1);
+    recordMemoryUsage();
+  }
+
+  private void recordMemoryUsage() {
+    memory.recordUsage(cache.getSizeBytes(), closed ? 0 : unflushedBytes);
   }
 
   private void requireFlush() {

@@ -84,6 +84,16 @@ public final class Exchange {
     aborted = true;
   }
 
+  /** Returns a number that increases unless the client has stopped reading. May be called from any thread. */
+  public long getWriteProgress() {
+    return connection.getWriteProgress();
+  }
+
+  /** Closes the connection at once, without ending the response. May be called from any thread. */
+  public void closeConnection() {
+    connection.closeChannel();
+  }
+
   /** Returns whether the client still waits for the response. Discards the rest of the request. */
   public boolean isClientConnected() throws IOException {
     requestBody.discardRemainder();

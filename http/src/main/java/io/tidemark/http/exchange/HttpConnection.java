@@ -16,6 +16,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.tidemark.protocol.Units;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +47,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final BlockingQueue<Input> inputs = new LinkedBlockingQueue<>();
   private @Nullable ChannelFuture lastWrite;
   private volatile boolean resetsOnClose;
+  /** When the thread began to wait for its client to read, or null while it does not wait. */
+  private volatile @Nullable Long writeWaitStartNanos;
+  private boolean inputEnded;
 
   HttpConnection(Channel channel, Consumer<Exchange> handler, Duration idleTimeout) {
     this.channel = channel;
@@ -90,10 +94,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Returns the next input, or throws if the connection ends or stays idle. */
   Input takeInput() throws IOException {
+    if (inputEnded) {
+      throw new IOException("the request ended before its body did");
+    }
     requestInput();
     try {
       Input input = inputs.poll(idleTimeout.toNanos(), TimeUnit.NANOSECONDS);
       if (input == null || input instanceof Input.End) {
+        inputEnded = true;
         closeChannel();
         throw new IOException(input == null
             ? "the client sent nothing for " + Units.formatDuration(idleTimeout)
@@ -146,7 +154,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void closeChannel() {
+  /** Returns a clock that stands still while the client does not read. May be called from any thread. */
+  long getWriteProgress() {
+    return Objects.requireNonNullElseGet(writeWaitStartNanos, System::nanoTime);
+  }
+
+  void closeChannel() {
     ChannelHandlerContext tlsContext = channel.pipeline().context(SslHandler.class);
     if (resetsOnClose && tlsContext != null) {
       // Starts below the TLS handler, whose close_notify alert would also mark the body as complete.
@@ -157,7 +170,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void awaitLastWrite() throws IOException {
-    if (lastWrite != null && !(lastWrite.awaitUninterruptibly(idleTimeout.toMillis()) && lastWrite.isSuccess())) {
+    if (lastWrite == null) {
+      return;
+    }
+    writeWaitStartNanos = System.nanoTime();
+    lastWrite.awaitUninterruptibly(idleTimeout.toMillis());
+    writeWaitStartNanos = null;
+    if (!lastWrite.isSuccess()) {
       closeChannel();
       throw new IOException("the client closed the connection or stopped reading", lastWrite.cause());
     }

@@ -19,7 +19,7 @@ import java.util.Arrays;
  */
 final class ResponseBody extends OutputStream {
   private static final int INITIAL_BUFFER_BYTES = 4 << 10;
-  private static final int MAX_BUFFER_BYTES = 128 << 10;
+  private static final int MAX_BUFFER_BYTES = 32 << 10;
 
   private final HttpConnection connection;
   private final HttpResponse head;

@@ -6,6 +6,7 @@ import io.tidemark.client.AppendSession;
 import io.tidemark.client.NewRecord;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
+import io.tidemark.http.routing.FailureResponses;
 import io.tidemark.http.routing.IdlePool;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.record.RecordBatchBuilder;
@@ -24,7 +25,8 @@ import org.slf4j.LoggerFactory;
 final class PooledSession {
   private static final Logger LOGGER = LoggerFactory.getLogger(PooledSession.class);
   private static final Set<String> OUTAGE_CODES =
-      Set.of(ErrorCode.NO_QUORUM.name(), ErrorCode.UNREACHABLE.name(), ErrorCode.OUTCOME_UNKNOWN.name());
+      Set.of(ErrorCode.NO_QUORUM.name(), ErrorCode.UNREACHABLE.name(), ErrorCode.OUTCOME_UNKNOWN.name(),
+          ErrorCode.OVERLOADED.name());
 
   /** {@code sessionName} is empty for the shared anonymous session. */
   record Key(TidemarkClient client, String logName, String sessionName) {}
@@ -94,7 +96,9 @@ final class PooledSession {
       @Nullable RuntimeException earlierOutage) {
     RuntimeException outage = lastOutage;
     if (outage != null && !outage.equals(earlierOutage)) {
-      throw new OperationFailure(ErrorCode.NO_QUORUM.name(),
+      throw new OperationFailure(
+          (FailureResponses.convertException(outage).getCode().equals(ErrorCode.OVERLOADED.name())
+              ? ErrorCode.OVERLOADED : ErrorCode.NO_QUORUM).name(),
           "no record was stored, because the request waited for one that failed: " + outage.getMessage());
     }
     if (session != null && failedSessions.remove(session)) {

@@ -23,12 +23,16 @@ public final class ReadRoute {
   /** What a reader receives ahead of its client. */
   public static final int WINDOW_BYTES = 1 << 20;
 
+  /** The buffers of the response and of its JSON generator. */
+  private static final int RESPONSE_BUFFER_BYTES = 64 << 10;
   /** Also how long a disconnected follower keeps its subscription. */
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
   private final MemoryBudget memory;
+  private final RecordMemory recordMemory;
 
-  public ReadRoute(MemoryBudget memory) {
+  public ReadRoute(MemoryBudget memory, RecordMemory recordMemory) {
+    this.recordMemory = recordMemory;
     this.memory = memory;
   }
 
@@ -49,8 +53,9 @@ public final class ReadRoute {
         arguments.findText("consumer").flatMap(name -> call.getAdmin().beginConsumerRead(call.getLogName(), name));
     consumer.ifPresent(read -> call.getExchange().getResponseHeaders().set("x-consumer-epoch", read.getEpoch()));
     try (MemoryBudget.Reservation reservation = memory.openReservation()) {
-      reservation.addBytes(WINDOW_BYTES);
-      try (LogReader reader = call.getClient().openReader(call.getLogName(), options)) {
+      reservation.addBytes(RESPONSE_BUFFER_BYTES);
+      try (LogReader reader =
+          call.getClient().openReader(call.getLogName(), options, recordMemory.createReadMemory(call.getExchange()))) {
         call.getExchange().getResponseHeaders().set("x-start-offset", reader.getNextOffset());
         JsonResponse lines = call.startLines();
         while (remainingCount > 0 && !reader.isAtEnd() && call.getExchange().isClientConnected()) {
@@ -60,14 +65,24 @@ public final class ReadRoute {
           RecordBatch batch = reader.poll(POLL_TIMEOUT);
           long endOffset = reader.getNextOffset() - Math.max(0, batch.size() - remainingCount);
           consumer.filter(_ -> !batch.isEmpty()).ifPresent(read -> read.recordDelivery(endOffset));
-          Iterator<LogRecord> records = batch.iterator();
-          for (; remainingCount > 0 && records.hasNext(); remainingCount--) {
-            LogRecord record = records.next();
-            lines.writeLine(generator -> RecordJson.writeRecord(generator, record, base64));
+          if (!batch.isEmpty()) {
+            try (var _ = recordMemory.reserveHeap(batch, call.getExchange())) {
+              remainingCount -= writeRecords(batch, remainingCount, lines, base64);
+            }
           }
         }
       }
     }
+  }
+
+  /** Returns the number of records that were written. No copy outlives this call. */
+  private static long writeRecords(RecordBatch batch, long maxCount, JsonResponse lines, boolean base64) {
+    long recordCount = Math.min(maxCount, batch.size());
+    Iterator<LogRecord> records = batch.iterator();
+    for (long index = 0; index < recordCount; index++) {
+      lines.writeLine(generator -> RecordJson.writeRecord(generator, records.next(), base64));
+    }
+    return recordCount;
   }
 
   private static ReadOptions selectStart(Arguments arguments) {

@@ -15,6 +15,7 @@ import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.security.Permission;
 import io.tidemark.server.security.Permissions;
 import io.tidemark.transport.Connection;
+import io.tidemark.transport.MemoryQuota;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,10 @@ public final class Caller {
   }
 
   /** Returns the channel to the local node, which checks the rights of this client. */
+  public MemoryQuota getRequestQuota() {
+    return cluster.getResources().getRequestQuota();
+  }
+
   public NativeChannel getChannel() {
     return channel;
   }

@@ -17,6 +17,7 @@ import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.Node;
+import io.tidemark.server.NodeResources;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.security.NodeSecurity;
@@ -66,6 +67,10 @@ public final class Cluster {
 
   public ByteBufAllocator getAllocator() {
     return client.getAllocator();
+  }
+
+  public NodeResources getResources() {
+    return node.getResources();
   }
 
   public NodeSecurity getSecurity() {

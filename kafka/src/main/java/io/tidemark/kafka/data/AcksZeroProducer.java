@@ -7,6 +7,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.transport.MemoryQuota;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,7 +52,14 @@ final class AcksZeroProducer {
       if (response instanceof Failure failure
           && (failure.code() == ErrorCode.OVERLOADED || failure.code() == ErrorCode.SEQUENCE_GAP)
           && channel.getEventLoop().getNanoTime() - deadlineNanos < 0) {
-        channel.schedule(RETRY_DELAY_NANOS, () -> sendAttempt(location, request, batch, deadlineNanos, result));
+        // A batch counts between its attempts too, so that the node stops reading further ones.
+        MemoryQuota.Reservation reservation = caller.getRequestQuota().tryOverdraw(batch.readableBytes());
+        channel.schedule(RETRY_DELAY_NANOS, () -> {
+          if (reservation != null) {
+            reservation.close();
+          }
+          sendAttempt(location, request, batch, deadlineNanos, result);
+        });
       } else {
         result.complete(response);
       }

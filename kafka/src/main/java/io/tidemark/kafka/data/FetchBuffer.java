@@ -29,7 +29,7 @@ final class FetchBuffer implements NativeChannel.Receiver {
   private long visibleOffset = -1;
   private long bufferedBytes;
   private @Nullable Failure failure;
-  private boolean used = true;
+  private int idleCheckCount;
   /** Whether the credit has run out since the reader last caught up. No message then reports the visible offset. */
   private boolean mayLag;
   private boolean refreshing;
@@ -108,15 +108,13 @@ final class FetchBuffer implements NativeChannel.Receiver {
     return chunks.isEmpty() ? failure : null;
   }
 
-  /** Returns whether a fetch used this buffer since the previous call. */
-  boolean resetUsed() {
-    boolean wasUsed = used;
-    used = false;
-    return wasUsed;
+  /** Returns the number of calls, this one included, since a fetch last used this buffer. */
+  int countIdleCheck() {
+    return ++idleCheckCount;
   }
 
   void markUsed() {
-    used = true;
+    idleCheckCount = 0;
   }
 
   /** Removes whole batches within {@code maxBytes}; with {@code mustProgress}, at least one if there is any. */

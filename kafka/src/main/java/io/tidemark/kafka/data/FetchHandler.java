@@ -14,6 +14,7 @@ import io.tidemark.kafka.wire.ResponseWriter;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.server.NodeResources;
 import io.tidemark.server.metrics.KafkaRefusal;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
@@ -31,7 +32,8 @@ public final class FetchHandler {
   private static final int MAX_RESPONSE_BYTES = 32 << 20;
   private static final int MAX_WAIT_MILLIS = 60_000;
   private static final int MIN_CREDIT_BYTES = 16 << 10;
-  private static final long IDLE_CHECK_NANOS = Duration.ofSeconds(15).toNanos();
+  private static final long IDLE_CHECK_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int MAX_IDLE_CHECK_COUNT = 20;
 
   /** What can answer for one partition: the buffer of a log, or the failure to resolve it. */
   private record Source(Partition<FetchRequest.Range> partition, long logId, @Nullable FetchBuffer buffer,
@@ -57,6 +59,7 @@ public final class FetchHandler {
     }
   }
 
+  private final NodeResources resources;
   private final Caller caller;
   private final NativeChannel channel;
   private final Refusals refusals;
@@ -67,6 +70,7 @@ public final class FetchHandler {
   private boolean closed;
 
   public FetchHandler(Cluster cluster, Caller caller, Refusals refusals) {
+    resources = cluster.getResources();
     this.caller = caller;
     this.refusals = refusals;
     channel = caller.getChannel();
@@ -234,14 +238,29 @@ public final class FetchHandler {
     }
   }
 
-  /** Frees what was read ahead for a consumer that has paused, or has moved to another partition or node. */
+  /**
+   * Frees what was read ahead for a consumer that has paused, or has moved to another partition or node. While other
+   * readers wait for memory, that happens at the first idle check, and no fetch holds records to reach its minimum
+   * size.
+   */
   private void closeIdleBuffers() {
     if (openFetch != null) {
       openFetch.sources.stream().map(Source::buffer).filter(Objects::nonNull).forEach(FetchBuffer::markUsed);
     }
-    buffers.entrySet().stream().filter(entry -> !entry.getValue().resetUsed()).map(Map.Entry::getKey).toList()
-        .forEach(this::closeBuffer);
+    boolean holdsScarceMemory = false;
+    for (var entry : List.copyOf(buffers.entrySet())) {
+      FetchBuffer buffer = entry.getValue();
+      boolean isAwaited = buffer.getBufferedBytes() > 0 && resources.getReadQuota(entry.getKey()).hasWaiters();
+      holdsScarceMemory |= isAwaited;
+      if (buffer.countIdleCheck() > (isAwaited ? 1 : MAX_IDLE_CHECK_COUNT)) {
+        closeBuffer(entry.getKey());
+      }
+    }
     idleTimer = buffers.isEmpty() ? null : channel.schedule(IDLE_CHECK_NANOS, this::closeIdleBuffers);
+    if (holdsScarceMemory && openFetch != null) {
+      openFetch.expired = true;
+      completeIfReady();
+    }
   }
 
   private static void writeResults(ResponseWriter output, List<Partition<Result>> results) {

@@ -5,6 +5,7 @@ import io.tidemark.protocol.MalformedDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.xerial.snappy.SnappyError;
 
 /** A reusable array for the records of one compressed batch. It refuses to grow past the largest batch. */
 final class DecompressionBuffer {
@@ -30,6 +31,8 @@ final class DecompressionBuffer {
     hasEmptyBlock = false;
     try {
       compression.getCodec().decompress(input, this);
+    } catch (LinkageError | SnappyError e) {
+      throw new CodecUnavailableException(compression, e);
     } catch (IOException e) {
       throw new MalformedDataException(
           "the " + compression + " data of a record batch cannot be decompressed: " + e.getMessage());

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordCursor {
   private static final int MAX_VARINT_BYTES = 5;
   private static final int MAX_VARLONG_BYTES = 10;
+  private static final int HEAP_BYTES_PER_HEADER = 96;
 
   private final boolean requiresPortable;
   private @Nullable DecompressionBuffer decompressionBuffer;
@@ -119,6 +120,13 @@ public final class RecordCursor {
   /** Returns the size that the setting {@code max-record-bytes} limits: key, value and encoded headers. */
   public int getContentBytes() {
     return Math.max(keyLength, 0) + Math.max(valueLength, 0) + recordEnd - headersIndex;
+  }
+
+  /** Returns about the heap that this cursor and a copy of its record need, including their temporary arrays. */
+  public long estimateHeapBytes() {
+    long decompressionBytes = decompressionBuffer == null ? 0 : 2L * decompressionBuffer.getArray().length;
+    return decompressionBytes + getContentBytes() + 2L * (recordEnd - headersIndex)
+        + (long) HEAP_BYTES_PER_HEADER * headerCount;
   }
 
   public byte @Nullable [] copyKey() {

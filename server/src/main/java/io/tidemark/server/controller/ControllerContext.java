@@ -15,6 +15,7 @@ import io.tidemark.server.metadata.CatalogRecord;
 import io.tidemark.server.metadata.LogEntry;
 import io.tidemark.server.metadata.MetadataLog;
 import io.tidemark.server.replica.ReplicaManager;
+import io.tidemark.server.shard.ClusterClock;
 import io.tidemark.server.shard.NodeDirectory;
 import io.tidemark.server.shard.Shard;
 import io.tidemark.transport.EventLoop;
@@ -43,6 +44,7 @@ final class ControllerContext {
 
   final NodeConfig config;
   final NodeDirectory nodeDirectory;
+  final ClusterClock clock;
   final AsyncClient client;
   final EventLoop eventLoop;
   final MetadataLog metadataLog;
@@ -61,6 +63,7 @@ final class ControllerContext {
     this.metadataLog = metadataLog;
     config = replicas.getConfig();
     nodeDirectory = replicas.getNodeDirectory();
+    clock = replicas.getClock();
     shard = replicas.getShard(LogDescriptor.METADATA_LOG_ID);
     client = shard.client();
     eventLoop = client.getEventLoop();

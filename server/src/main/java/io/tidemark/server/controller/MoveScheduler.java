@@ -118,7 +118,7 @@ final class MoveScheduler implements MoveDriver.Listener {
         move.reason());
     context.unrecordedMoves.addMove(move);
     return context.appendRecord(new CatalogRecord.MoveStarted(move.logId(), move.voters(), move.readReplicas(),
-        move.reason(), context.eventLoop.getTimeMillis(), actor, token))
+        move.reason(), context.clock.getTimeMillis(), actor, token))
         .whenComplete((_, _) -> context.runGuarded(() -> {
           context.unrecordedMoves.removeMove(move);
           // The acknowledgement may arrive after the catalog has recorded the end of the move.

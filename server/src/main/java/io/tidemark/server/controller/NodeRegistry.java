@@ -43,6 +43,8 @@ final class NodeRegistry {
 
   private final ControllerContext context;
   private final FailurePolicy failurePolicy;
+  private final long startMillis;
+  private final long startNanos;
   private final Map<Integer, NodeEntry> entries = new TreeMap<>();
   private final Map<Integer, Probe> probes = new HashMap<>();
   /** The nodes that were reported as silent and wait for their probe. */
@@ -60,6 +62,8 @@ final class NodeRegistry {
 
   NodeRegistry(ControllerContext context) {
     this.context = context;
+    startMillis = context.clock.getTimeMillis();
+    startNanos = context.eventLoop.getNanoTime();
     probePacer = new CallPacer(context);
     ControllerConfig config = context.config.controller();
     failurePolicy = new FailurePolicy(config.repairDelay(), config.rackRepairDelay());
@@ -187,7 +191,7 @@ final class NodeRegistry {
 
   /** Lets nodes fail whose delay has passed, and removes those that have finished leaving. */
   void onTick() {
-    long nowMillis = context.eventLoop.getTimeMillis();
+    long nowMillis = getSteadyTimeMillis();
     if (!downSinceMillisByNodeId.isEmpty()) {
       downSinceMillisByNodeId.replaceAll((_, millis) -> Math.min(millis, nowMillis));
       failureMillisByNodeId.putAll(failurePolicy.computeFailureTimes(entries.values().stream()
@@ -234,7 +238,7 @@ final class NodeRegistry {
       LOGGER.warn("node {} at {} is down; unless it returns, its replicas are rebuilt elsewhere after repair-delay",
           probed.getNodeId(), probed.node().address());
       writeEntry(new NodeEntry(probed.node(), probed.capacityBytes(), probed.state(),
-          Math.max(1, context.eventLoop.getTimeMillis()), probed.bootNonce()), "", 0);
+          Math.max(1, getSteadyTimeMillis()), probed.bootNonce()), "", 0);
     }
   }
 
@@ -272,13 +276,18 @@ final class NodeRegistry {
         SpaceDivision.computeUsableBytes(capacityBytes), entry.isUp(), computeRole(entry)));
   }
 
+  /** Returns a wall clock that has not stepped since this controller started, so that no step changes a delay. */
+  private long getSteadyTimeMillis() {
+    return startMillis + Duration.ofNanos(context.eventLoop.getNanoTime() - startNanos).toMillis();
+  }
+
   private PlacedNode.Role computeRole(NodeEntry entry) {
     if (entry.state() == NodeState.DECOMMISSIONING) {
       return PlacedNode.Role.LEAVING;
     }
     long failureMillis = getFailureMillis(entry.getNodeId());
     Long undersizedNanos = undersizedSinceNanosByNodeId.get(entry.getNodeId());
-    if (failureMillis != 0 && context.eventLoop.getTimeMillis() >= failureMillis || undersizedNanos != null
+    if (failureMillis != 0 && getSteadyTimeMillis() >= failureMillis || undersizedNanos != null
         && context.eventLoop.getNanoTime() - undersizedNanos >= context.config.controller().repairDelay().toNanos()) {
       return PlacedNode.Role.FAILED;
     }

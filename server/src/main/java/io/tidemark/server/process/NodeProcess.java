@@ -1,9 +1,12 @@
 package io.tidemark.server.process;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.util.internal.PlatformDependent;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.server.Node;
 import io.tidemark.server.NodeEnvironment;
+import io.tidemark.server.ResourceLimits;
 import io.tidemark.server.WarmUpControl;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.security.NodeTls;
@@ -12,6 +15,7 @@ import io.tidemark.transport.Credentials;
 import io.tidemark.transport.Network;
 import io.tidemark.transport.netty.NettyNetwork;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -69,7 +73,8 @@ public final class NodeProcess implements AutoCloseable {
       var environment = new NodeEnvironment(network,
           pools.createContext(config, network.getAllocator(), createRandom()),
           logId -> MappedWitnessStore.open(getWitnessDirectory(config), config.clusterId(), config.nodeId(), logId),
-          createRandom(), onFatalError, _ -> {}, warmUp, NodeEnvironment.THREAD_PER_TASK, FormatVersion.CURRENT);
+          createRandom(), onFatalError, _ -> {}, warmUp, NodeEnvironment.THREAD_PER_TASK, FormatVersion.CURRENT,
+          readResourceLimits());
       var process = new NodeProcess(config.nodeId(), Node.start(config, environment), network, pools);
       pools.startPacedDeletion();
       Runtime.getRuntime().addShutdownHook(process.shutdownHook);
@@ -140,6 +145,12 @@ public final class NodeProcess implements AutoCloseable {
       pools.close();
       terminated.countDown();
     }
+  }
+
+  private static ResourceLimits readResourceLimits() {
+    long descriptorCount = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        && system.getMaxFileDescriptorCount() > 0 ? system.getMaxFileDescriptorCount() : Long.MAX_VALUE;
+    return new ResourceLimits(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory(), descriptorCount);
   }
 
   private static Path getWitnessDirectory(NodeConfig config) {

@@ -22,8 +22,8 @@ import java.util.Set;
  * budget. Disk reads never enter the tail cache. Used on the replica's event loop.
  */
 final class BacklogReader {
-  private static final int MIN_READ_BYTES = 256 << 10;
-  private static final int MAX_READ_BYTES = 4 << 20;
+  static final int MIN_READ_BYTES = 256 << 10;
+  static final int MAX_READ_BYTES = 4 << 20;
 
   private final ReplicaContext context;
   private final Replica replica;

@@ -7,8 +7,12 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.MemoryQuota;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,20 +21,33 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Subscription {
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
+  /** No subscription adds to a connection that has queued this much, so one client cannot take the node's quota. */
+  private static final int MAX_QUEUED_BYTES = 16 << 20;
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final Connection connection;
   private final long requestId;
   private final LogRequest.Subscribe request;
   private final Runnable onClosed;
+  private final MemoryQuota quota;
+  /** The number of reservations whose records have yet to leave the node. */
+  private final AtomicInteger unsentCount = new AtomicInteger();
 
   private @Nullable SubscriberGroup group;
   private long nextOffset;
   private long visibleOffset;
   private long creditBytes;
-  private boolean reading;
+  /** Set from the request for a read's memory until the read completes. */
+  private MemoryQuota.@Nullable Reservation readReservation;
+  private int readBytes;
+  /** An entry is read whole, so a read can be larger than requested. */
+  private long lastReadBytes;
+  private volatile boolean retryScheduled;
   private boolean closed;
 
-  public Subscription(Connection connection, long requestId, LogRequest.Subscribe request, Runnable onClosed) {
+  public Subscription(Connection connection, long requestId, LogRequest.Subscribe request, MemoryQuota quota,
+      Runnable onClosed) {
+    this.quota = quota;
     this.connection = connection;
     this.requestId = requestId;
     this.request = request;
@@ -58,6 +75,10 @@ public final class Subscription {
       return;
     }
     closed = true;
+    if (readReservation != null) {
+      readReservation.close();
+      readReservation = null;
+    }
     onClosed.run();
     if (group != null) {
       group.removeSubscription(this);
@@ -84,45 +105,128 @@ public final class Subscription {
     readIfBehind();
   }
 
-  /** Sends those of {@code chunks} that continue the subscription, as far as the credit goes. */
+  /** Sends those of {@code chunks} that continue the subscription, as far as the credit and the memory go. */
   void offerRecords(List<RecordChunk> chunks, Response.Records header) {
     visibleOffset = Math.max(visibleOffset, header.visibleOffset());
-    if (reading || closed) {
+    if (readReservation != null || closed) {
       return;
     }
-    List<ByteBuf> payload = new ArrayList<>(chunks.size());
-    long messageBytes = 0;
-    long historyId = 0;
-    for (RecordChunk chunk : chunks) {
-      if (chunk.firstOffset() == nextOffset && creditBytes > 0) {
-        if (messageBytes >= MAX_MESSAGE_BYTES) {
-          connection.send(requestId, header.withHistoryId(historyId), payload);
-          payload = new ArrayList<>();
-          messageBytes = 0;
-        }
-        payload.add(chunk.batches().slice().retain());
-        messageBytes += chunk.batches().readableBytes();
-        creditBytes -= chunk.batches().readableBytes();
-        nextOffset = chunk.endOffset();
-        historyId = chunk.historyId();
+    List<RecordChunk> selected = selectChunks(chunks);
+    if (!selected.isEmpty() && !isBackedUp()) {
+      MemoryQuota.Reservation reservation = quota.reserve(sumBytes(selected));
+      if (reservation.isGranted()) {
+        sendChunks(selected, header, reservation);
+      } else {
+        reservation.close();
       }
-    }
-    if (!payload.isEmpty()) {
-      connection.send(requestId, header.withHistoryId(historyId), payload);
     }
     readIfBehind();
   }
 
   void onReadCompleted(List<RecordChunk> chunks, Response.Records header) {
-    reading = false;
-    offerRecords(chunks, header);
+    visibleOffset = Math.max(visibleOffset, header.visibleOffset());
+    MemoryQuota.Reservation reservation = readReservation;
+    readReservation = null;
+    if (reservation != null) {
+      // The chunks of a read share one buffer, so those beyond the credit stay allocated too.
+      lastReadBytes = sumBytes(chunks);
+      if (lastReadBytes > 2 * reservation.getSizeBytes()) {
+        reservation.close();
+        reservation = quota.reserve(lastReadBytes);
+      }
+      if (reservation.isGranted()) {
+        reservation.resize(lastReadBytes);
+        sendChunks(selectChunks(chunks), header, reservation);
+        readIfBehind();
+      } else {
+        readWhenGranted(reservation);
+      }
+    }
     RecordChunk.releaseAll(chunks);
   }
 
-  private void readIfBehind() {
-    if (group != null && !closed && !reading && creditBytes > 0 && nextOffset < visibleOffset) {
-      reading = true;
-      group.getFanOut().submitRead(this, nextOffset, creditBytes);
+  private List<RecordChunk> selectChunks(List<RecordChunk> chunks) {
+    List<RecordChunk> selected = new ArrayList<>(chunks.size());
+    long offset = nextOffset;
+    long remainingBytes = creditBytes;
+    for (RecordChunk chunk : chunks) {
+      if (chunk.firstOffset() == offset && remainingBytes > 0) {
+        selected.add(chunk);
+        offset = chunk.endOffset();
+        remainingBytes -= chunk.batches().readableBytes();
+      }
     }
+    return selected;
+  }
+
+  /** Takes over {@code reservation}, which lasts until the last of the chunks has left the node. */
+  private void sendChunks(List<RecordChunk> chunks, Response.Records header, MemoryQuota.Reservation reservation) {
+    if (chunks.isEmpty()) {
+      reservation.close();
+      return;
+    }
+    unsentCount.incrementAndGet();
+    reservation.watchProgress(() -> -connection.getQueuedBytes(), connection::close);
+    List<ByteBuf> payload = new ArrayList<>(chunks.size());
+    long messageBytes = 0;
+    for (RecordChunk chunk : chunks) {
+      ByteBuf batches = chunk.batches().slice().retain();
+      boolean isLast = chunk.endOffset() == chunks.getLast().endOffset();
+      messageBytes += batches.readableBytes();
+      creditBytes -= batches.readableBytes();
+      nextOffset = chunk.endOffset();
+      payload.add(isLast ? reservation.attachTo(batches, this::onChunksSent) : batches);
+      if (isLast || messageBytes >= MAX_MESSAGE_BYTES) {
+        connection.send(requestId, header.withHistoryId(chunk.historyId()), payload);
+        payload = new ArrayList<>();
+        messageBytes = 0;
+      }
+    }
+  }
+
+  /** Called on any thread. */
+  private void onChunksSent() {
+    if (unsentCount.decrementAndGet() == 0 && retryScheduled) {
+      getEventLoop().execute(this::readIfBehind);
+    }
+  }
+
+  /** Returns whether the reader should first take what it was sent. */
+  private boolean isBackedUp() {
+    return connection.getQueuedBytes() > MAX_QUEUED_BYTES || (unsentCount.get() > 0 && quota.isUnderPressure());
+  }
+
+  private void readIfBehind() {
+    if (group == null || closed || readReservation != null || creditBytes <= 0 || nextOffset >= visibleOffset) {
+      return;
+    }
+    if (!isBackedUp()) {
+      readBytes = quota.isUnderPressure()
+          ? BacklogReader.MIN_READ_BYTES
+          : Math.clamp(creditBytes, BacklogReader.MIN_READ_BYTES, BacklogReader.MAX_READ_BYTES);
+      readWhenGranted(quota.reserve(Math.max(readBytes, lastReadBytes)));
+    } else if (!retryScheduled) {
+      retryScheduled = true;
+      getEventLoop().schedule(RETRY_DELAY_NANOS, () -> {
+        retryScheduled = false;
+        readIfBehind();
+      });
+    }
+  }
+
+  private void readWhenGranted(MemoryQuota.Reservation reservation) {
+    readReservation = reservation;
+    FanOut fanOut = Objects.requireNonNull(group).getFanOut();
+    long offset = nextOffset;
+    int maxBytes = readBytes;
+    reservation.runWhenGranted(() -> fanOut.submitRead(this, offset, maxBytes));
+  }
+
+  private static long sumBytes(List<RecordChunk> chunks) {
+    long sizeBytes = 0;
+    for (RecordChunk chunk : chunks) {
+      sizeBytes += chunk.batches().readableBytes();
+    }
+    return sizeBytes;
   }
 }

@@ -27,6 +27,7 @@ import io.tidemark.storage.DataDirectory;
 import io.tidemark.storage.ReplicaStore;
 import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.MemoryQuota;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -124,11 +125,21 @@ public final class LogReplica {
   }
 
   public void submitBatch(Proposal.Batch batch) {
+    MemoryQuota.Reservation reservation = shard.resources().getRequestQuota().tryOverdraw(batch.getSize());
     long arrivalNanos = eventLoop.getNanoTime();
     var timedBatch = new Proposal.Batch(batch.append(), batch.bytes(), batch.largestRecordBytes(), response -> {
+      if (reservation != null) {
+        reservation.close();
+      }
       shard.meters().countAppend(response, eventLoop.getNanoTime() - arrivalNanos);
       batch.onResponse().accept(response);
     });
+    if (reservation == null && descriptor.logId() != LogDescriptor.METADATA_LOG_ID) {
+      batch.bytes().release();
+      eventLoop.execute(() -> timedBatch.onResponse().accept(Failure.of(ErrorCode.OVERLOADED,
+          "node " + config.nodeId() + " has no memory for more unanswered appends; retry later")));
+      return;
+    }
     submit(current -> current.getReplica().propose(timedBatch), () -> {
       batch.bytes().release();
       timedBatch.onResponse().accept(createUnavailableFailure());

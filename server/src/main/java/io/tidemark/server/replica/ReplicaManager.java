@@ -3,8 +3,10 @@ package io.tidemark.server.replica;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.server.NodeEnvironment;
+import io.tidemark.server.NodeResources;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.retention.NodeSpace;
+import io.tidemark.server.shard.ClusterClock;
 import io.tidemark.server.shard.LoopLayout;
 import io.tidemark.server.shard.NodeDirectory;
 import io.tidemark.server.shard.PeerMonitor;
@@ -65,6 +67,14 @@ public final class ReplicaManager {
 
   public PeerMonitor getPeerMonitor() {
     return shards.getFirst().peerMonitor();
+  }
+
+  public ClusterClock getClock() {
+    return getShard(0).clock();
+  }
+
+  public NodeResources getResources() {
+    return getShard(0).resources();
   }
 
   public NodeDirectory getNodeDirectory() {

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.core.consensus.ConsensusConfig;
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.consensus.ReplicaHost;
+import io.tidemark.core.consensus.ReplicationMemory;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.WitnessStore;
@@ -194,8 +195,18 @@ final class ReplicaRun implements ReplicaHost {
   }
 
   @Override
+  public long getUptimeNanos() {
+    return eventLoop.getNanoTime();
+  }
+
+  @Override
+  public ReplicationMemory getReplicationMemory() {
+    return setup.shard().resources().getReplicationMemory();
+  }
+
+  @Override
   public long getTimeMillis() {
-    return eventLoop.getTimeMillis();
+    return setup.shard().clock().getTimeMillis();
   }
 
   @Override

@@ -14,11 +14,11 @@ import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.Right;
 import io.tidemark.protocol.model.TokenInfo;
 import io.tidemark.server.replica.Responder;
-import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 
 /** Answers the requests that list and change grants and tokens. */
@@ -30,13 +30,13 @@ final class AccessAdministration {
   private final NodeSecurity security;
   private final AccessPolicy policy;
   private final MetadataPort metadata;
-  private final EventLoop clock;
+  private final LongSupplier getTimeMillis;
 
-  AccessAdministration(NodeSecurity security, AccessPolicy policy, MetadataPort metadata, EventLoop clock) {
+  AccessAdministration(NodeSecurity security, AccessPolicy policy, MetadataPort metadata, LongSupplier getTimeMillis) {
     this.security = security;
     this.policy = policy;
     this.metadata = metadata;
-    this.clock = clock;
+    this.getTimeMillis = getTimeMillis;
   }
 
   void handleRequest(Identity identity, AccessRequest request, Responder responder) {
@@ -60,7 +60,7 @@ final class AccessAdministration {
     Optional<AccessRecord.Sender> sender =
         metadata.getClusterFormat() < FormatVersion.V2 ? Optional.empty() : security.describeSender(identity);
     var record =
-        new AccessRecord(request.token(), identity.getActor(), clock.getTimeMillis(), request.change(), firstIndex,
+        new AccessRecord(request.token(), identity.getActor(), getTimeMillis.getAsLong(), request.change(), firstIndex,
             sender);
     // The record may have expired on its way into the log. It may also have been applied, and forgotten since.
     return metadata.appendAccessRecord(record)

@@ -3,6 +3,7 @@ package io.tidemark.server.security;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.server.NodeResources;
 import io.tidemark.server.config.SecurityConfig;
 import io.tidemark.transport.EventLoop;
 import java.util.LinkedHashSet;
@@ -15,10 +16,12 @@ public final class ConnectionLimiter {
   static final int MAX_UNAUTHENTICATED_CONNECTIONS = 1024;
 
   private final SecurityConfig config;
+  private final NodeResources resources;
   private final Set<Slot> unauthenticatedSlots = new LinkedHashSet<>();
   private int clientCount;
 
-  ConnectionLimiter(SecurityConfig config) {
+  ConnectionLimiter(SecurityConfig config, NodeResources resources) {
+    this.resources = resources;
     this.config = config;
   }
 
@@ -34,9 +37,10 @@ public final class ConnectionLimiter {
     Slot oldest;
     synchronized (this) {
       unauthenticatedSlots.add(slot);
-      oldest = unauthenticatedSlots.size() > MAX_UNAUTHENTICATED_CONNECTIONS
-          ? unauthenticatedSlots.iterator().next()
-          : null;
+      oldest = unauthenticatedSlots.size() > Math.min(MAX_UNAUTHENTICATED_CONNECTIONS,
+          resources.getMaxUnauthenticatedCount())
+              ? unauthenticatedSlots.iterator().next()
+              : null;
     }
     if (oldest != null) {
       oldest.closeIfUnauthenticated();
@@ -67,6 +71,10 @@ public final class ConnectionLimiter {
           if (clientCount >= config.maxConnections()) {
             return Optional.of(Failure.of(ErrorCode.LIMIT_EXCEEDED, "the node has max-connections="
                 + config.maxConnections() + " connections of clients; close some, or raise the setting"));
+          }
+          if (clientCount >= resources.getMaxClientCount()) {
+            return Optional.of(Failure.of(ErrorCode.LIMIT_EXCEEDED, "the node has " + clientCount
+                + " connections of clients, half of its limit of open files; close some, or raise 'ulimit -n'"));
           }
           clientCount++;
           counted = true;

@@ -12,6 +12,7 @@ import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
+import io.tidemark.transport.MemoryQuota;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -41,6 +42,11 @@ final class HandshakeListener implements ConnectionListener {
     this.security = security;
     this.target = target;
     slot = security.getConnectionLimiter().openSlot(connection.getEventLoop(), connection::close);
+  }
+
+  @Override
+  public @Nullable MemoryQuota getFrameQuota() {
+    return target.getFrameQuota();
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.Right;
+import io.tidemark.server.NodeResources;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.shard.ClusterIdentity;
 import io.tidemark.transport.Connection;
@@ -23,6 +24,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ public final class NodeSecurity {
   private final AccessStore store;
   private final MetadataPort metadata;
   private final EventLoop clock;
+  private final LongSupplier getTimeMillis;
   private final ConnectionLimiter limiter;
   private final AccessAdministration administration;
   private final RefusalLog refusals;
@@ -51,7 +54,9 @@ public final class NodeSecurity {
   private volatile boolean refreshAttempted;
 
   /** {@code network} carries the node's own credentials. */
-  public NodeSecurity(NodeConfig config, Network network, AccessStore store, MetadataPort metadata) {
+  public NodeSecurity(NodeConfig config, Network network, AccessStore store, MetadataPort metadata,
+      NodeResources resources, LongSupplier getTimeMillis) {
+    this.getTimeMillis = getTimeMillis;
     this.config = config;
     this.network = network;
     this.store = store;
@@ -61,8 +66,8 @@ public final class NodeSecurity {
       throw new IllegalArgumentException("the network's credentials do not match the TLS settings of the node");
     }
     clock = network.getEventLoops().getFirst();
-    limiter = new ConnectionLimiter(config.security());
-    administration = new AccessAdministration(this, store.getPolicy(), metadata, clock);
+    limiter = new ConnectionLimiter(config.security(), resources);
+    administration = new AccessAdministration(this, store.getPolicy(), metadata, getTimeMillis);
     refusals = new RefusalLog(clock);
   }
 
@@ -261,7 +266,7 @@ public final class NodeSecurity {
 
   private Optional<AccessPolicy.StoredToken> findValidToken(String tokenId) {
     return store.getPolicy().findToken(tokenId).filter(token -> store.isComplete()
-        && (token.info().expiresMillis() == 0 || clock.getTimeMillis() < token.info().expiresMillis()));
+        && (token.info().expiresMillis() == 0 || getTimeMillis.getAsLong() < token.info().expiresMillis()));
   }
 
   private static Optional<Failure> refuse(String message) {

@@ -73,7 +73,7 @@ public final class PeerLink implements ConnectionListener {
     if (connection == null && !closed && now - nextConnectNanos >= 0) {
       addressLookup.get().ifPresent(address -> {
         connection = network.connect(address, eventLoop, this);
-        connection.send(0, hello.withClusterUuid(identity.getUuid()));
+        connection.send(0, hello.withSenderState(identity.getUuid(), eventLoop.getTimeMillis()));
       });
       awaitingReceipt = false;
       lastReceiptNanos = now - RECEIPT_INTERVAL_NANOS;

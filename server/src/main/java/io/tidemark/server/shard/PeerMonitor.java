@@ -234,7 +234,7 @@ public final class PeerMonitor {
 
   private void sendHeartbeat(int nodeId) {
     if (!closed) {
-      shard.sendToPeer(nodeId, getPeer(nodeId).createHeartbeat(processNonce), List.of());
+      shard.sendToPeer(nodeId, getPeer(nodeId).createHeartbeat(processNonce, eventLoop.getTimeMillis()), List.of());
     }
   }
 

@@ -9,6 +9,7 @@ import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.NodeEnvironment;
+import io.tidemark.server.NodeResources;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metrics.Meters;
 import io.tidemark.server.read.CatchUpBudget;
@@ -37,6 +38,8 @@ public final class Shard {
   private final AsyncClient client;
   private final PeerMonitor peerMonitor;
   private final CatchUpBudget catchUpBudget;
+  private final NodeResources resources;
+  private final ClusterClock clock;
   private final ScrubScheduler scrubScheduler;
   private final CoalescingPolicy coalescing;
   private final Meters meters = new Meters();
@@ -59,6 +62,9 @@ public final class Shard {
     client = new AsyncClient(network, eventLoop, List.of(config.getOwnNode().address()), options, random.split(),
         config::getDialAddress, new ClusterPin(config.clusterId(), nodeDirectory.getIdentity()::getUuid));
     peerMonitor = lane == 0 ? new PeerMonitor(this, config.electionTimeout()) : earlierShards.getFirst().peerMonitor;
+    resources = lane == 0 ? new NodeResources(environment.limits(), eventLoop) : earlierShards.getFirst().resources;
+    clock =
+        lane == 0 ? new ClusterClock(eventLoop::getNanoTime, eventLoop::getTimeMillis) : earlierShards.getFirst().clock;
     catchUpBudget = lane == 0
         ? new CatchUpBudget(config.catchUpBytesPerSecond(), eventLoop.getNanoTime())
         : earlierShards.getFirst().catchUpBudget;
@@ -86,6 +92,14 @@ public final class Shard {
   /** Returns the budget that all shards of the node share. */
   public CatchUpBudget catchUpBudget() {
     return catchUpBudget;
+  }
+
+  public NodeResources resources() {
+    return resources;
+  }
+
+  public ClusterClock clock() {
+    return clock;
   }
 
   public SplittableRandom random() {
@@ -127,7 +141,7 @@ public final class Shard {
     if (link == null && !closed && nodeDirectory.findNode(nodeId).isPresent()) {
       link = new PeerLink(network, eventLoop, () -> nodeDirectory.findDialedNode(nodeId).map(NodeInfo::address),
           new PeerMessage.Hello(config.clusterId(), config.nodeId(), nodeId, lane, "",
-              Optional.of(config.getOwnNode())),
+              Optional.of(config.getOwnNode()), 0),
           nodeDirectory.getIdentity());
       links.put(nodeId, link);
     }

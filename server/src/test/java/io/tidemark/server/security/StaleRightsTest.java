@@ -25,6 +25,8 @@ import io.tidemark.protocol.model.MoveInfo;
 import io.tidemark.protocol.model.MoveReason;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.protocol.model.Right;
+import io.tidemark.server.NodeResources;
+import io.tidemark.server.ResourceLimits;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.replica.Responder;
 import io.tidemark.storage.StorageContext;
@@ -185,7 +187,9 @@ class StaleRightsTest implements MetadataPort, Connection {
   private void restartNode() throws IOException {
     store = new AccessStore(new StorageContext(new RealFileSystem(false), Runnable::run, Runnable::run, Runnable::run,
         network.getAllocator(), new SplittableRandom(1)), directory, _ -> {});
-    security = new NodeSecurity(config, network, store, this);
+    security = new NodeSecurity(config, network, store, this,
+        new NodeResources(ResourceLimits.UNLIMITED, network.getEventLoops().getFirst()),
+        network.getEventLoops().getFirst()::getTimeMillis);
     appliedCount = 0;
   }
 

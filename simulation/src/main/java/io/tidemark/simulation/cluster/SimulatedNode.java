@@ -6,6 +6,8 @@ import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.Node;
 import io.tidemark.server.NodeEnvironment;
+import io.tidemark.server.NodeResources;
+import io.tidemark.server.ResourceLimits;
 import io.tidemark.server.WarmUpControl;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metrics.ReplicaSample;
@@ -70,6 +72,7 @@ public final class SimulatedNode implements NodeDisk {
   private @Nullable Throwable fatalError;
   private List<SimulatedEventLoop> eventLoops = List.of();
   private boolean stopping;
+  private ResourceLimits resourceLimits = ResourceLimits.UNLIMITED;
   private int formatVersion;
   /** The damaged files that no recovery has read since, each with the process that ran when it was damaged. */
   private final Map<Path, Optional<SimulatedProcess>> unrecoveredFiles = new TreeMap<>();
@@ -191,6 +194,16 @@ public final class SimulatedNode implements NodeDisk {
     formatVersion = newFormatVersion;
   }
 
+  /** Returns the memory accounts of the running node. */
+  public NodeResources getResources() {
+    return Objects.requireNonNull(node).getResources();
+  }
+
+  /** Sets the limits that the node has from its next start. */
+  public void setResourceLimits(ResourceLimits limits) {
+    resourceLimits = limits;
+  }
+
   /** Returns the cluster's format as the running node knows it. */
   public int getClusterFormat() {
     return Objects.requireNonNull(node).getNodeDirectory().getClusterFormat();
@@ -210,7 +223,8 @@ public final class SimulatedNode implements NodeDisk {
     NodeEnvironment environment = new NodeEnvironment(sockets, createStorage(started),
         logId -> witnessStores.computeIfAbsent(logId, _ -> new MemoryWitnessStore()), random.createChild(),
         error -> fatalError = Objects.requireNonNullElse(fatalError, error), world.coverage()::recordEvent,
-        WarmUpControl.NONE, new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos), formatVersion);
+        WarmUpControl.NONE, new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos), formatVersion,
+        resourceLimits);
     runTask(() -> {
       try {
         node = Node.start(config, environment);

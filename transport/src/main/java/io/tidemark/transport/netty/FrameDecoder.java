@@ -17,16 +17,18 @@ import org.jspecify.annotations.Nullable;
  * to one event loop.
  */
 final class FrameDecoder {
-  /** The most that a header alone can allocate. The buffer of a longer frame grows as its bytes arrive. */
+  /** The most that a header allocates if admitted. The buffer of a longer frame grows as its bytes arrive. */
   static final int MAX_INITIAL_FRAME_BUFFER_BYTES = 2 << 20;
 
   private static final int GROWTH_FACTOR = 4;
+  private static final int MIN_FRAME_BUFFER_BYTES = 1 << 10;
 
   /** A direct read ends with the frame. Below this size, its extra system call costs more than a copy. */
   private static final int MIN_DIRECT_READ_BYTES = 64 << 10;
 
   private final ByteBufAllocator allocator;
   private final ObjIntConsumer<ByteBuf> frameConsumer;
+  private final FrameAdmission admission;
 
   /** The received part of an incomplete frame. Its capacity never exceeds the frame's length. */
   private @Nullable ByteBuf partialFrame;
@@ -36,6 +38,11 @@ final class FrameDecoder {
 
   /** {@code frameConsumer} receives the buffer and the start index of each complete frame. */
   FrameDecoder(ByteBufAllocator allocator, ObjIntConsumer<ByteBuf> frameConsumer) {
+    this(allocator, frameConsumer, new FrameAdmission(() -> null, () -> {}, () -> {}));
+  }
+
+  FrameDecoder(ByteBufAllocator allocator, ObjIntConsumer<ByteBuf> frameConsumer, FrameAdmission admission) {
+    this.admission = admission;
     this.allocator = allocator;
     this.frameConsumer = frameConsumer;
   }
@@ -58,6 +65,7 @@ final class FrameDecoder {
    * @throws MalformedDataException if a frame is invalid; the decoder is then unusable
    */
   void decodeInput(ByteBuf input) {
+    admission.recordInput(input.readableBytes());
     try {
       if (input == partialFrame) {
         advancePartialFrame(input);
@@ -84,6 +92,7 @@ final class FrameDecoder {
   }
 
   void releasePartialFrame() {
+    admission.releaseFrame();
     if (partialFrame != null) {
       partialFrame.release();
       partialFrame = null;
@@ -98,8 +107,14 @@ final class FrameDecoder {
       input.skipBytes(requiredBytes);
       frameConsumer.accept(input, index);
     } else {
-      partialFrame = allocator.directBuffer(Math.min(requiredBytes, MAX_INITIAL_FRAME_BUFFER_BYTES));
+      partialFrame = allocator.directBuffer(chooseCapacity(requiredBytes, input.readableBytes()));
     }
+  }
+
+  private int chooseCapacity(int frameLength, int arrivedBytes) {
+    return Math.min(frameLength, admission.admitFrame(frameLength, arrivedBytes)
+        ? Math.max(MAX_INITIAL_FRAME_BUFFER_BYTES, arrivedBytes * GROWTH_FACTOR)
+        : Math.max(MIN_FRAME_BUFFER_BYTES, 2 * arrivedBytes));
   }
 
   private int readFrameLength(ByteBuf input, int index) {
@@ -117,8 +132,7 @@ final class FrameDecoder {
     }
     int frameLength = readFrameLength(buffer, 0);
     if (buffer.capacity() < frameLength) {
-      int grownCapacity = Math.max(MAX_INITIAL_FRAME_BUFFER_BYTES, buffer.capacity() * GROWTH_FACTOR);
-      buffer.capacity(Math.min(frameLength, grownCapacity));
+      buffer.capacity(chooseCapacity(frameLength, buffer.capacity()));
       return;
     }
     try {

@@ -17,6 +17,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.MemoryQuota;
 import io.tidemark.transport.RawFrameListener;
 import io.tidemark.transport.tls.TlsContext;
 import java.io.IOException;
@@ -36,12 +37,15 @@ final class NettyConnection implements Connection {
   static final String NETWORK_CLOSED_REASON = "the network was closed";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
+  private static final long KEEP_ALIVE_INTERVAL_NANOS = 100_000_000;
 
   private final ByteBufAllocator allocator;
   private final String peerName;
   private final OutboundQueue outboundQueue;
   private final FrameDecoder decoder;
   private final FrameProgress frameProgress = new FrameProgress();
+  private final FrameAdmission admission = new FrameAdmission(this::getFrameQuota, this::onWaitingChanged,
+      () -> closeLater("the rest of a frame did not arrive while other clients waited for its memory"));
   private final Runnable flushTask = this::flushFrames;
   /** The first reason for closing. Once it is set, no frame is delivered. */
   private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
@@ -53,6 +57,7 @@ final class NettyConnection implements Connection {
   /** Whether this process opened the connection. Only then can large responses arrive. */
   private boolean outgoing;
   private boolean flushScheduled;
+  private boolean keepAliveScheduled;
   private boolean moving;
   private boolean closed;
 
@@ -61,7 +66,7 @@ final class NettyConnection implements Connection {
     this.allocator = allocator;
     this.peerName = peerName;
     outboundQueue = new OutboundQueue(allocator);
-    decoder = new FrameDecoder(allocator, this::deliverFrame);
+    decoder = new FrameDecoder(allocator, this::deliverFrame, admission);
   }
 
   @Override
@@ -100,11 +105,7 @@ final class NettyConnection implements Connection {
   @Override
   public void setReading(boolean reading) {
     this.reading = reading;
-    if (eventLoop.inEventLoop()) {
-      applyReading();
-    } else {
-      executeOnLoop(this::applyReading);
-    }
+    runOnLoop(this::applyReading);
   }
 
   @Override
@@ -231,9 +232,40 @@ final class NettyConnection implements Connection {
     });
   }
 
+  private void runOnLoop(Runnable task) {
+    if (eventLoop.inEventLoop()) {
+      task.run();
+    } else {
+      executeOnLoop(task);
+    }
+  }
+
+  private @Nullable MemoryQuota getFrameQuota() {
+    return listener == null ? null : listener.getFrameQuota();
+  }
+
+  private void onWaitingChanged() {
+    runOnLoop(this::applyReading);
+  }
+
   private void applyReading() {
     if (channel != null) {
-      channel.config().setAutoRead(reading);
+      channel.config().setAutoRead(reading && !admission.isWaiting());
+    }
+    scheduleKeepAlive();
+  }
+
+  /** The client's pings wait behind its frame, so it needs another sign that this node runs. */
+  private void scheduleKeepAlive() {
+    if (admission.isWaiting() && !keepAliveScheduled && !(listener instanceof RawFrameListener)) {
+      keepAliveScheduled = true;
+      eventLoop.schedule(KEEP_ALIVE_INTERVAL_NANOS, () -> runOnLoop(() -> {
+        keepAliveScheduled = false;
+        if (getQueuedBytes() == 0) {
+          send(0, Response.DONE);
+        }
+        scheduleKeepAlive();
+      }));
     }
   }
 

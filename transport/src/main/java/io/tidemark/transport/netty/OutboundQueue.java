@@ -21,6 +21,9 @@ final class OutboundQueue {
   private static final int MAX_SHARED_HEADER_BUFFER_BYTES = 8 << 10;
   /** {@link #getQueuedBytes} decreases in steps of about this size, since each step allocates a promise. */
   private static final int WRITE_PROGRESS_BYTES = 64 << 10;
+  /** A larger buffer is written in parts, so that a slow reader shows progress. */
+  private static final int MAX_UNSPLIT_BYTES = 1 << 20;
+  private static final int SPLIT_BYTES = 256 << 10;
 
   private final ByteBufAllocator allocator;
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -79,6 +82,10 @@ final class OutboundQueue {
     long untrackedBytes = 0;
     for (int index = 0; index < drainedBuffers.size(); index++) {
       ByteBuf buffer = drainedBuffers.get(index);
+      while (buffer.readableBytes() > MAX_UNSPLIT_BYTES) {
+        writeWithProgress(channel, buffer.readRetainedSlice(SPLIT_BYTES), untrackedBytes + SPLIT_BYTES, onFailure);
+        untrackedBytes = 0;
+      }
       untrackedBytes += buffer.readableBytes();
       if (untrackedBytes < WRITE_PROGRESS_BYTES && index < drainedBuffers.size() - 1) {
         channel.write(buffer, channel.voidPromise());

@@ -1,0 +1,69 @@
+package io.tidemark.server;
+
+import io.tidemark.core.consensus.ReplicationMemory;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.MemoryQuota;
+
+/**
+ * Divides a node's memory and descriptors among their uses, for all listeners and logs together. What is not assigned
+ * here is the reserve for consensus, the catalog, files and the allocator's overhead.
+ */
+public final class NodeResources {
+  private final ResourceLimits limits;
+  private final ReplicationMemory replicationMemory;
+  private final MemoryQuota requestQuota;
+  private final MemoryQuota readQuota;
+  private final MemoryQuota catalogReadQuota;
+  private final MemoryQuota httpReceiveQuota;
+  private final MemoryQuota httpRecordQuota;
+
+  public NodeResources(ResourceLimits limits, EventLoop timerLoop) {
+    this.limits = limits;
+    replicationMemory = new ReplicationMemory(limits.directBytes() / 8);
+    requestQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop);
+    readQuota = new MemoryQuota(limits.directBytes() / 4, timerLoop);
+    catalogReadQuota = new MemoryQuota(Long.MAX_VALUE, timerLoop);
+    httpReceiveQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop);
+    httpRecordQuota = new MemoryQuota(limits.heapBytes() / 4, timerLoop);
+  }
+
+  public ReplicationMemory getReplicationMemory() {
+    return replicationMemory;
+  }
+
+  /** Returns the direct memory for clients' incomplete frames and unanswered batches. */
+  public MemoryQuota getRequestQuota() {
+    return requestQuota;
+  }
+
+  /** Returns the direct memory for the records of a log that its native and Kafka readers have yet to take. */
+  public MemoryQuota getReadQuota(long logId) {
+    return logId == LogDescriptor.METADATA_LOG_ID ? catalogReadQuota : readQuota;
+  }
+
+  /** Returns the direct memory for the batches that HTTP reads have received from a replica. */
+  public MemoryQuota getHttpReceiveQuota() {
+    return httpReceiveQuota;
+  }
+
+  /** Returns the heap for the records that HTTP reads decompress and convert. */
+  public MemoryQuota getHttpRecordQuota() {
+    return httpRecordQuota;
+  }
+
+  /** Returns the heap for the bodies and buffers of open HTTP requests. */
+  public long getHttpRequestBytes() {
+    return limits.heapBytes() / 4;
+  }
+
+  /** Returns how many admitted connections of clients the descriptors allow. */
+  public long getMaxClientCount() {
+    return limits.descriptorCount() / 2;
+  }
+
+  /** Returns how many connections that are not yet admitted the descriptors allow. */
+  public long getMaxUnauthenticatedCount() {
+    return limits.descriptorCount() / 8;
+  }
+}

@@ -1,0 +1,76 @@
+package io.tidemark.server.shard;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's wall clock, unless most of the nodes that it hears agree that it is wrong; then theirs. Entry times never
+ * decrease, so one leader's future time would otherwise stay in its logs. Thread-safe.
+ */
+public final class ClusterClock {
+  private static final long TOLERANCE_MILLIS = 5_000;
+  /** A delayed message also looks like a slower clock, so a peer's time decreases only if that persists this long. */
+  private static final long DECREASE_DELAY_MILLIS = 3_000;
+  private static final long SAMPLE_LIFETIME_MILLIS = 30_000;
+
+  /** A peer's wall clock, as an offset from this node's monotonic clock, which the other times are on. */
+  private record Sample(long offsetMillis, long receivedMillis, OptionalLong lowerSinceMillis) {}
+
+  /** A majority has offsets of at least {@code minOffsetMillis}, and one has at most {@code maxOffsetMillis}. */
+  private record Bounds(long minOffsetMillis, long maxOffsetMillis, long expiryMillis) {}
+
+  private final LongSupplier getNanoTime;
+  private final LongSupplier getLocalTimeMillis;
+  private final Map<Integer, Sample> samplesByNodeId = new HashMap<>();
+  private volatile @Nullable Bounds bounds;
+
+  ClusterClock(LongSupplier getNanoTime, LongSupplier getLocalTimeMillis) {
+    this.getNanoTime = getNanoTime;
+    this.getLocalTimeMillis = getLocalTimeMillis;
+  }
+
+  public long getTimeMillis() {
+    long localMillis = getLocalTimeMillis.getAsLong();
+    long uptimeMillis = getUptimeMillis();
+    Bounds current = bounds;
+    if (current == null || uptimeMillis > current.expiryMillis()) {
+      return localMillis;
+    }
+    long agreedMillis =
+        Math.clamp(localMillis, uptimeMillis + current.minOffsetMillis(), uptimeMillis + current.maxOffsetMillis());
+    return Math.abs(agreedMillis - localMillis) > TOLERANCE_MILLIS ? agreedMillis : localMillis;
+  }
+
+  /** Records the uncorrected wall clock that a peer has sent; 0 is from a release that sends none. */
+  public synchronized void recordPeerTime(int nodeId, long timeMillis) {
+    if (timeMillis <= 0) {
+      return;
+    }
+    long nowMillis = getUptimeMillis();
+    Sample sample = new Sample(timeMillis - nowMillis, nowMillis, OptionalLong.empty());
+    Sample previous = samplesByNodeId.get(nodeId);
+    if (previous != null && sample.offsetMillis() < previous.offsetMillis() - TOLERANCE_MILLIS / 2) {
+      long lowerSinceMillis = previous.lowerSinceMillis().orElse(nowMillis);
+      if (nowMillis - lowerSinceMillis < DECREASE_DELAY_MILLIS) {
+        sample = new Sample(previous.offsetMillis(), nowMillis, OptionalLong.of(lowerSinceMillis));
+      }
+    }
+    samplesByNodeId.put(nodeId, sample);
+    long[] offsets = samplesByNodeId.values().stream()
+        .filter(peer -> nowMillis - peer.receivedMillis() < SAMPLE_LIFETIME_MILLIS).mapToLong(Sample::offsetMillis)
+        .sorted().toArray();
+    int majorityCount = (offsets.length + 1) / 2 + 1;
+    bounds = majorityCount > offsets.length
+        ? null
+        : new Bounds(offsets[offsets.length - majorityCount], offsets[majorityCount - 1],
+            nowMillis + SAMPLE_LIFETIME_MILLIS);
+  }
+
+  private long getUptimeMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(getNanoTime.getAsLong());
+  }
+}

@@ -1,0 +1,38 @@
+package io.tidemark.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.server.NodeResources;
+import io.tidemark.server.ResourceLimits;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.Network;
+import io.tidemark.transport.netty.NettyNetwork;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class ConnectionLimiterTest {
+  private static final int DESCRIPTOR_COUNT = 64;
+
+  @Test
+  void leavesDescriptorsForFilesAndNodes() {
+    try (Network network = NettyNetwork.create("limiter-test", 1)) {
+      EventLoop loop = network.getEventLoops().getFirst();
+      NodeConfig config = NodeConfig.parse(Map.of("cluster-id", "test", "node-id", "1", "nodes", "1@a@127.0.0.1:1",
+          "data-directory", "unused", "authentication-timeout", "1h"));
+      var limiter = new ConnectionLimiter(config.security(),
+          new NodeResources(new ResourceLimits(Long.MAX_VALUE, Long.MAX_VALUE, DESCRIPTOR_COUNT), loop));
+      AtomicInteger closedCount = new AtomicInteger();
+
+      for (int count = 0; count < 100; count++) {
+        limiter.openSlot(loop, closedCount::incrementAndGet).admitIdentity(Identity.UNRESTRICTED);
+      }
+
+      assertThat(limiter.getClientCount()).isEqualTo(DESCRIPTOR_COUNT / 2);
+      assertThat(100 - closedCount.get()).isEqualTo(DESCRIPTOR_COUNT / 2 + DESCRIPTOR_COUNT / 8);
+      assertThat(limiter.openSlot(loop, () -> {}).admitIdentity(Identity.ofNode(2))).isEmpty();
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package io.tidemark.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory that all clients of a node may hold for one purpose. Reservations are granted in the order of their
+ * requests. Small and large ones have half of the capacity each, so that neither kind waits behind the other, and one
+ * reservation may exceed its half. While any waits, holders that make no progress are told to give up. Thread-safe.
+ */
+public final class MemoryQuota {
+  /** The number of consecutive checks without progress, one second apart, after which a holder is stalled. */
+  static final int STALL_CHECK_COUNT = 10;
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_SMALL_BYTES = 2 << 20;
+
+  private static final class SizeClass {
+    private final Set<Reservation> waiters = new LinkedHashSet<>();
+    private final Set<Reservation> watchedHolders = new LinkedHashSet<>();
+    private long usedBytes;
+  }
+
+  private final long classCapacityBytes;
+  private final EventLoop timerLoop;
+  private final SizeClass small = new SizeClass();
+  private final SizeClass large = new SizeClass();
+  private boolean checkScheduled;
+
+  /** {@code timerLoop} runs the checks for stalled holders. */
+  public MemoryQuota(long capacityBytes, EventLoop timerLoop) {
+    classCapacityBytes = capacityBytes / 2;
+    this.timerLoop = timerLoop;
+  }
+
+  /** Returns a reservation that is granted, or waits until there is room. The caller closes it in either case. */
+  public synchronized Reservation reserve(long sizeBytes) {
+    Reservation reservation = new Reservation(sizeBytes);
+    SizeClass sizeClass = reservation.sizeClass;
+    if (sizeClass.waiters.isEmpty() && sizeClass.usedBytes < classCapacityBytes) {
+      sizeClass.usedBytes += sizeBytes;
+      reservation.granted.complete(null);
+    } else {
+      sizeClass.waiters.add(reservation);
+      scheduleCheck();
+    }
+    return reservation;
+  }
+
+  /** Counts memory that is allocated already. Returns null, and counts nothing, at twice the capacity. */
+  public synchronized @Nullable Reservation tryOverdraw(long sizeBytes) {
+    Reservation reservation = new Reservation(sizeBytes);
+    // The caller may still hold the reservation under which it allocated these bytes.
+    if ((reservation.sizeClass.usedBytes - sizeBytes) / 2 >= classCapacityBytes) {
+      return null;
+    }
+    reservation.sizeClass.usedBytes += sizeBytes;
+    reservation.granted.complete(null);
+    return reservation;
+  }
+
+  /** Returns whether half of the capacity for small or for large reservations is used, so that none should be idle. */
+  public synchronized boolean isUnderPressure() {
+    return Math.max(small.usedBytes, large.usedBytes) > classCapacityBytes / 2;
+  }
+
+  /** Returns whether any reservation waits. */
+  public synchronized boolean hasWaiters() {
+    return !small.waiters.isEmpty() || !large.waiters.isEmpty();
+  }
+
+  /** Returns the total size of the granted reservations. */
+  public synchronized long getUsedBytes() {
+    return small.usedBytes + large.usedBytes;
+  }
+
+  private void scheduleCheck() {
+    if (!checkScheduled) {
+      checkScheduled = true;
+      timerLoop.schedule(CHECK_INTERVAL_NANOS, () -> findStalledHolders().forEach(Runnable::run));
+    }
+  }
+
+  private synchronized List<Runnable> findStalledHolders() {
+    checkScheduled = false;
+    List<Runnable> actions = new ArrayList<>();
+    for (SizeClass sizeClass : List.of(small, large)) {
+      if (!sizeClass.waiters.isEmpty()) {
+        scheduleCheck();
+        sizeClass.watchedHolders.stream().filter(Reservation::checkStalled)
+            .forEach(holder -> actions.add(holder.onStalled));
+      }
+    }
+    return actions;
+  }
+
+  /** A share of the quota, or a request for one. */
+  public final class Reservation implements AutoCloseable {
+    private final SizeClass sizeClass;
+    private final CompletableFuture<Void> granted = new CompletableFuture<>();
+    private long sizeBytes;
+    private boolean closed;
+    private LongSupplier getProgress = () -> 0;
+    private Runnable onStalled = () -> {};
+    private long lastProgress;
+    private int idleCheckCount;
+
+    private Reservation(long sizeBytes) {
+      this.sizeBytes = sizeBytes;
+      sizeClass = sizeBytes <= MAX_SMALL_BYTES ? small : large;
+    }
+
+    /** Returns whether the memory may be used. */
+    public boolean isGranted() {
+      return granted.isDone();
+    }
+
+    /** Runs {@code action} now or on the thread that makes room. It may still run after {@link #close}. */
+    public void runWhenGranted(Runnable action) {
+      granted.thenRun(action);
+    }
+
+    /** Returns the size that was requested or last set, or 0 once granted memory has been returned. */
+    public long getSizeBytes() {
+      synchronized (MemoryQuota.this) {
+        return sizeBytes;
+      }
+    }
+
+    /**
+     * Runs {@code stallAction} if {@code progress} does not increase for 10 s while others wait. Both are called on the
+     * quota's loop. Call it once the reservation is granted.
+     */
+    public void watchProgress(LongSupplier progress, Runnable stallAction) {
+      synchronized (MemoryQuota.this) {
+        if (!closed) {
+          getProgress = progress;
+          onStalled = stallAction;
+          lastProgress = progress.getAsLong();
+          idleCheckCount = 0;
+          sizeClass.watchedHolders.add(this);
+        }
+      }
+    }
+
+    /** Corrects the estimate of a granted reservation, without waiting. */
+    public void resize(long newSizeBytes) {
+      List<Reservation> successors;
+      synchronized (MemoryQuota.this) {
+        if (closed) {
+          return;
+        }
+        successors = changeSize(newSizeBytes);
+      }
+      successors.forEach(successor -> successor.granted.complete(null));
+    }
+
+    /** Takes over a reference to {@code buffer}, and returns a view whose last release closes this reservation. */
+    public ByteBuf attachTo(ByteBuf buffer, Runnable onReleased) {
+      return new CompositeByteBuf(buffer.alloc(), buffer.isDirect(), 1, buffer) {
+        @Override
+        protected void deallocate() {
+          super.deallocate();
+          close();
+          onReleased.run();
+        }
+      };
+    }
+
+    /** Returns the memory, or stops waiting for it. Later calls do nothing. */
+    @Override
+    public void close() {
+      List<Reservation> successors;
+      synchronized (MemoryQuota.this) {
+        boolean holdsMemory = !closed && !sizeClass.waiters.remove(this);
+        closed = true;
+        sizeClass.watchedHolders.remove(this);
+        successors = holdsMemory ? changeSize(0) : List.of();
+      }
+      successors.forEach(successor -> successor.granted.complete(null));
+    }
+
+    /** Returns the waiters that now hold memory. They are notified outside the lock. */
+    private List<Reservation> changeSize(long newSizeBytes) {
+      long usedBytes = sizeClass.usedBytes + newSizeBytes - sizeBytes;
+      sizeBytes = newSizeBytes;
+      List<Reservation> successors = new ArrayList<>();
+      for (var waiters = sizeClass.waiters.iterator(); waiters.hasNext() && usedBytes < classCapacityBytes;) {
+        Reservation waiter = waiters.next();
+        waiters.remove();
+        usedBytes += waiter.sizeBytes;
+        successors.add(waiter);
+      }
+      sizeClass.usedBytes = usedBytes;
+      return successors;
+    }
+
+    private boolean checkStalled() {
+      long progress = getProgress.getAsLong();
+      idleCheckCount = progress > lastProgress ? 0 : idleCheckCount + 1;
+      lastProgress = progress;
+      return idleCheckCount >= STALL_CHECK_COUNT;
+    }
+  }
+}

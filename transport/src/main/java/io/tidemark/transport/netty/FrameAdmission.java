@@ -1,0 +1,67 @@
+package io.tidemark.transport.netty;
+
+import io.tidemark.transport.MemoryQuota;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reserves the memory of a large incoming frame once its first part has arrived, and stops reading until that is
+ * granted. A frame is reserved whole, so frames cannot wait for each other. Used on the connection's event loop.
+ */
+final class FrameAdmission {
+  /** A frame is buffered without a reservation until this much of it has arrived. */
+  static final int MAX_UNRESERVED_BYTES = 32 << 10;
+
+  private final Supplier<@Nullable MemoryQuota> getQuota;
+  private final Runnable onWaitingChanged;
+  private final Runnable onStalled;
+  private final AtomicLong receivedBytes = new AtomicLong();
+  private MemoryQuota.@Nullable Reservation reservation;
+
+  /** {@code onWaitingChanged} and {@code onStalled} are called on any thread. */
+  FrameAdmission(Supplier<@Nullable MemoryQuota> getQuota, Runnable onWaitingChanged, Runnable onStalled) {
+    this.getQuota = getQuota;
+    this.onWaitingChanged = onWaitingChanged;
+    this.onStalled = onStalled;
+  }
+
+  /** Returns whether the current frame may have a buffer ahead of its {@code arrivedBytes}. */
+  boolean admitFrame(int frameBytes, int arrivedBytes) {
+    MemoryQuota quota = getQuota.get();
+    if (quota == null) {
+      return true;
+    }
+    if (reservation == null && arrivedBytes >= MAX_UNRESERVED_BYTES) {
+      MemoryQuota.Reservation requested = quota.reserve(frameBytes);
+      reservation = requested;
+      requested.runWhenGranted(() -> requested.watchProgress(receivedBytes::get, onStalled));
+      if (!requested.isGranted()) {
+        onWaitingChanged.run();
+        requested.runWhenGranted(onWaitingChanged);
+      }
+    }
+    return reservation != null && reservation.isGranted();
+  }
+
+  /** Returns whether the socket must not be read. */
+  boolean isWaiting() {
+    return reservation != null && !reservation.isGranted();
+  }
+
+  void recordInput(int byteCount) {
+    receivedBytes.addAndGet(byteCount);
+  }
+
+  /** Call this when the current frame has been delivered or discarded. */
+  void releaseFrame() {
+    if (reservation != null) {
+      boolean wasWaiting = isWaiting();
+      reservation.close();
+      reservation = null;
+      if (wasWaiting) {
+        onWaitingChanged.run();
+      }
+    }
+  }
+}
