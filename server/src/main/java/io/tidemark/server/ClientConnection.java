@@ -1,6 +1,7 @@
 package io.tidemark.server;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.replica.Proposal;
 import io.tidemark.protocol.ErrorCode;
@@ -24,6 +25,7 @@ import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.replica.Responder;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
+import io.tidemark.transport.MemoryQuota;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +68,8 @@ final class ClientConnection implements ConnectionListener {
           ProducerBatches.submitBatch(replica, produce, payload, responder);
         } else if (request instanceof LogRequest.Subscribe subscribe) {
           openSubscription(replica, connection, requestId, subscribe);
+        } else if (request instanceof LogRequest.ReadSnapshotChunk read) {
+          submitChunkRead(replica, connection, read, responder);
         } else {
           replica.submitRequest(request, payload.retain(), responder);
         }
@@ -108,6 +112,26 @@ final class ClientConnection implements ConnectionListener {
       return;
     }
     replica.submitBatch(new Proposal.Batch(append, batch.retain(), largestRecordBytes, responder::respond));
+  }
+
+  /** A download has a timeout per chunk and other replicas to ask, so it is refused where a subscription would wait. */
+  private void submitChunkRead(LogReplica replica, Connection connection, LogRequest.ReadSnapshotChunk request,
+      Responder responder) {
+    MemoryQuota.Reservation reservation = replicas.getResources().getReadQuota(request.logId())
+        .tryOverdraw(Math.clamp(request.length(), 0, Limits.MAX_SNAPSHOT_CHUNK_BYTES));
+    if (reservation == null) {
+      responder.respond(Failure.of(ErrorCode.OVERLOADED, "the node has no memory for more downloads; retry later"));
+      return;
+    }
+    replica.submitRequest(request, Unpooled.EMPTY_BUFFER, (response, payload) -> {
+      if (payload.size() == 1) {
+        reservation.watchProgress(() -> -connection.getQueuedBytes(), connection::close);
+        responder.respond(response, List.of(reservation.attachTo(payload.getFirst(), () -> {})));
+      } else {
+        reservation.close();
+        responder.respond(response, payload);
+      }
+    });
   }
 
   private void openSubscription(LogReplica replica, Connection connection, long requestId,

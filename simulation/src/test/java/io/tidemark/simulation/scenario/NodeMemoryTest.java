@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.server.ResourceLimits;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.transport.MemoryQuota;
@@ -48,6 +49,8 @@ class NodeMemoryTest extends Scenario {
     producer.appendSegments(2);
     cluster.runFor(OBSERVATION_TIME);
     assertThat(reader.nextOffset).isZero();
+    assertThat(callNode(nodeB, new LogRequest.ReadSnapshotChunk(logId, 1, 0, 100)))
+        .isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED));
 
     reservations.forEach(Reservation::close);
     reader.awaitEndOfLog();
