@@ -102,7 +102,9 @@ final class SimulatedConnection implements Connection {
   }
 
   boolean hasReceived(PeerMessage.Hello hello) {
-    return hello.equals(receivedHello);
+    // Each connection of a link has its own time.
+    return receivedHello != null
+        && hello.withSenderState(hello.clusterUuid(), receivedHello.timeMillis()).equals(receivedHello);
   }
 
   void startConnecting(ConnectionListener newListener) {
