@@ -1,0 +1,73 @@
+#!/usr/bin/python3
+"""A kafkajs 2.2.4 group member calls commitOffsets() in eachMessage. After 'consumer rewind' it
+must join again and continue from the new checkpoint.
+
+The coordinator answers the next commit with UNKNOWN_MEMBER_ID, which kafkajs does not retry in commitOffsets(): the
+consumer crashes with restart=false and never reads again.
+
+CONTROL=1 leaves out the rewind. Needs node and npm. Exit status: 0 correct behaviour, 1 the fault, 2 failed setup.
+"""
+
+from harness import *
+
+CONSUMER_SOURCE = """
+const { Kafka, logLevel } = require('kafkajs')
+const retry = { retries: 100, maxRetryTime: 1000 }
+const kafka = new Kafka({ brokers: process.argv[2].split(','), retry, logLevel: logLevel.NOTHING })
+const consumer = kafka.consumer({
+  groupId: 'indexer', retry, sessionTimeout: 6000, heartbeatInterval: 1000, maxWaitTimeInMs: 500,
+})
+consumer.on(consumer.events.CRASH, ({ payload }) => console.log(`CRASH restart=${payload.restart}: ${payload.error}`))
+
+async function commitMessage({ topic, partition, message }) {
+  await new Promise(resolve => setTimeout(resolve, 10))
+  await consumer.commitOffsets([{ topic, partition, offset: String(Number(message.offset) + 1) }])
+}
+
+async function runConsumer() {
+  await consumer.connect()
+  await consumer.subscribe({ topics: ['orders'] })
+  await consumer.run({ autoCommit: false, eachMessage: commitMessage })
+}
+runConsumer()
+"""
+
+
+def get_checkpoint(cluster: Cluster) -> int:
+    return next((row["checkpoint_offset"] for row in cluster.call("consumer", "list", LOG)), 0)
+
+
+def run_scenario() -> int:
+    is_control = os.environ.get("CONTROL") == "1"
+    with start_cluster("--disk-capacity", "256MiB", "--set", "leader-balance-interval=off") as cluster:
+        client_directory = cluster.directory.parent / "client"
+        require(subprocess.run(["npm", "install", "--silent", "--no-audit", "--no-fund", "--ignore-scripts", "--prefix",
+                                client_directory, "kafkajs@2.2.4"]).returncode == 0, "kafkajs was not installed")
+        (client_directory / "main.js").write_text(CONSUMER_SOURCE)
+        cluster.append(generate_values(20_000, 2_000))
+        nodes = cluster.get_nodes()
+        consumer = subprocess.Popen(["node", client_directory / "main.js",
+                                     ",".join(node["kafka_address"] for node in nodes.values())])
+        try:
+            wait_until(lambda: get_checkpoint(cluster) > 50, 30, "the group commits")
+            if not is_control:
+                cluster.call("consumer", "rewind", LOG, "indexer", 10)
+            time.sleep(3)
+            checkpoint, deadline = get_checkpoint(cluster), time.monotonic() + 20
+            while time.monotonic() < deadline:
+                if get_checkpoint(cluster) > checkpoint + 50:
+                    print("the member continued")
+                    return 0
+                time.sleep(2)
+            print(f"FAIL: the checkpoint stayed at {get_checkpoint(cluster)} of 20000 for 20 s; "
+                  f"exit status of the consumer: {consumer.poll()}")
+            return 1
+        finally:
+            consumer.kill()
+
+
+try:
+    sys.exit(run_scenario())
+except CheckFailure as failure:
+    print(f"setup failed: {failure}")
+    sys.exit(2)
