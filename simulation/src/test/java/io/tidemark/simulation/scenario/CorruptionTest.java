@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,10 +66,11 @@ class CorruptionTest extends Scenario {
   @Test
   void repairsSnapshotThatScrubReadsBeforeReplayReachesItsManifest() {
     // nodeE stores the snapshot, and gets no entry from the leader until its scrub has read that file.
-    filter.holdMessages(ConsensusMessage.AppendEntries.class,
-        frame -> frame.receiverId() == nodeE.getNodeId() && nodeE.getFileSystem().listFiles().stream()
-            .filter(file -> file.getFileName().toString().startsWith("snapshot-")).count() > 1);
-    cluster.awaitResult(client.uploadSnapshot(log, 8, "ledger", snapshotContent));
+    CompletableFuture<?> upload = client.uploadSnapshot(log, 8, "ledger", snapshotContent);
+    runUntil("the start of the upload on nodeE",
+        () -> !nodeE.findReplica(logId).orElseThrow().getRetention().getSnapshots().listUploads().isEmpty());
+    filter.holdMessages(ConsensusMessage.AppendEntries.class, frame -> frame.receiverId() == nodeE.getNodeId());
+    cluster.awaitResult(upload);
     cluster.runFor(NORMAL_LATENCY);
     nodeE.kill();
     Path file = listFiles(nodeE, "snapshot-").get(1);
