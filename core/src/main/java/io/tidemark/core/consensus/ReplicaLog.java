@@ -45,7 +45,7 @@ final class ReplicaLog {
   private final Watermarks watermarks;
   private final SegmentTable segments;
   private final MembershipLog memberships;
-  private final ReplicationMemory.Share memory;
+  private final MemoryShare memory;
   private final TermIndex terms = new TermIndex();
   private final EntryCache cache = new EntryCache();
   private final Deque<PendingFlush> pendingFlushes = new ArrayDeque<>();
@@ -65,7 +65,7 @@ final class ReplicaLog {
     this.config = config;
     this.host = host;
     this.storage = storage;
-    memory = host.getReplicationMemory().new Share();
+    memory = new MemoryShare(host.getReplicationMemory());
     tail = recovered.tail();
     committedPrefix = recovered.checkpoint().tail().position();
     hardState = recovered.hardState();
@@ -132,7 +132,7 @@ final class ReplicaLog {
     return durableHardState.term() == hardState.term();
   }
 
-  ReplicationMemory.Share getMemory() {
+  MemoryShare getMemory() {
     return memory;
   }
 

@@ -1,52 +1,14 @@
 package io.tidemark.core.consensus;
 
-import java.util.concurrent.atomic.AtomicLong;
+/** The totals of the entries that all replicas of a node hold in memory. */
+public interface ReplicationMemory {
+  /** Returns the limit for the cached entries, and for those of them that are not flushed. */
+  long getLimitBytes();
 
-/** Counts the entries that all replicas of a node hold in memory. Thread-safe. */
-public final class ReplicationMemory {
-  private final long limitBytes;
-  private final AtomicLong cachedBytes = new AtomicLong();
-  private final AtomicLong unflushedBytes = new AtomicLong();
+  long getCachedBytes();
 
-  /** {@code limitBytes} applies to the cached entries, and to those of them that are not flushed. */
-  public ReplicationMemory(long limitBytes) {
-    this.limitBytes = limitBytes;
-  }
+  long getUnflushedBytes();
 
-  public long getCachedBytes() {
-    return cachedBytes.get();
-  }
-
-  /** One replica's part of the totals. Used on its event loop. */
-  final class Share {
-    private long ownCachedBytes;
-    private long ownUnflushedBytes;
-
-    void recordUsage(long newCachedBytes, long newUnflushedBytes) {
-      if (newCachedBytes != ownCachedBytes || newUnflushedBytes != ownUnflushedBytes) {
-        cachedBytes.addAndGet(newCachedBytes - ownCachedBytes);
-        unflushedBytes.addAndGet(newUnflushedBytes - ownUnflushedBytes);
-        ownCachedBytes = newCachedBytes;
-        ownUnflushedBytes = newUnflushedBytes;
-      }
-    }
-
-    /** Returns the most that this replica's cache may keep. */
-    long getCacheRoomBytes() {
-      return limitBytes - (cachedBytes.get() - ownCachedBytes);
-    }
-
-    /**
-     * Returns whether this replica must wait for its flush. One that has none in progress goes on, so busy logs do not
-     * stop a quiet one, and a leader finds out that its disk hangs.
-     */
-    boolean mustAwaitFlush() {
-      return ownUnflushedBytes > 0 && unflushedBytes.get() >= limitBytes;
-    }
-
-    /** Returns whether a follower must drop records, which its leader sends again. */
-    boolean mustDropRecords() {
-      return mustAwaitFlush() || unflushedBytes.get() - limitBytes >= limitBytes / 2;
-    }
-  }
+  /** Changes the totals by amounts that may be negative. */
+  void addBytes(long cachedDeltaBytes, long unflushedDeltaBytes);
 }

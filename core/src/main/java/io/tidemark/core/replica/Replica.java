@@ -56,6 +56,11 @@ public final class Replica {
     return raft;
   }
 
+  /** Returns the wall clock by which this replica would date an entry. */
+  public long getTimeMillis() {
+    return host.getTimeMillis();
+  }
+
   public long getNonce() {
     return config.nonce();
   }

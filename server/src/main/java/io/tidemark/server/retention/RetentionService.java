@@ -129,7 +129,7 @@ public final class RetentionService implements ReplicaService {
     appendRate.addSample(replica.getNanoTime(), replica.getVisibleTail().bytePosition());
     RetentionState state = replica.getState();
     RetentionExplainer explainer = new RetentionExplainer(state, replica.getExtent(), appendTimes,
-        replica.context().eventLoop().getTimeMillis(), appendRate.getBytesPerSecond());
+        replica.context().replica().getTimeMillis(), appendRate.getBytesPerSecond());
     if (query instanceof Query.ListConsumers || query instanceof Query.ExplainRetention) {
       appendTimeLoader.loadMissingTimes();
     }

@@ -25,12 +25,9 @@ import io.tidemark.simulation.runtime.SimulatedEventLoop;
 import io.tidemark.simulation.runtime.SimulatedProcess;
 import io.tidemark.storage.StorageContext;
 import io.tidemark.storage.fs.DiskFullException;
-import io.tidemark.storage.fs.FileHandle;
-import io.tidemark.storage.fs.FileSystem;
 import io.tidemark.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,11 +45,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A host with a disk, on which the production node starts and fails. A fault on a stopped node affects its disk. */
 public final class SimulatedNode implements NodeDisk {
-  /** What {@link #damageFile} does. */
-  public enum FileDamage {
-    DELETED, TRUNCATED, BLOCK_ZEROED
-  }
-
   private static final long STOP_POLL_NANOS = 10_000_000;
 
   private final World world;
@@ -372,18 +364,7 @@ public final class SimulatedNode implements NodeDisk {
     int position = random.nextInt(sizeBytes + 1) >> random.nextInt(4);
     recordDamage("has a damaged file " + file + ": " + damage + " at " + position);
     recordDamagedFile(file);
-    try (FileHandle handle = fileSystem.openFile(file, FileSystem.OpenOption.WRITE)) {
-      switch (damage) {
-        case DELETED -> fileSystem.delete(file);
-        case TRUNCATED -> handle.truncate(position);
-        case BLOCK_ZEROED ->
-            handle.write(ByteBuffer.allocate(Math.min(sizeBytes - position, FileSystem.BLOCK_BYTES)), position);
-      }
-      handle.flush();
-      fileSystem.flushDirectory(Objects.requireNonNull(file.getParent()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    damage.damageFile(fileSystem, file, position);
   }
 
   /** Begins an orderly stop. When all work has ended, the process is checked for leaks and ends. */

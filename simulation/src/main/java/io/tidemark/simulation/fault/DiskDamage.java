@@ -2,6 +2,7 @@ package io.tidemark.simulation.fault;
 
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.server.metadata.CatalogRecord;
+import io.tidemark.simulation.cluster.FileDamage;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
@@ -87,7 +88,7 @@ final class DiskDamage {
     List<Path> files = node.getFileSystem().listFiles().stream().filter(file -> !file.endsWith("identity")).toList();
     if (!files.isEmpty()) {
       corruptedNodeIds.add(node.getNodeId());
-      node.damageFile(random.drawElement(files), random.drawElement(List.of(SimulatedNode.FileDamage.values())));
+      node.damageFile(random.drawElement(files), random.drawElement(List.of(FileDamage.values())));
     }
   }
 

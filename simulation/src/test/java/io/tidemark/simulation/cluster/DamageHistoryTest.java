@@ -22,7 +22,7 @@ class DamageHistoryTest {
     Path file =
         node.getFileSystem().listFiles().stream().filter(path -> path.endsWith("0.wal")).findAny().orElseThrow();
 
-    node.damageFile(file, SimulatedNode.FileDamage.BLOCK_ZEROED);
+    node.damageFile(file, FileDamage.BLOCK_ZEROED);
     node.start();
     Response.LogLocation later = cluster.createLog("later", Map.of());
     cluster.awaitConvergence(later.logId());

@@ -124,7 +124,7 @@ class SimulatedClusterTest {
     node.kill();
     for (Path file : node.getFileSystem().listFiles()) {
       if (file.startsWith(node.getReplicaPath(log.logId())) && file.getFileName().toString().matches("0{19}[._].*")) {
-        node.damageFile(file, SimulatedNode.FileDamage.DELETED);
+        node.damageFile(file, FileDamage.DELETED);
       }
     }
     node.start();

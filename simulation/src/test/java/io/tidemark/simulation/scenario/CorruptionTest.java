@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.simulation.cluster.FileDamage;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -147,7 +148,7 @@ class CorruptionTest extends Scenario {
     cluster.getNodes().forEach(SimulatedNode::kill);
     for (String suffix : List.of(".segment", ".checkpoint")) {
       listFiles(damaged, suffix).reversed().stream().skip(2)
-          .forEach(file -> damaged.damageFile(file, SimulatedNode.FileDamage.DELETED));
+          .forEach(file -> damaged.damageFile(file, FileDamage.DELETED));
     }
     filter.allowCampaignsOnlyBy(damaged);
     cluster.getNodes().forEach(SimulatedNode::start);

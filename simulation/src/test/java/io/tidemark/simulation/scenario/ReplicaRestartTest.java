@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.model.ReplicaStatus;
+import io.tidemark.simulation.cluster.FileDamage;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.network.MessageRule;
 import java.util.List;
@@ -45,7 +46,7 @@ class ReplicaRestartTest extends MoveScenario {
       node.getFileSystem().listFiles().stream()
           .filter(file -> file.startsWith(node.getReplicaPath(logId)) && file.toString().endsWith(suffix)).sorted()
           .toList().reversed().stream().skip(2)
-          .forEach(file -> node.damageFile(file, SimulatedNode.FileDamage.DELETED));
+          .forEach(file -> node.damageFile(file, FileDamage.DELETED));
     }
     // The replica discards its files once a peer has answered its query for the floor.
     MessageRule floorQueries = cluster.getNetwork().addRule(frame -> frame.senderId() == node.getNodeId()
