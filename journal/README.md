@@ -82,3 +82,113 @@ the first commit.
 | [97 Soak](97-soak.md) | A reader that stopped forever, ports in the ephemeral range, and freed memory in glibc's arenas |
 | [98 Separate machines again](98-separate-machines-again.md) | The relay switched too early, but the limit is the leader's machine and one stream |
 | [99 Final check](99-final-check.md) | Fault runs with native, Kafka and HTTP clients, two delays in recovery, and one failing seed |
+
+## Bugs
+
+One entry per bug found after release 0.1.0: who found it, how it showed, its cause, its fix and its test.
+
+- [A voter was ready without the stored snapshots](bug-active-without-snapshot.md)
+- [Alerts resolved when a log's leader changed](bug-alerts-resolve-on-leader-change.md)
+- [Blocked log output hung nodes, and a blocked event loop stranded idle logs](bug-blocked-log-output.md)
+- [The catalog and the rights were not stored again after a full disk](bug-catalog-write-not-retried.md)
+- [A returning node filled its own disk](bug-catch-up-fills-disk.md)
+- [A renewed certificate without the node's host replaced the working one](bug-certificate-lacks-own-host.md)
+- [A checkpoint without an epoch passed unread records silently](bug-checkpoint-without-epoch.md)
+- [`close()` hid failed records](bug-close-hides-failure.md)
+- [Closed standard streams became files of the JVM](bug-closed-standard-streams.md)
+- [A codec failure dropped a batch](bug-codec-failure-drops-batch.md)
+- [`read --commit` checkpointed records in a socket's buffer](bug-commit-past-socket-buffer.md)
+- [Another service's certificate was accepted as the user admin](bug-common-name-grants-admin.md)
+- [The console showed old state as current](bug-console-shows-stale-state.md)
+- [A stopped consumer's lag in seconds stayed near 0](bug-consumer-lag-seconds-frozen.md)
+- [A cut-off node gave final answers from its old catalog](bug-cut-off-node-gives-final-answers.md)
+- [A cut's decision named a replica that held every deleted record](bug-decision-names-current-replica.md)
+- [Two decommissionings counted on one spare node](bug-decommissions-share-spare.md)
+- [Idle connections halted nodes](bug-descriptor-limit-halts-nodes.md)
+- [The division of space deleted records for claims that were never granted](bug-division-shrinks-in-vain.md)
+- [A snapshot download did not leave a hung or killed replica](bug-download-stays-on-failed-replica.md)
+- [`node drain` and `node moves` gave wrong answers](bug-drain-and-moves-answer-wrongly.md)
+- [A drained leader restarted its handover without end](bug-drained-leader-blocks-appends.md)
+- [A duplicate that advertised the real node's address kept running](bug-duplicate-node-keeps-running.md)
+- [A record was a "duplicate" of another record under its number](bug-duplicate-of-another-record.md)
+- [Skipped numbers were reported as duplicates](bug-duplicate-of-skipped-number.md)
+- [An Error left a replica running with half-updated state](bug-errors-leave-partial-state.md)
+- [`read` sent escape sequences to the terminal](bug-escapes-reach-terminal.md)
+- [An evictable consumer caused `DISK_FULL`](bug-evictable-snapshot-holder.md)
+- [A stalled disk exhausted direct memory](bug-flush-stall-exhausts-memory.md)
+- [`read --follow` ended if it started during an outage](bug-follow-ends-at-timeout.md)
+- [Formatting three replaced disks reused an acknowledged offset](bug-formatted-disks-outvote-data.md)
+- [A replica on a full disk looked healthy](bug-full-disk-looks-healthy.md)
+- [An interrupted deletion stayed half done, and left no decision](bug-half-deleted-log.md)
+- [A backup of hard links was overwritten](bug-hard-links-overwritten.md)
+- [The projection that held a full log could not start](bug-holder-cannot-start.md)
+- [HTTP 413 followed a stored prefix](bug-http-413-stores-prefix.md)
+- [HTTP appends waited for each other during an outage](bug-http-appends-queue.md)
+- [HTTP reported a stored record as definitely absent](bug-http-retry-reported-absent.md)
+- [A voter with a hung disk counted as healthy and as current](bug-hung-disk-looks-healthy.md)
+- [Incomplete requests exhausted memory](bug-incomplete-requests-exhaust-memory.md)
+- [Kafka records with acks=0 were discarded](bug-kafka-acks-zero.md)
+- [Kafka clients stayed on a node that could not serve them](bug-kafka-clients-stay-on-cut-off-node.md)
+- [A new Kafka group skipped cut records](bug-kafka-group-skips-after-cut.md)
+- [A user without a grant could block a Kafka group](bug-kafka-group-without-grant.md)
+- [Kafka consumers stopped on names and on missing logs](bug-kafka-names.md)
+- [A Kafka producer could not start](bug-kafka-producer-cannot-start.md)
+- [Kafka producers were fenced in ordinary use](bug-kafka-producer-fenced.md)
+- [Kafka readers undid an operator's rewind](bug-kafka-reader-undoes-rewind.md)
+- [The sequence wrap accepted a gap](bug-kafka-sequence-wrap.md)
+- [The Kafka listener gave outdated or wrong facts](bug-kafka-wrong-answers.md)
+- [kafkajs ended its process when it left a group](bug-kafkajs-exits-on-leave.md)
+- [A large frame on a slow link looked like silence](bug-large-frame-looks-like-silence.md)
+- [A late or repeated command took effect](bug-late-command-takes-effect.md)
+- [A leader that only clients could not reach kept leading](bug-leader-cut-off-from-clients.md)
+- [A leader stepped down while its voters caught up](bug-leader-steps-down-during-catch-up.md)
+- [A `local` follower stayed on an isolated replica](bug-local-follower-isolated.md)
+- [A log that was created during an outage stayed down](bug-log-created-during-outage.md)
+- [A restored or foreign catalog deleted healthy logs](bug-missing-catalog-entry-deletes-log.md)
+- [GET /moves answered 403](bug-moves-need-admin.md)
+- [Nodes at new addresses never found each other](bug-nodes-miss-new-addresses.md)
+- [Readers and projections continued at an offset of another history](bug-offsets-outlive-their-history.md)
+- [The outbox recipe lost rows with concurrent writers](bug-outbox-row-ids.md)
+- [Overload and a missing codec were reported as an outage](bug-overload-and-codec-reported-as-outage.md)
+- [A projection's changed options were ignored](bug-projection-options-ignored.md)
+- [A replaced projection took its consumer back](bug-projection-replaced-instance-returns.md)
+- [A projection skipped or repeated records in a later run](bug-projection-start-offset.md)
+- [An unreadable block halted the node](bug-read-error-halts-node.md)
+- [A read from a future time returned earlier records](bug-read-from-future-time.md)
+- [Slow readers ended nodes](bug-readers-exhaust-memory.md)
+- [Records used up the reserve for commands](bug-records-use-command-reserve.md)
+- [An empty spare node did not replace a dead voter](bug-repair-never-finishes.md)
+- [Three restored disks lost records although their witnesses showed it](bug-restored-majority.md)
+- [Whoever answered at an address was taken for the expected node](bug-reused-address-is-trusted.md)
+- [A revoked token created an admin token](bug-revoked-rights-still-applied.md)
+- [The scrub passed damaged copies that were intact in the page cache](bug-scrub-reads-page-cache.md)
+- [Session ids repeated after a restore, and acknowledged records were never stored](bug-session-ids-repeat-after-restore.md)
+- [A crash-looping producer harmed the sessions of others](bug-session-limits.md)
+- [The simulator excused lost entries of undamaged logs](bug-simulator-excuses-losses.md)
+- [A replica that never existed was marked as lost](bug-skipped-log-ids.md)
+- [One small disk shrank the budget on four large ones](bug-small-disk-shrinks-budget.md)
+- [A recovering voter never completed its copy of a snapshot](bug-snapshot-copy-restarts.md)
+- [`snapshot fetch` widened the permissions of its output file](bug-snapshot-fetch-permissions.md)
+- [One team could publish another's snapshot kind](bug-snapshot-kind-owner.md)
+- [A file that changed during its upload was published as a mixture](bug-snapshot-rewritten-during-upload.md)
+- [Accepted snapshots could not be replaced](bug-snapshots-cannot-be-replaced.md)
+- [A renewed certificate still failed with UNAUTHENTICATED](bug-stale-refusals-fail-renewed-client.md)
+- [A delayed usage report cut another log](bug-stale-usage-report.md)
+- [A state checkpoint could exceed the largest frame](bug-state-checkpoint-too-large.md)
+- [A superseded run counted toward quorums](bug-superseded-run.md)
+- [A just-started replica advised trust-disks](bug-trust-advice-on-healthy-cluster.md)
+- [A trusted replica could leave no decision](bug-trust-without-decision.md)
+- [Trusted disks outvoted a complete copy](bug-trusted-empty-disk.md)
+- [A log without a majority kept its neighbors from growing](bug-unavailable-log-freezes-budgets.md)
+- [Tools accepted ports that a node cannot use](bug-unchecked-listener-ports.md)
+- [State checkpoints and preallocated space filled the disks](bug-uncounted-files-fill-disk.md)
+- [Text with an unpaired surrogate was stored altered](bug-unpaired-surrogates.md)
+- [Stock readers could not decode acknowledged batches](bug-unreadable-compressed-batches.md)
+- [Projections failed at the limit of 16 open uploads](bug-upload-limit-fails-projections.md)
+- [An evicted projection stopped although a snapshot of its kind covered the floor](bug-upload-names-other-kind.md)
+- [`retention verify` accepted an export without its first decisions](bug-verify-missing-first-decisions.md)
+- [Duplicates in the write-ahead log hid durable entries](bug-wal-duplicates.md)
+- [Replay of a full write-ahead log nearly exhausted the heap](bug-wal-replay-memory.md)
+- [Replay of the write-ahead log needed free space](bug-wal-replay-needs-space.md)
+- [A wrong clock exhausted memory and stayed in the log](bug-wrong-clock.md)
+- [Retention advice named the wrong holder or snapshot](bug-wrong-retention-advice.md)

@@ -5,7 +5,8 @@ must join again and continue from the new checkpoint.
 The coordinator answers the next commit with UNKNOWN_MEMBER_ID, which kafkajs does not retry in commitOffsets(): the
 consumer crashes with restart=false and never reads again.
 
-CONTROL=1 leaves out the rewind. Needs node and npm. Exit status: 0 correct behaviour, 1 the fault, 2 failed setup.
+CONTROL=1 leaves out the rewind. Needs node and npm.
+RACE: the first request after the trigger must be a commit, and not a heartbeat.
 """
 
 from harness import *
@@ -33,13 +34,8 @@ runConsumer()
 """
 
 
-def get_checkpoint(cluster: Cluster) -> int:
-    return next((row["checkpoint_offset"] for row in cluster.call("consumer", "list", LOG)), 0)
-
-
-def run_scenario() -> int:
-    is_control = os.environ.get("CONTROL") == "1"
-    with start_cluster("--disk-capacity", "256MiB", "--set", "leader-balance-interval=off") as cluster:
+def check_behavior() -> tuple[bool, str]:
+    with start_cluster("--set", "leader-balance-interval=off", node_count=5) as cluster:
         client_directory = cluster.directory.parent / "client"
         require(subprocess.run(["npm", "install", "--silent", "--no-audit", "--no-fund", "--ignore-scripts", "--prefix",
                                 client_directory, "kafkajs@2.2.4"]).returncode == 0, "kafkajs was not installed")
@@ -49,25 +45,19 @@ def run_scenario() -> int:
         consumer = subprocess.Popen(["node", client_directory / "main.js",
                                      ",".join(node["kafka_address"] for node in nodes.values())])
         try:
-            wait_until(lambda: get_checkpoint(cluster) > 50, 30, "the group commits")
-            if not is_control:
+            wait_until(lambda: cluster.get_checkpoint() > 50, 30, "the group commits")
+            if not IS_CONTROL:
                 cluster.call("consumer", "rewind", LOG, "indexer", 10)
             time.sleep(3)
-            checkpoint, deadline = get_checkpoint(cluster), time.monotonic() + 20
+            checkpoint, deadline = cluster.get_checkpoint(), time.monotonic() + 20
             while time.monotonic() < deadline:
-                if get_checkpoint(cluster) > checkpoint + 50:
-                    print("the member continued")
-                    return 0
+                if cluster.get_checkpoint() > checkpoint + 50:
+                    return True, "the member continued"
                 time.sleep(2)
-            print(f"FAIL: the checkpoint stayed at {get_checkpoint(cluster)} of 20000 for 20 s; "
-                  f"exit status of the consumer: {consumer.poll()}")
-            return 1
+            return False, (f"the checkpoint stayed at {cluster.get_checkpoint()} of 20000 for 20 s; "
+                           f"exit status of the consumer: {consumer.poll()}")
         finally:
             consumer.kill()
 
 
-try:
-    sys.exit(run_scenario())
-except CheckFailure as failure:
-    print(f"setup failed: {failure}")
-    sys.exit(2)
+run_check(check_behavior)

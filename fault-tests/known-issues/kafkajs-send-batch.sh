@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # kafkajs 2.2.4: an awaited sendBatch() to two logs resolves, but the records of one
 # log are never stored, if that log's leadership has moved to the leader of the other log. Needs node and npm.
+# RACE: no election may move the leaders meanwhile.
 # Run from the root of a built checkout. Exit status: 0 correct behavior, 1 defect reproduced, 2 setup failure.
 set -Eeuo pipefail
 source bin/find-jdk.bash; find_jdk
 export TIDEMARK_JAVA_HOME=$java_home TIDEMARK_AUTO_BUILD=false
-base_port=${BASE_PORT:-15190}
+base_port=${BASE_PORT:-8000}
 work_directory=$(mktemp -d)
 export TIDEMARK_CLUSTER=$work_directory/cluster
 remove_cluster() {

@@ -6,7 +6,7 @@ kafkajs sends all retries of a commit to the former coordinator. With the docume
 processes nothing for about 100 s, until the retries are used up.
 
 CONTROL=1 drains and restarts a node that does not lead the metadata log. Needs node and npm.
-Exit status: 0 correct behaviour, 1 the fault, 2 failed setup.
+RACE: the first request after the trigger must be a commit, and not a heartbeat.
 """
 
 from harness import *
@@ -34,10 +34,6 @@ runConsumer()
 """
 
 
-def get_checkpoint(cluster: Cluster) -> int:
-    return next((row["checkpoint_offset"] for row in cluster.call("consumer", "list", LOG)), 0)
-
-
 def restart_node(cluster: Cluster, node_id: int) -> None:
     cluster.call("node", "drain", node_id)
     run_cli("cluster", "stop-node", "--directory", cluster.directory, "--node", node_id)
@@ -45,9 +41,8 @@ def restart_node(cluster: Cluster, node_id: int) -> None:
     cluster.call("node", "undrain", node_id)
 
 
-def run_scenario() -> int:
-    is_control = os.environ.get("CONTROL") == "1"
-    with start_cluster("--disk-capacity", "256MiB", "--set", "leader-balance-interval=off") as cluster:
+def check_behavior() -> tuple[bool, str]:
+    with start_cluster("--set", "leader-balance-interval=off", node_count=5) as cluster:
         client_directory = cluster.directory.parent / "client"
         require(subprocess.run(["npm", "install", "--silent", "--no-audit", "--no-fund", "--ignore-scripts", "--prefix",
                                 client_directory, "kafkajs@2.2.4"]).returncode == 0, "kafkajs was not installed")
@@ -59,24 +54,18 @@ def run_scenario() -> int:
         consumer = subprocess.Popen(["node", client_directory / "main.js",
                                      ",".join(node["kafka_address"] for node in nodes.values())])
         try:
-            wait_until(lambda: get_checkpoint(cluster) > 50, 30, "the group commits")
-            restart_node(cluster, other_id if is_control else controller_id)
+            wait_until(lambda: cluster.get_checkpoint() > 50, 30, "the group commits")
+            restart_node(cluster, other_id if IS_CONTROL else controller_id)
             time.sleep(3)
-            checkpoint, deadline = get_checkpoint(cluster), time.monotonic() + 40
+            checkpoint, deadline = cluster.get_checkpoint(), time.monotonic() + 40
             while time.monotonic() < deadline:
-                if get_checkpoint(cluster) > checkpoint + 50:
-                    print("the member continued")
-                    return 0
+                if cluster.get_checkpoint() > checkpoint + 50:
+                    return True, "the member continued"
                 time.sleep(2)
-            print(f"FAIL: the checkpoint stayed at {get_checkpoint(cluster)} of 20000 for 40 s; "
-                  f"exit status of the consumer: {consumer.poll()}")
-            return 1
+            return False, (f"the checkpoint stayed at {cluster.get_checkpoint()} of 20000 for 40 s; "
+                           f"exit status of the consumer: {consumer.poll()}")
         finally:
             consumer.kill()
 
 
-try:
-    sys.exit(run_scenario())
-except CheckFailure as failure:
-    print(f"setup failed: {failure}")
-    sys.exit(2)
+run_check(check_behavior)

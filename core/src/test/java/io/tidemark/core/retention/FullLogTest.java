@@ -2,6 +2,7 @@ package io.tidemark.core.retention;
 
 import static io.tidemark.core.retention.RetentionFixture.BUDGET_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
@@ -127,6 +128,19 @@ class FullLogTest {
     log.applyCommand(new Command.SetBudget(BUDGET_BYTES * 6 / 10));
 
     assertThat(log.publishStored(0, "ledger", BUDGET_BYTES / 5)).isInstanceOf(Response.SnapshotPublished.class);
+  }
+
+  /** A known issue: a full log has room only for a first snapshot of 4% of its budget. */
+  @Test
+  void expectedToFailFullLogAcceptsAFirstSnapshotThatAnEmptyOneAccepts() {
+    long sizeBytes = BUDGET_BYTES / 10;
+    log.registerConsumer("indexer", 0, false, "index");
+    assertThat(checkCommand(0, new Command.BeginSnapshot(0, "index", sizeBytes))).isEmpty();
+    assertThat(log.appendRecords(BUDGET_RECORD_COUNT)).isPresent();
+
+    Optional<Failure> failure = checkCommand(0, new Command.BeginSnapshot(log.tail.getEndOffset(), "index", sizeBytes));
+
+    assertThatThrownBy(() -> assertThat(failure).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
   private Optional<Failure> checkCommand(long laterBytes, Command command) {

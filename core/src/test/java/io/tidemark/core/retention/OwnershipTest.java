@@ -3,6 +3,7 @@ package io.tidemark.core.retention;
 import static io.tidemark.protocol.message.Command.Checkpoint.ANY_EPOCH;
 import static io.tidemark.protocol.message.Command.Checkpoint.UNKNOWN_EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
@@ -113,6 +114,18 @@ class OwnershipTest {
     assertThat(checkpointAsReader(60, firstEpoch)).isEqualTo(Response.DONE);
     assertThat(log.applyCommand(new Command.Checkpoint("audit", getEpoch(opened), 70))).isEqualTo(Response.DONE);
     assertThat(log.listDecisions()).isEmpty();
+  }
+
+  /** A known issue: format 1 did not record that an instance holds the consumer. */
+  @Test
+  void expectedToFailOperatorsCheckpointFencesAnInstanceOpenedInFormat1() {
+    long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
+    raiseFormat();
+
+    assertThat(log.moveCheckpoint("audit", 60)).isEqualTo(Response.DONE);
+    Response response = log.applyCommand(new Command.Checkpoint("audit", epoch, 80));
+
+    assertThatThrownBy(() -> assertFenced(response)).isInstanceOf(AssertionError.class);
   }
 
   private void raiseFormat() {

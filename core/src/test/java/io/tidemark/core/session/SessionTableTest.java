@@ -1,6 +1,7 @@
 package io.tidemark.core.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
@@ -115,6 +116,38 @@ class SessionTableTest {
     assertRefused(table.applyCommand(entry, 0, new Command.OpenSession("extra"), 1024, FormatVersion.CURRENT),
         ErrorCode.LIMIT_EXCEEDED);
     assertThat(checkBatch(openSession("name-0", 0).sessionId(), 0)).isNull();
+  }
+
+  /** A known issue: format 1 recorded only the last number, without {@code recordNumbers}. */
+  @Test
+  void expectedToFailNumberSkippedInFormat1IsNotReportedAsStored() {
+    long sessionId = openSession("import", 7).sessionId();
+    table.recordBatch(sessionId, 0, 9, 0);
+    table.recordBatch(sessionId, 1, 29, 10);
+
+    boolean isStored = openSession("import", 8).numbers().isStored(10);
+
+    assertThatThrownBy(() -> assertThat(isStored).isFalse()).isInstanceOf(AssertionError.class);
+  }
+
+  /** A known issue: nothing removes a name that has stored a number. */
+  @Test
+  void expectedToFailClosedNamesWithANumberLeaveRoomForANewOne() {
+    for (int index = 0; index < SessionTable.MAX_NAMED_SESSIONS; index++) {
+      long sessionId = openSession("pod-" + index, 0).sessionId();
+      table.recordBatch(sessionId, 0, 0, index);
+      applyCommand(new Command.CloseSession(sessionId));
+    }
+
+    Response response = applyCommand(new Command.OpenSession("new-service"));
+
+    assertThatThrownBy(() -> assertThat(response).isInstanceOf(Response.SessionOpened.class))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private Response applyCommand(Command.SessionCommand command) {
+    EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0);
+    return table.applyCommand(entry, 0, command, 1024, FormatVersion.CURRENT);
   }
 
   private Response.SessionOpened openSession(String name, long token) {

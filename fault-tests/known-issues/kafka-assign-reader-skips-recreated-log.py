@@ -1,0 +1,29 @@
+#!/usr/bin/python3
+"""A Kafka reader with assign continues at its old offset in a log that was deleted and created again.
+
+RACE: it must not fetch while the new log is shorter than its position.
+CONTROL=1 assigns the log again.
+"""
+from kafka_harness import *
+
+
+def check_behavior() -> tuple[bool, str]:
+    with start_cluster() as cluster, contextlib.closing(create_kafka_reader(cluster)) as reader:
+        cluster.append(generate_values(100))
+        reader.assign([TopicPartition(LOG, 0, 0)])
+        require(len(reader.consume(100, 30)) == 100, "expected 100 records of the first log")
+        reader.pause(reader.assignment())
+        time.sleep(1)
+        cluster.call("log", "delete", LOG)
+        cluster.call("log", "create", LOG)
+        cluster.append(generate_values(300))
+        reader.resume(reader.assignment())
+        if IS_CONTROL:
+            reader.assign([TopicPartition(LOG, 0, 0)])
+        message = reader.poll(30)
+        require(message is not None, "no record and no error within 30 s")
+        return bool(message.error()) or message.offset() == 0, (
+            f"the first offset of the new log was {message.offset()}; error: {message.error()}")
+
+
+run_check(check_behavior)
