@@ -36,7 +36,10 @@ public final class ClusterAdmin {
     return listNodes().nodes().stream().filter(summary -> summary.node().nodeId() == nodeId).findFirst();
   }
 
-  /** Makes a node hand over its leaderships and take no new replicas, until it is undrained. It keeps its replicas. */
+  /**
+   * Makes a node hand over its leaderships until it is undrained. It keeps its replicas, and takes new ones only if the
+   * racks leave no other choice.
+   */
   public void drainNode(int nodeId) {
     setNodeState(nodeId, NodeState.DRAINED);
   }
