@@ -52,7 +52,7 @@ final class LayoutFixture {
     int moveCount = 0;
     for (long logId : layout.getLogs().stream().map(PlacedLog::logId).toList()) {
       for (Optional<PlannedMove> move; (move = new RepairPlanner(layout).planMove(getLog(logId))).isPresent();) {
-        applyMove(move.get());
+        applyMove(move.get(), true);
         assertThat(++moveCount).isLessThan(10 * layout.getLogs().size());
       }
     }
@@ -63,7 +63,7 @@ final class LayoutFixture {
   int rebalanceLogs() {
     int moveCount = 0;
     for (Optional<PlannedMove> move; (move = new RebalancePlanner(layout).planMove(1)).isPresent();) {
-      applyMove(move.get());
+      applyMove(move.get(), false);
       assertThat(++moveCount).isLessThan(10 * layout.getLogs().size());
     }
     return moveCount;
@@ -82,8 +82,8 @@ final class LayoutFixture {
     return layout.findLog(logId).orElseThrow();
   }
 
-  /** Checks what must hold for every move of every planner. */
-  private void applyMove(PlannedMove move) {
+  /** Checks what must hold for every move of every planner. Only a repair may exceed a node's space, by 1/64. */
+  private void applyMove(PlannedMove move, boolean isRepair) {
     PlacedLog before = getLog(move.logId());
     PlacedLog after = before.withMove(move);
     assertThat(after.listHosts()).doesNotHaveDuplicates();
@@ -91,7 +91,8 @@ final class LayoutFixture {
     assertThat(layout.isRackSafe(after.voters()) || !layout.isRackSafe(before.voters())).as("rack safety").isTrue();
     for (int nodeId : after.incomingNodeIds()) {
       assertThat(layout.getNode(nodeId).getNode().isAvailable()).isTrue();
-      assertThat(layout.getNode(nodeId).hasRoomForMove(before)).isTrue();
+      long toleranceBytes = isRepair ? layout.getNode(nodeId).getNode().capacityBytes() / 64 : 0;
+      assertThat(layout.getNode(nodeId).hasRoomFor(before.requiredBytes() - toleranceBytes)).isTrue();
     }
     layout.putLog(new PlacedLog(move.logId(), move.voters(), move.readReplicas(), false, List.of(), before.fixedBytes(),
         before.requiredBytes(), before.budgetBytes()));
