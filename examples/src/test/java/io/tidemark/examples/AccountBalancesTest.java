@@ -213,7 +213,7 @@ class AccountBalancesTest {
       appendTransfers(400_000);
       new ProjectionRunner(cluster.client, AccountBalances.createOptions(logName, "balances"), new AccountBalances())
           .runToEnd();
-      cluster.admin.trimLog(logName);
+      cluster.trimOnAllReplicas(logName, 400_001);
       successorEpoch.set(getConsumer("balances").epoch());
       CompletableFuture.delayedExecutor(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS).execute(replaced::stop);
     };

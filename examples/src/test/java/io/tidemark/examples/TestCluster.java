@@ -1,6 +1,7 @@
 package io.tidemark.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.tidemark.bench.cluster.ClusterOptions;
 import io.tidemark.bench.cluster.LocalNode;
@@ -70,6 +71,14 @@ final class TestCluster implements AutoCloseable {
     leader.kill();
     leader.start(TIMEOUT);
     waitUntilActive(logName);
+  }
+
+  /** Returns once every replica has applied the cut, because until then a follower serves the records below it. */
+  void trimOnAllReplicas(String logName, long floorOffset) {
+    assertThat(admin.trimLog(logName).floorOffset()).isEqualTo(floorOffset);
+    assertThatNoException().isThrownBy(() -> waitUntil("all replicas have the floor " + floorOffset,
+        () -> admin.getLogStatus(logName).replicas().stream()
+            .allMatch(replica -> replica.status().filter(report -> report.floorOffset() == floorOffset).isPresent())));
   }
 
   void appendValues(String logName, List<String> values) {

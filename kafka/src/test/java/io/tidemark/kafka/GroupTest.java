@@ -217,7 +217,7 @@ class GroupTest {
   void removesMembersWhoseLogWasCreatedAgain(boolean hasResolvedNewLog) throws IOException {
     JoinGroupResponseData member = joinGroup(client, group, log);
     cluster.getAdmin().deleteLog(log);
-    cluster.getAdmin().createLog(log);
+    cluster.getAdmin().createLog(log, Map.of("max-bytes", "1MiB"));
     if (hasResolvedNewLog) {
       reconnect();
     }
