@@ -98,6 +98,10 @@ public final class LogReader implements AutoCloseable {
     return history.toString();
   }
 
+  long getHistoryId() {
+    return history.historyId();
+  }
+
   /** Returns the highest end of the log that a replica has reported to this reader. */
   public long getEndOffset() {
     return queue.getEndOffset();

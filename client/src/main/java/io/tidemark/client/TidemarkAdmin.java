@@ -172,7 +172,7 @@ public final class TidemarkAdmin {
     }
     client.commitCommand(logName, new Command.Checkpoint(Arguments.requireConsumerName(consumerName),
         Command.Checkpoint.ANY_EPOCH, Arguments.requireOffset(offset),
-        readEpoch.orElse(Command.Checkpoint.UNKNOWN_EPOCH)), Response.Done.class);
+        readEpoch.orElse(Command.Checkpoint.UNKNOWN_EPOCH), 0), Response.Done.class);
   }
 
   /** Call it before reading from a consumer's checkpoint without opening it. Empty if there is no such consumer. */

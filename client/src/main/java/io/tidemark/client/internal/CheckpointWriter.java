@@ -16,6 +16,7 @@ public final class CheckpointWriter {
   private final ConsumerInfo consumer;
   private long committedOffset;
   private long requestedOffset;
+  private long requestedHistoryId;
   private @Nullable CompletableFuture<Long> waiting;
   private boolean inFlight;
   private @Nullable TidemarkException revocation;
@@ -44,6 +45,11 @@ public final class CheckpointWriter {
    * @throws IllegalArgumentException if {@code offset} is below an earlier checkpoint
    */
   public CompletableFuture<Long> commitCheckpoint(long offset) {
+    return commitCheckpoint(offset, 0);
+  }
+
+  /** Like {@link #commitCheckpoint(long)}, for records that were read with {@code historyId}. */
+  public CompletableFuture<Long> commitCheckpoint(long offset, long historyId) {
     CompletableFuture<Long> result;
     synchronized (this) {
       if (offset < requestedOffset) {
@@ -51,6 +57,7 @@ public final class CheckpointWriter {
             + " of consumer " + Names.quote(consumer.name()) + "; rewind the consumer to move it back");
       }
       requestedOffset = offset;
+      requestedHistoryId = historyId;
       if (waiting == null) {
         waiting = new CompletableFuture<>();
       }
@@ -63,6 +70,7 @@ public final class CheckpointWriter {
   private void sendWaitingCheckpoint() {
     CompletableFuture<Long> result;
     long offset;
+    long historyId;
     synchronized (this) {
       if (inFlight || waiting == null) {
         return;
@@ -71,8 +79,9 @@ public final class CheckpointWriter {
       result = waiting;
       waiting = null;
       offset = requestedOffset;
+      historyId = requestedHistoryId;
     }
-    client.commitCommand(location, new Command.Checkpoint(consumer.name(), consumer.epoch(), offset),
+    client.commitCommand(location, new Command.Checkpoint(consumer.name(), consumer.epoch(), offset, 0, historyId),
         client.getOptions().getRequestTimeout()).whenComplete((unused, error) -> {
           if (error == null) {
             recordOutcome(offset, null);

@@ -238,12 +238,24 @@ final class Sequencer {
     openRecordCount = 0;
   }
 
+  private boolean hasDiverged(Command.Checkpoint checkpoint) {
+    return state.getHistory().hasDiverged(checkpoint.offset(), checkpoint.historyId());
+  }
+
   private void appendControl(Proposal.Control control, SessionTable sessions) {
     appendOpenBatches();
     LogRequest.Control request = control.request();
     if (request != null && request.command() instanceof Command.CloseSession(long sessionId, long sessionToken)
         && sessions.isOtherSession(sessionId, sessionToken)) {
       refuse(control, Response.DONE);
+      return;
+    }
+    if (request != null && request.command() instanceof Command.Checkpoint checkpoint && hasDiverged(checkpoint)) {
+      // A deposed leader lacks its successor's history too, so the refusal needs a barrier.
+      raft.addReadBarrier(passed -> refuse(control, passed && hasDiverged(checkpoint)
+          ? Failure.of(ErrorCode.HISTORY_DIVERGED, "the records below offset " + checkpoint.offset() + " are not those "
+              + "that were read: the log was restored from an older copy. Open the consumer again")
+          : Failure.of(ErrorCode.REPLICA_UNAVAILABLE, "this leader may lack the records that were read; retry")));
       return;
     }
     long token = request == null ? 0 : request.token();

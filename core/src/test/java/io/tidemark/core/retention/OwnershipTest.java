@@ -133,7 +133,7 @@ class OwnershipTest {
   }
 
   private Response checkpointAsReader(long offset, long readEpoch) {
-    return log.applyCommand(new Command.Checkpoint("audit", ANY_EPOCH, offset, readEpoch));
+    return log.applyCommand(new Command.Checkpoint("audit", ANY_EPOCH, offset, readEpoch, 0));
   }
 
   private static long getEpoch(Response response) {

@@ -67,15 +67,18 @@ public sealed interface Command {
    *        sender fences an open instance, which leaves a decision
    * @param readEpoch with {@link #ANY_EPOCH}: the consumer's epoch when the sender began to read, or
    *        {@link #UNKNOWN_EPOCH}, or 0 for an operator's command, which is never fenced
+   * @param historyId 0, or the id with which the records below {@code offset} were read
    */
   @WireTag(12)
-  record Checkpoint(String name, long epoch, long offset, long readEpoch) implements RetentionCommand {
+  record Checkpoint(String name, long epoch, long offset, long readEpoch, long historyId)
+      implements
+        RetentionCommand {
     public static final long ANY_EPOCH = -1;
     public static final long UNKNOWN_EPOCH = -1;
 
     /** Creates the checkpoint of an open instance, or of an operator. */
     public Checkpoint(String name, long epoch, long offset) {
-      this(name, epoch, offset, 0);
+      this(name, epoch, offset, 0, 0);
     }
   }
 

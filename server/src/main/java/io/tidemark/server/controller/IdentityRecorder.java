@@ -4,8 +4,10 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.server.metadata.Catalog;
 import io.tidemark.server.metadata.CatalogRecord;
@@ -13,6 +15,7 @@ import io.tidemark.server.metadata.NodeEntry;
 import io.tidemark.server.shard.ClusterIdentity;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -72,6 +75,7 @@ final class IdentityRecorder {
   }
 
   CompletableFuture<?> adoptLog(ControllerRequest.AdoptLog request) {
+    requireValid(request);
     Catalog catalog = context.catalog;
     if (catalog.getFormatVersion() < FormatVersion.V2 || catalog.isDeleted(request.logId())
         || !catalog.isBehind(request.logId(), request.membership())) {
@@ -89,5 +93,17 @@ final class IdentityRecorder {
     return context.appendRecord(new CatalogRecord.LogAdopted(new LogDescriptor(request.logId(), request.name(),
         request.membership(), request.initialSettings(), request.initialBudgetBytes()),
         catalog.findById(request.logId()).isPresent()));
+  }
+
+  private static void requireValid(ControllerRequest.AdoptLog request) {
+    Names.requireValidName("log name", request.name());
+    request.members().forEach(node -> Names.requireValidName("rack", node.rack()));
+    List<Integer> voters = request.membership().voters();
+    List<Integer> memberIds = request.membership().listMembers();
+    if (request.logId() < 0 || voters.isEmpty() || Set.copyOf(voters).size() != voters.size()
+        || memberIds.getFirst() < 1
+        || !request.members().stream().map(NodeInfo::nodeId).allMatch(memberIds::contains)) {
+      throw new IllegalArgumentException("logId=" + request.logId() + " with the members " + memberIds + " is no log");
+    }
   }
 }

@@ -175,6 +175,36 @@ class IdentityTest {
     assertThat(Failures.unwrapFailure(following.exceptionNow()).code()).hasToString("HISTORY_DIVERGED");
   }
 
+  @Test
+  void refusesCheckpointOfRecordsThatWereDiscardedByRestore() {
+    startCluster(5, 5);
+    Response.LogLocation log = createLog("payments");
+    appendValue(log, "kept");
+    long epoch = ((Response.ConsumerResult) commitAsNewClient(log,
+        new Command.RegisterConsumer("ledger", 0, false, "", ""))).consumer().epoch();
+    backUpNodes(FOUNDER_IDS);
+    appendValue(log, "discarded");
+    long discardedId = findHistoryId(log, 2);
+    restoreBackups();
+    appendValue(log, "replacement");
+
+    assertThatThrownBy(() -> commitAsNewClient(log, new Command.Checkpoint("ledger", epoch, 2, 0, discardedId)))
+        .hasMessageContaining("restored from an older copy");
+    commitAsNewClient(log, new Command.Checkpoint("ledger", epoch, 2, 0, findHistoryId(log, 2)));
+  }
+
+  private Response commitAsNewClient(Response.LogLocation log, Command command) {
+    CompletableFuture<Response> result = cluster.createClient(1).commitCommand(log, command);
+    cluster.runUntil("the answer to " + command, result::isDone);
+    return result.join();
+  }
+
+  private long findHistoryId(Response.LogLocation log, long endOffset) {
+    return cluster.getNodes().stream().flatMap(node -> node.findReplica(log.logId()).stream())
+        .filter(replica -> replica.getRaft().getLeader() != null).findFirst().orElseThrow().getHistory()
+        .findHistoryId(endOffset);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesSessionWhoseIdWasIssuedAgainAfterRestore(boolean isClosed) {
