@@ -7,9 +7,11 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
+import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.fs.FileSystem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,7 +28,11 @@ class WriteAheadLogTest {
   @Test
   void recoversEntriesThatWereNotWrittenBack() throws IOException {
     List<Entry> entries = fixture.appendSegments(LogTail.START, 1, ENTRY_COUNT, PAYLOAD_BYTES);
-    ByteBuffer segment = fixture.disk.readDurable(fixture.listFiles(".segment").getFirst()).orElseThrow();
+    Path segmentFile = fixture.listFiles(".segment").getFirst();
+    ByteBuffer segment = ByteBuffer.allocate(Math.toIntExact(fixture.disk.getFileSize(segmentFile)));
+    try (FileHandle handle = fixture.disk.openFile(segmentFile)) {
+      handle.read(segment, 0);
+    }
     assertThat(segment.position(FileSystem.BLOCK_BYTES)).as("the segment after its first block")
         .isEqualTo(ByteBuffer.allocate(segment.remaining()));
 
@@ -61,6 +67,19 @@ class WriteAheadLogTest {
 
     assertThat(fixture.restartHost().tail()).isEqualTo(entries.getLast().header().getTailAfter());
     assertThat(fixture.readRange(3, 2 + ENTRY_COUNT)).isEqualTo(describeEntries(entries));
+  }
+
+  @Test
+  void doesNotRecoverEntriesThatACheckpointReplaced() throws IOException {
+    LogTail base =
+        fixture.appendSegments(LogTail.START, 1, 2 * ENTRY_COUNT, PAYLOAD_BYTES).get(1).header().getTailAfter();
+    fixture.store.installCheckpoint(StorageFixture.createCheckpoint(base));
+    // The replaced entries from index 4 would continue this one.
+    Entry entry = StorageFixture.createEntry(base, 1, true, PAYLOAD_BYTES);
+    fixture.store.appendEntry(entry);
+    fixture.awaitCompletion(fixture.store::flush);
+
+    assertThat(fixture.restartHost().tail().getIndex()).isEqualTo(3);
   }
 
   @Test

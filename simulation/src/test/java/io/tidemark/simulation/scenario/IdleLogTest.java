@@ -205,6 +205,7 @@ class IdleLogTest extends Scenario {
     long term = getStatus(nodeA).term();
     // The leader's own connections stay healthy, so only its announcement can wake the followers.
     filter.holdMessagesTo(nodeA, ConsensusMessage.Progress.class);
+    filter.allowCampaignsOnlyBy(nodeB);
 
     sendRequest(nodeA, new LogRequest.Inspect(logId, new Query.GetOffsets()));
 
