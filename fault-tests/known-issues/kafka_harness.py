@@ -2,7 +2,7 @@
 from harness import *
 
 try:
-    from confluent_kafka import Consumer, KafkaException, TopicPartition
+    from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 except ImportError as error:
     print(f"setup failed: {error!r}")
     sys.exit(2)
