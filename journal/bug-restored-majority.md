@@ -10,7 +10,7 @@ those of intact disks.
 **Fix.** The witnessed position stays in the witness and in the hard state until the replica is active. A vote carries
 it, and counts as lost if the candidate has less. If all voters have one, the cluster was restored and the election goes
 ahead; an activated voter keeps saying so until its activation commits. A removed replica leaves such a witness, and its
-vote counts as lost until a current catalog lists the node, because five restored former voters look like a restored
+vote counts as lost, because five restored former voters look like a restored
 cluster. `cluster start` no longer kills nodes that wait for `trust-disks`.
 
 Failed attempt: raising the term above the witnessed one also covered the crash of the first leader, but a restored

@@ -17,8 +17,10 @@ final class Ballot {
    *
    * @param active whether the voter counts toward quorums, which a superseded run does not whatever its envelope says
    * @param rollback what the voter had reported as durable on another disk
+   * @param removed whether the log had left the voter before its disk was restored
    */
-  record Grant(PeerMessage.Consensus envelope, boolean active, boolean lost, Optional<LogPosition> rollback) {}
+  record Grant(PeerMessage.Consensus envelope, boolean active, boolean lost, Optional<LogPosition> rollback,
+      boolean removed) {}
 
   private final Membership membership;
   private final LogPosition candidateLast;
@@ -75,9 +77,15 @@ final class Ballot {
    * restore of a whole cluster, which is meant to drop the later entries.
    */
   private boolean isUnanimous() {
-    boolean isFullRestore = voters.stream().allMatch(voter -> hasGrant(voter, grant -> grant.rollback().isPresent()));
+    boolean isFullRestore = isFullRestore();
     return grants.keySet().containsAll(voters) && membership
         .isQuorum(voter -> hasGrant(voter, grant -> !grant.lost() && (isFullRestore || !hadNewerEntries(grant))));
+  }
+
+  /** A removed voter shows that the log has had other voters since, whose disks may be intact. */
+  private boolean isFullRestore() {
+    return voters.stream()
+        .allMatch(voter -> hasGrant(voter, grant -> grant.rollback().isPresent() && !grant.removed()));
   }
 
   private boolean hadNewerEntries(Grant grant) {

@@ -179,7 +179,7 @@ final class Election {
       phase = Phase.IDLE;
     }
     context.outbox().send(senderId, new ConsensusMessage.PreVoteReply(envelope.senderNonce(), request.round(), granted,
-        context.guard().isVoteLost(), history.getToken(), log.getHardState().rollback()));
+        context.guard().isVoteLost(), history.getToken(), log.getHardState().rollback(), context.guard().isRemoved()));
     if (phase == Phase.PRE_VOTE && !preVoteBallot.hasGrant(senderId) && preVoteBallot.getVoters().contains(senderId)
         && !isAtLeastAsCurrent(request.lastIndex(), request.lastTerm())) {
       // The sender is reachable, has no leader and cannot get this vote, so it need not wait for the next round.
@@ -197,7 +197,7 @@ final class Election {
     voteTokensByVoter.put(senderId, reply.voteToken());
     if (phase == Phase.PRE_VOTE && reply.candidateNonce() == config.nonce() && reply.round() == round
         && reply.granted()) {
-      addGrant(preVoteBallot, senderId, envelope, reply.lost(), reply.rollback());
+      addGrant(preVoteBallot, senderId, envelope, reply.lost(), reply.rollback(), reply.removed());
       startCampaignIfViable();
     }
   }
@@ -215,7 +215,7 @@ final class Election {
   /** Handles a vote of the current term. */
   void onVote(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.Vote vote) {
     if (campaign != null && vote.candidateNonce() == config.nonce()) {
-      addGrant(campaign, senderId, envelope, vote.lost(), vote.rollback());
+      addGrant(campaign, senderId, envelope, vote.lost(), vote.rollback(), vote.removed());
     }
   }
 
@@ -297,13 +297,14 @@ final class Election {
 
   private void addOwnGrant(Ballot ballot) {
     ConsensusMessage.Vote vote = createVote(config.nonce());
-    addGrant(ballot, config.nodeId(), context.outbox().createEnvelope(vote), vote.lost(), vote.rollback());
+    addGrant(ballot, config.nodeId(), context.outbox().createEnvelope(vote), vote.lost(), vote.rollback(),
+        vote.removed());
   }
 
   private void addGrant(Ballot ballot, int voterId, PeerMessage.Consensus envelope, boolean lost,
-      Optional<LogPosition> rollback) {
+      Optional<LogPosition> rollback, boolean removed) {
     ballot.addGrant(voterId,
-        new Ballot.Grant(envelope, context.activations().isCounted(voterId, envelope), lost, rollback));
+        new Ballot.Grant(envelope, context.activations().isCounted(voterId, envelope), lost, rollback, removed));
   }
 
   private Ballot createBallot() {
@@ -311,7 +312,8 @@ final class Election {
   }
 
   private ConsensusMessage.Vote createVote(long candidateNonce) {
-    return new ConsensusMessage.Vote(candidateNonce, context.guard().isVoteLost(), log.getHardState().rollback());
+    return new ConsensusMessage.Vote(candidateNonce, context.guard().isVoteLost(), log.getHardState().rollback(),
+        context.guard().isRemoved());
   }
 
   private List<Integer> listPeers() {

@@ -62,9 +62,6 @@ public interface ReplicaHost {
   /** Reports how long a flush took from its request to its completion. */
   default void recordFlush(long elapsedNanos) {}
 
-  /** Returns whether a catalog that was current during this process has this node among the log's hosts. */
-  boolean isListedInCatalog();
-
   /** Ends this run in a later task, and starts another on the same files. */
   void restartReplica(String reason);
 

@@ -74,12 +74,17 @@ final class RestartGuard {
     return active;
   }
 
-  /**
-   * Returns whether the replica's votes say nothing about what was committed. The disks of former voters look like
-   * those of a restored cluster, and only the catalog tells whether the log has other voters now.
-   */
+  /** Returns whether the replica's votes say nothing about what was committed. */
   boolean isVoteLost() {
-    return log.getHardState().lost() || (removed && !active && !host.isListedInCatalog());
+    return log.getHardState().lost() || isRemoved();
+  }
+
+  /**
+   * Returns whether the disk is from before the node's removal from the log. A catalog that lists the node does not
+   * disprove that removal, because it may have been restored too.
+   */
+  boolean isRemoved() {
+    return removed && !active;
   }
 
   boolean isRevoked() {

@@ -18,7 +18,7 @@ class BallotTest {
   private static final Membership FIVE_VOTERS = Membership.createInitial(List.of(1, 2, 3, 4, 5));
   private static final LogPosition CANDIDATE_LAST = new LogPosition(20, 3, 100);
   private static final Map<Character, LogPosition> ROLLBACKS =
-      Map.of('N', new LogPosition(15, 7, 50), 'O', CANDIDATE_LAST);
+      Map.of('N', new LogPosition(15, 7, 50), 'O', CANDIDATE_LAST, 'F', new LogPosition(30, 7, 0));
 
   /** Each letter of {@code grants} is a vote of an active, recovering or lost voter, out of five. */
   @ParameterizedTest
@@ -46,10 +46,10 @@ class BallotTest {
     assertThat(ballot.getUnanimousNonces()).hasSize(expectedNonceCount);
   }
 
-  /** A rolled-back voter had a newer log than the candidate (N), or no newer one (O). */
+  /** A rolled-back voter had a newer log than the candidate (N), or no newer one (O), or was removed (F). */
   @ParameterizedTest
   @CsvSource({"NNRRR, true", "NNNAA, false", "NNNNR, false", "NNLRR, false", "OOOAA, true", "NNOAA, true",
-      "NNNNN, true", "NNNNO, true", "NNNN., false"})
+      "NNNNN, true", "NNNNO, true", "NNNN., false", "NNNNF, false", "NNNFF, false", "FFFFF, false", "RRRFF, true"})
   void countsRolledBackVoterAsLostUnlessCandidateHasItsEntriesOrAllWereRestored(String grants, boolean expectedWon) {
     Ballot ballot = new Ballot(FIVE_VOTERS, CANDIDATE_LAST);
     addGrants(ballot, grants);
@@ -77,7 +77,8 @@ class BallotTest {
         var envelope = new PeerMessage.Consensus(1, 100 + index, active, 4, new ConsensusMessage.StaleTerm(),
             Optional.empty(), Optional.of(decision).filter(_ -> kind == 'T'));
         ballot.addGrant(index + 1,
-            new Ballot.Grant(envelope, active, kind == 'L', Optional.ofNullable(ROLLBACKS.get(kind))));
+            new Ballot.Grant(envelope, active, kind == 'L' || kind == 'F', Optional.ofNullable(ROLLBACKS.get(kind)),
+                kind == 'F'));
       }
     }
   }

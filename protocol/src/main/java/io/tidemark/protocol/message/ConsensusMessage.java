@@ -27,10 +27,10 @@ public sealed interface ConsensusMessage {
   @WireTag(1)
   record PreVoteRequest(long round, long lastIndex, long lastTerm, boolean transfer) implements ConsensusMessage {}
 
-  /** {@code voteToken} changes whenever the sender votes. {@code rollback} is as in {@link Vote}. */
+  /** {@code voteToken} changes whenever the sender votes. The other fields are as in {@link Vote}. */
   @WireTag(2)
   record PreVoteReply(long candidateNonce, long round, boolean granted, boolean lost, long voteToken,
-      Optional<LogPosition> rollback) implements ConsensusMessage {}
+      Optional<LogPosition> rollback, boolean removed) implements ConsensusMessage {}
 
   /**
    * Only the replica with {@code voterNonce} may answer.
@@ -47,9 +47,11 @@ public sealed interface ConsensusMessage {
    * A granted vote, valid only for the replica with {@code candidateNonce}.
    *
    * @param rollback what the sender had reported as durable, if its disk has been replaced by another since
+   * @param removed whether the log had left the sender before that
    */
   @WireTag(4)
-  record Vote(long candidateNonce, boolean lost, Optional<LogPosition> rollback) implements ConsensusMessage {}
+  record Vote(long candidateNonce, boolean lost, Optional<LogPosition> rollback,
+      boolean removed) implements ConsensusMessage {}
 
   /** The payload holds the entries that follow {@code previous}; it may be empty. */
   @WireTag(5)

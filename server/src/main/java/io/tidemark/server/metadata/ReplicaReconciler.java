@@ -3,7 +3,6 @@ package io.tidemark.server.metadata;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.replica.FoundingProof;
-import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.transport.EventLoop;
 import java.util.Collection;
@@ -81,7 +80,6 @@ final class ReplicaReconciler {
     } else if (log.get().listHosts().contains(replicas.getConfig().nodeId())) {
       localLogIds.add(logId);
       replicas.startReplica(log.get().descriptor(), findFounding(log.get()));
-      Optional.ofNullable(replicas.findReplica(logId)).ifPresent(LogReplica::markListedInCatalog);
     } else if (localLogIds.contains(logId) && log.get().descriptor().membership().index() > 0) {
       retiringLogIds.add(logId);
       replicas.retireReplica(logId, log.get().descriptor().membership()).whenCompleteAsync((_, _) -> {

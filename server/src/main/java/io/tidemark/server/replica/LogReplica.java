@@ -67,7 +67,6 @@ public final class LogReplica {
   private volatile boolean discardingFiles;
   private String failureReason = "";
   private volatile int leaderId;
-  private volatile boolean listedInCatalog;
 
   LogReplica(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory, Shard shard,
       LogDescriptor descriptor, NodeSpace.Account spaceAccount, BootNonce bootNonce) {
@@ -222,15 +221,6 @@ public final class LogReplica {
 
   NodeSpace.Account getSpaceAccount() {
     return spaceAccount;
-  }
-
-  boolean isListedInCatalog() {
-    return listedInCatalog;
-  }
-
-  /** Records that a current catalog has this node among the log's hosts. May be called from any thread. */
-  public void markListedInCatalog() {
-    listedInCatalog = true;
   }
 
   void setLeaderId(int nodeId) {

@@ -282,11 +282,6 @@ final class ReplicaRun implements ReplicaHost {
   }
 
   @Override
-  public boolean isListedInCatalog() {
-    return owner.isListedInCatalog();
-  }
-
-  @Override
   public void restartReplica(String reason) {
     owner.restart(reason);
   }

@@ -8,6 +8,7 @@ import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
@@ -113,8 +114,26 @@ class IdentityTest {
     appendValue(resolveLog("payments"), "discarded");
 
     restoreBackups();
+    trustDisks(log, FOUNDER_IDS);
 
     assertThat(appendValue(resolveLog("payments"), "payment")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void electsNoLeaderAmongFormerVotersThatRestoredCatalogLists(int replacedCount) {
+    startCluster(5, 10);
+    Response.LogLocation log = createLog("payments");
+    moveLog(log, FOUNDER_IDS);
+    backUpNodes(FOUNDER_IDS);
+    moveLog(log, IntStream.rangeClosed(1 + replacedCount, 5 + replacedCount).boxed().toList());
+    appendValue(resolveLog("payments"), "payment");
+    cluster.runFor(Duration.ofSeconds(1));
+    JOINED_IDS.forEach(cluster::isolateNode);
+
+    restoreBackups();
+
+    assertThat(FOUNDER_IDS).noneMatch(nodeId -> cluster.getNode(nodeId).isActive(log.logId()));
   }
 
   @Test
@@ -374,6 +393,11 @@ class IdentityTest {
     });
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(5));
+  }
+
+  private void trustDisks(Response.LogLocation log, List<Integer> nodeIds) {
+    nodeIds.forEach(nodeId -> awaitResult(cluster.client.getAsyncClient().callNode(cluster.getNode(nodeId).getInfo(),
+        new LogRequest.TrustDisk(log.logId(), "alice", "all nodes were restored"), TIMEOUT)));
   }
 
   private void raiseBudget(Response.LogLocation log, long budgetBytes) {
