@@ -153,6 +153,9 @@ final class Election {
         && context.getNanoTime() - startNanos < SOLE_VOTER_DELAY_NANOS) {
       return;
     }
+    if (mustYieldToPeers()) {
+      return;
+    }
     phase = Phase.PRE_VOTE;
     transferring = transfer;
     preVoteBallot = createBallot();
@@ -261,7 +264,16 @@ final class Election {
     context.outbox().send(peer, new ConsensusMessage.PreVoteRequest(round, last.index(), last.term(), transferring));
   }
 
+  /** A disk of another history can look more complete than those of an active majority. */
+  private boolean mustYieldToPeers() {
+    return context.guard().mayBeOfOtherHistory() && hasActiveQuorumOfPeers();
+  }
+
   private void startCampaignIfViable() {
+    if (mustYieldToPeers()) {
+      phase = Phase.IDLE;
+      return;
+    }
     if (!preVoteBallot.isWon() || findWonBallot().isPresent()) {
       return;
     }

@@ -34,6 +34,7 @@ final class Follower {
   /** The end of the entry that was last dropped for lack of space or memory, or 0. */
   private long droppedBytePosition;
   private boolean abandoned;
+  private boolean awaitingDiscard;
 
   Follower(ConsensusContext context, Applier applier, int leaderId) {
     this.context = context;
@@ -62,12 +63,7 @@ final class Follower {
     if (!RecoveryTerms.isOfLaterHistory(term, own.term())) {
       return false;
     }
-    List<LogPosition> positions = switch (message) {
-      case ConsensusMessage.AppendEntries append -> List.of(append.commit(), append.previous());
-      case ConsensusMessage.Heartbeat heartbeat -> List.of(heartbeat.commit());
-      case ConsensusMessage.Announcement announcement -> List.of(announcement.commit());
-      default -> List.of();
-    };
+    List<LogPosition> positions = listPositions(message);
     abandoned |= positions.stream().anyMatch(position -> RecoveryTerms.areInConflict(own, position));
     if (abandoned && !positions.isEmpty() && RecoveryTerms.isOfLaterHistory(positions.getFirst().term(), own.term())) {
       context.guard().revokeActivation();
@@ -76,6 +72,30 @@ final class Follower {
               + " as committed, up to offset " + own.endOffset() + "; copying the log from its peers");
     }
     return abandoned;
+  }
+
+  /**
+   * Returns whether this disk may be of another history, and the leader has committed without naming it in its first
+   * entry. The replica is then copied anew, but only once the commit shows that a majority does without it.
+   */
+  boolean detectUnverifiableDisk(ConsensusMessage.FromLeader message) {
+    if (!context.guard().mayBeOfOtherHistory()) {
+      return false;
+    }
+    LogPosition commit = listPositions(message).stream().findFirst().orElse(LogPosition.START);
+    if (commit.term() == term) {
+      awaitingDiscard = true;
+      LogPosition witnessed = log.getHardState().rollback().orElse(LogPosition.START);
+      if (log.getHardState().voted() || witnessed.term() != term || commit.index() > witnessed.index()) {
+        context.guard().revokeActivation();
+        context.host().discardReplica("the disk is from before the replica's last rejoin, or from a history that a"
+            + " restore has discarded; copying the log from its peers");
+      } else {
+        // The report makes the leader commit a rejoin entry.
+        requireReport();
+      }
+    }
+    return awaitingDiscard;
   }
 
   void onAppendEntries(ConsensusMessage.AppendEntries message, List<Entry> entries) {
@@ -185,6 +205,16 @@ final class Follower {
       context.outbox().send(leaderId, new ConsensusMessage.ChangeProgress(membershipIndex,
           log.getWatermarks().getVisible().tail().bytePosition(), context.host().holdsRequiredSnapshots()));
     }
+  }
+
+  /** Returns the positions of the leader's log that {@code message} names, its commit point first. */
+  private static List<LogPosition> listPositions(ConsensusMessage.FromLeader message) {
+    return switch (message) {
+      case ConsensusMessage.AppendEntries append -> List.of(append.commit(), append.previous());
+      case ConsensusMessage.Heartbeat heartbeat -> List.of(heartbeat.commit());
+      case ConsensusMessage.Announcement announcement -> List.of(announcement.commit());
+      default -> List.of();
+    };
   }
 
   private boolean mustDropRecords(long endBytePosition, long commitIndex) {

@@ -431,7 +431,7 @@ public final class RaftReplica {
     leaderContactNanos = context.getNanoTime();
     leaderMessageNanos = leaderContactNanos;
     election.onLeaderMessage();
-    if (follower.detectAbandonedHistory(message)) {
+    if (follower.detectUnverifiableDisk(message) || follower.detectAbandonedHistory(message)) {
       return;
     }
     switch (message) {

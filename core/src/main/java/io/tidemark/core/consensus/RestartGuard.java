@@ -32,6 +32,8 @@ final class RestartGuard {
   private boolean revoked;
   /** Whether the witness showed that the log had left this node. */
   private boolean removed;
+  /** Whether the witness showed that the disk's entries are not from the node's last activation. */
+  private boolean ofOtherActivation;
   /** The proof that the replica has. It becomes active once its disk no longer marks it as faulty. */
   private @Nullable ReplicaEvent proof;
   /** The nonce of this run, or of the earlier one whose activation it has inherited. */
@@ -85,6 +87,14 @@ final class RestartGuard {
    */
   boolean isRemoved() {
     return removed && !active;
+  }
+
+  /**
+   * Returns whether the disk may be from a history that a restore of all nodes has discarded. Terms and indexes repeat
+   * after such a restore, so they do not show whether its entries equal another replica's.
+   */
+  boolean mayBeOfOtherHistory() {
+    return ofOtherActivation && !active && proof == null && unanimousEntryIndex == NONE;
   }
 
   boolean isRevoked() {
@@ -219,7 +229,12 @@ final class RestartGuard {
         .filter(witness -> witness.state() != Witness.State.UNPROVEN)
         .map(witness -> witness.durable().chooseNewer(state.rollback().orElse(LogPosition.START))).or(state::rollback);
     removed = witnessStore.readWitness().filter(witness -> witness.state() == Witness.State.REMOVED).isPresent();
-    witnessStore.writeWitness(rollback.map(end -> Witness.createRollback(end, removed)).orElse(Witness.UNPROVEN));
+    long diskNonce = state.getActivation(config.nodeId()).nonce();
+    long lastNonce = witnessStore.readWitness().filter(witness -> !removed && witness.state() != Witness.State.UNPROVEN)
+        .map(Witness::activationNonce).orElse(diskNonce);
+    ofOtherActivation = lastNonce != diskNonce && !state.lost();
+    witnessStore
+        .writeWitness(rollback.map(end -> Witness.createRollback(end, lastNonce, removed)).orElse(Witness.UNPROVEN));
     if (!rollback.equals(state.rollback())) {
       log.saveHardState(state.withRollback(rollback));
     }

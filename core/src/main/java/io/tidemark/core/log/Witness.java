@@ -27,7 +27,7 @@ public record Witness(long term, boolean voted, LogPosition durable, LogPosition
   }
 
   /** Returns a witness that activates no disk, and marks each as rolled back from {@code durable}. */
-  public static Witness createRollback(LogPosition durable, boolean removed) {
-    return new Witness(0, false, durable, LogPosition.START, 0, removed ? State.REMOVED : State.ROLLED_BACK);
+  public static Witness createRollback(LogPosition durable, long activationNonce, boolean removed) {
+    return new Witness(0, false, durable, LogPosition.START, activationNonce, removed ? State.REMOVED : State.ROLLED_BACK);
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.server.metadata;
 
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.AsyncClient;
+import io.tidemark.client.internal.LogStatusQuery;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
@@ -9,6 +10,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.controller.LogCreator;
 import io.tidemark.server.shard.NodeDirectory;
 import java.time.Duration;
@@ -57,7 +59,23 @@ final class LogAdministration {
       var markDeleted = new LogRequest.Control(request.logId(), request.token(), request.actor(),
           new Command.MarkDeleted(), request.firstIndex());
       return LogRemoval.ignoreRemovedLog(client.callLeader(location, markDeleted, STEP_TIMEOUT))
-          .thenCompose(_ -> MetadataLog.afterFirstStep(new LogRemoval(client, metadataLog).removeLog(location)));
+          .handle((_, error) -> error == null
+              ? MetadataLog.afterFirstStep(new LogRemoval(client, metadataLog).removeLog(location))
+              : removeIfAllLost(location, log.get().listHosts().size(), error))
+          .thenCompose(removal -> removal);
+    });
+  }
+
+  /** A log whose every replica is lost and empty has no state to decide with, and none to protect. */
+  private CompletableFuture<Catalog> removeIfAllLost(Response.LogLocation location, int hostCount, Throwable leaderError) {
+    return LogStatusQuery.describeReplicas(client, location).thenCompose(replicas -> {
+      long lostCount = replicas.stream().flatMap(replica -> replica.status().stream())
+          .filter(status -> status.state() == ReplicaStatus.State.LOST
+              && status.lastPosition().filter(last -> last.index() == 0).isPresent())
+          .count();
+      return lostCount == hostCount
+              ? metadataLog.appendRecord(new CatalogRecord.LogDeleted(location.logId()), STEP_TIMEOUT)
+              : CompletableFuture.failedFuture(leaderError);
     });
   }
 

@@ -282,7 +282,7 @@ public final class LogReplica {
     try {
       // A restored disk has no tombstone, and former voters must not elect a leader of the outdated membership.
       environment.witnessStores().apply(descriptor.logId())
-          .writeWitness(Witness.createRollback(new LogPosition(removal.index(), removal.term(), 0), true));
+          .writeWitness(Witness.createRollback(new LogPosition(removal.index(), removal.term(), 0), 0, true));
       dataDirectory.retireReplica(descriptor.logId(), removal);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

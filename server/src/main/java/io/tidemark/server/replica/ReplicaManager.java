@@ -17,12 +17,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -45,7 +43,8 @@ public final class ReplicaManager {
   private final Map<Long, LogReplica> replicas = new ConcurrentHashMap<>();
   private final Map<Shard, Map<Long, LogReplica>> replicasByShard = new HashMap<>();
   private final Map<Long, String> logNames = new ConcurrentHashMap<>();
-  private final Set<Long> deletedLogIds = new HashSet<>();
+  /** By log id, the removal of a deleted log's files. */
+  private final Map<Long, CompletableFuture<Void>> deletions = new HashMap<>();
   private boolean stopped;
 
   public ReplicaManager(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory,
@@ -118,16 +117,17 @@ public final class ReplicaManager {
     return bootNonce.getValue();
   }
 
-  /** Starts a replica unless it exists. */
+  /** Starts a replica unless it exists. That of a deleted log, which a restored catalog can list, starts as lost. */
   public synchronized void startReplica(LogDescriptor descriptor, FoundingProof founding) {
-    if (!stopped && !replicas.containsKey(descriptor.logId()) && !deletedLogIds.contains(descriptor.logId())
+    CompletableFuture<Void> deletion = deletions.get(descriptor.logId());
+    if (!stopped && !replicas.containsKey(descriptor.logId()) && (deletion == null || deletion.isDone())
         && !dataDirectory.isRetired(descriptor)) {
       LogReplica replica = new LogReplica(config, environment, dataDirectory, getShard(descriptor.logId()), descriptor,
           space.openAccount(dataDirectory.getInitialBytes(descriptor.logId())), bootNonce);
       logNames.put(descriptor.logId(), descriptor.name());
       replicas.put(descriptor.logId(), replica);
       Objects.requireNonNull(replicasByShard.get(getShard(descriptor.logId()))).put(descriptor.logId(), replica);
-      replica.start(founding);
+      replica.start(deletion == null ? founding : FoundingProof.NONE);
     }
   }
 
@@ -138,12 +138,12 @@ public final class ReplicaManager {
 
   /** Stops the replica of a deleted log and removes its files. Damaged files may exist without a replica. */
   public synchronized void deleteReplica(long logId) {
-    if (stopped || !deletedLogIds.add(logId)) {
+    if (stopped || (deletions.containsKey(logId) && !replicas.containsKey(logId))) {
       return;
     }
     LogReplica replica = removeReplica(logId);
     CompletableFuture<Void> closed = replica == null ? CompletableFuture.completedFuture(null) : replica.stop();
-    closed.thenRunAsync(() -> {
+    deletions.put(logId, closed.thenRunAsync(() -> {
       try {
         deleteWitness(logId);
         if (replica != null) {
@@ -155,7 +155,7 @@ public final class ReplicaManager {
         LOGGER.warn("cannot remove the files of the deleted log with id {} until the next start: {}", logId,
             e.toString());
       }
-    }, environment.storage().maintenanceExecutor());
+    }, environment.storage().maintenanceExecutor()));
   }
 
   /**

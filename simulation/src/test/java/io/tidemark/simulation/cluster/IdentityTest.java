@@ -114,9 +114,25 @@ class IdentityTest {
     appendValue(resolveLog("payments"), "discarded");
 
     restoreBackups();
-    trustDisks(log, FOUNDER_IDS);
 
     assertThat(appendValue(resolveLog("payments"), "payment")).isZero();
+  }
+
+  @Test
+  void resumesMovedLogOnTrustAfterRestoreOfAllNodes() {
+    startCluster(5, 10);
+    Response.LogLocation log = createLog("payments");
+    moveLog(log, FOUNDER_IDS);
+    appendValue(log, "kept");
+    backUpNodes(IntStream.rangeClosed(1, 10).boxed().toList());
+    moveLog(log, JOINED_IDS);
+    cluster.runFor(Duration.ofSeconds(1));
+    restoreWithoutReboot();
+    assertThat(cluster.getNode(1).findStatus(log.logId()).orElseThrow().waitingFor()).contains("log trust-disks");
+
+    trustDisks(log, FOUNDER_IDS);
+
+    assertThat(appendValue(resolveLog("payments"), "payment")).isOne();
   }
 
   @ParameterizedTest
@@ -131,9 +147,59 @@ class IdentityTest {
     cluster.runFor(Duration.ofSeconds(1));
     JOINED_IDS.forEach(cluster::isolateNode);
 
-    restoreBackups();
+    restoreWithoutReboot();
 
     assertThat(FOUNDER_IDS).noneMatch(nodeId -> cluster.getNode(nodeId).isActive(log.logId()));
+  }
+
+  @Test
+  void deletesLogAgainThatRestoredCatalogLists() {
+    startCluster(5, 10);
+    Response.LogLocation deleted = createLog("payments");
+    moveLog(deleted, JOINED_IDS);
+    backUpNodes(FOUNDER_IDS);
+    awaitResult(deleteLog(deleted));
+    moveLog(createLog("payments"), JOINED_IDS);
+    appendValue(resolveLog("payments"), "payment");
+    restoreBackups();
+
+    cluster.getNode(10).pause();
+    assertThatThrownBy(() -> awaitResult(deleteLog(deleted))).isInstanceOf(CompletionException.class);
+    cluster.getNode(10).resume();
+    awaitResult(deleteLog(deleted));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(readValues(resolveLog("payments"))).containsExactly("payment");
+    assertThat(cluster.getNodes()).noneMatch(node -> node.storesReplica(deleted.logId()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void servesNoRecordFromDiskOfDiscardedHistory(int discardedElectionCount) {
+    startCluster(5, 5);
+    Response.LogLocation log = createLog("payments");
+    appendValue(log, "kept");
+    backUpNodes(FOUNDER_IDS);
+    restoreWithoutReboot();
+    for (int round = 0; round < discardedElectionCount; round++) {
+      cluster.getNodes().forEach(SimulatedNode::kill);
+      cluster.getNodes().forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(2));
+    }
+    appendValue(log, "discard");
+    cluster.runFor(Duration.ofSeconds(1));
+    SimulatedNode restored = cluster.getNode(3);
+    SimulatedFileSystem.Image discardedDisk = restored.getFileSystem().copyImage();
+    restoreWithoutReboot();
+    appendValue(log, "current");
+    cluster.runFor(Duration.ofSeconds(1));
+
+    restored.restoreDisk(discardedDisk);
+    restored.start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(restored.isActive(log.logId())).isTrue();
+    assertThat(readValues(log, restored.getNodeId())).containsExactly("kept", "current");
   }
 
   @Test
@@ -387,10 +453,12 @@ class IdentityTest {
   }
 
   private void restoreBackups() {
-    backups.forEach((nodeId, image) -> {
-      cluster.getNode(nodeId).losePower();
-      cluster.getNode(nodeId).restoreDisk(image);
-    });
+    backups.keySet().forEach(nodeId -> cluster.getNode(nodeId).losePower());
+    restoreWithoutReboot();
+  }
+
+  private void restoreWithoutReboot() {
+    backups.forEach((nodeId, image) -> cluster.getNode(nodeId).restoreDisk(image));
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(5));
   }
@@ -437,7 +505,11 @@ class IdentityTest {
   }
 
   private List<String> readValues(Response.LogLocation log) {
-    return awaitResult(cluster.client.readRecords(log, new SubscriptionSpec(0, false, false, 0, "", TIMEOUT))).stream()
+    return readValues(log, 0);
+  }
+
+  private List<String> readValues(Response.LogLocation log, int nodeId) {
+    return awaitResult(cluster.client.readRecords(log, new SubscriptionSpec(0, false, false, nodeId, "", TIMEOUT))).stream()
         .map(record -> new String(record.value(), StandardCharsets.UTF_8)).toList();
   }
 
