@@ -7,13 +7,18 @@ from a newer one. It served the discarded records at acknowledged offsets, or ha
 
 **Fix.** Every voter gets a new activation in that restore, and the witness names it. A disk with another activation
 is copied anew once a leader has committed without it, and stands for no election while an active majority exists.
+A read replica has no activation, so its witness holds a hash of the voters' activations.
 
-Considered: a new range of terms after a restore of all nodes. It would cover read replicas too, but a restored cluster
+Considered: a new range of terms after a restore of all nodes. It needs the witnesses too, and a restored cluster
 would no longer have the terms of its copy.
 
-**Open.** A read replica and a rebooted host have no witness, and so no evidence. Nor does an election by all voters
+Failed attempt: waiting with the copy until the leader commits beyond the witness. An idle log never did.
+
+**Open.** A rebooted host has no witness, and so no evidence. Nor does an election by all voters
 exclude such a disk.
 
-**Cost.** A voter that is restored from before its last rejoin copies the whole log.
+**Cost.** A voter that is restored from before its last rejoin copies the whole log, and three of them
+can need `log trust-disks`. So does a read replica that is
+restored from before any voter's rejoin, or killed just as it stores one.
 
 **Test.** `IdentityTest.servesNoRecordFromDiskOfDiscardedHistory`.

@@ -51,7 +51,7 @@ final class Feeds {
   }
 
   private boolean isReceiving(boolean isLeader) {
-    return !isLeader && context.isReadReplica();
+    return !isLeader && context.isReadReplica() && !context.guard().mayBeOfOtherHistory();
   }
 
   private void onRequest(int nodeId, ConsensusMessage.FeedRequest request) {

@@ -34,7 +34,6 @@ final class Follower {
   /** The end of the entry that was last dropped for lack of space or memory, or 0. */
   private long droppedBytePosition;
   private boolean abandoned;
-  private boolean awaitingDiscard;
 
   Follower(ConsensusContext context, Applier applier, int leaderId) {
     this.context = context;
@@ -76,26 +75,17 @@ final class Follower {
 
   /**
    * Returns whether this disk may be of another history, and the leader has committed without naming it in its first
-   * entry. The replica is then copied anew, but only once the commit shows that a majority does without it.
+   * entry. The replica is then copied anew. That leader holds every committed entry.
    */
   boolean detectUnverifiableDisk(ConsensusMessage.FromLeader message) {
-    if (!context.guard().mayBeOfOtherHistory()) {
+    if (!context.guard().mayBeOfOtherHistory()
+        || listPositions(message).stream().findFirst().filter(commit -> commit.term() == term).isEmpty()) {
       return false;
     }
-    LogPosition commit = listPositions(message).stream().findFirst().orElse(LogPosition.START);
-    if (commit.term() == term) {
-      awaitingDiscard = true;
-      LogPosition witnessed = log.getHardState().rollback().orElse(LogPosition.START);
-      if (log.getHardState().voted() || witnessed.term() != term || commit.index() > witnessed.index()) {
-        context.guard().revokeActivation();
-        context.host().discardReplica("the disk is from before the replica's last rejoin, or from a history that a"
-            + " restore has discarded; copying the log from its peers");
-      } else {
-        // The report makes the leader commit a rejoin entry.
-        requireReport();
-      }
-    }
-    return awaitingDiscard;
+    context.guard().revokeActivation();
+    context.host().discardReplica("the disk is from before a rejoin, or from a history that a restore has discarded;"
+        + " copying the log from its peers");
+    return true;
   }
 
   void onAppendEntries(ConsensusMessage.AppendEntries message, List<Entry> entries) {

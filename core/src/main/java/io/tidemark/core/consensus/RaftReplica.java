@@ -143,7 +143,7 @@ public final class RaftReplica {
 
   /** After a restart or an install, the applied floor can be below the first stored offset until replay catches up. */
   public boolean canServeReads() {
-    return (guard.isActive() || context.isReadReplica()) && !guard.isRevoked()
+    return (guard.isActive() || context.isReadReplica()) && !guard.isRevoked() && !guard.mayBeOfOtherHistory()
         && getSegments().getFirstStart().getEndOffset() <= getWatermarks().getFloor().offset();
   }
 
@@ -347,6 +347,9 @@ public final class RaftReplica {
     }
     applier.applyCommittedEntries();
     guard.refresh();
+    if (context.isReadReplica()) {
+      guard.refreshReadReplicaWitness();
+    }
     snapshots.refresh(getLeaderId() != 0);
     if (leader != null) {
       leader.continueMembershipChange();

@@ -189,6 +189,13 @@ final class RestartGuard {
     }
   }
 
+  /** A read replica has no activation of its own, so its witness names those of the voters. */
+  void refreshReadReplicaWitness() {
+    if (!active && !revoked && !ofOtherActivation) {
+      storeWitness(createInactiveWitness(log.getHardState().rollback(), hashActivations()));
+    }
+  }
+
   /** Activates the replica on an operator's word, or replaces the {@code requiredPosition} of an earlier call. */
   void trustDisk(LogRequest.Control decision, LogPosition requiredPosition) {
     if (trust != null) {
@@ -222,6 +229,17 @@ final class RestartGuard {
     }
   }
 
+  /** Returns a witness that activates no disk, and keeps the evidence of a rollback or removal. */
+  private Witness createInactiveWitness(Optional<LogPosition> rollback, long nonce) {
+    return rollback.map(end -> Witness.createRollback(end, nonce, removed))
+        .orElse(new Witness(0, false, LogPosition.START, LogPosition.START, nonce, Witness.State.UNPROVEN));
+  }
+
+  /** Never returns 0. */
+  private long hashActivations() {
+    return log.getDurableHardState().activations().values().stream().mapToLong(Activation::nonce).sum() | 1;
+  }
+
   /** The witness keeps the evidence through another restore, and the hard state keeps it through a reboot. */
   private void recordRollback() {
     HardState state = log.getHardState();
@@ -229,12 +247,12 @@ final class RestartGuard {
         .filter(witness -> witness.state() != Witness.State.UNPROVEN)
         .map(witness -> witness.durable().chooseNewer(state.rollback().orElse(LogPosition.START))).or(state::rollback);
     removed = witnessStore.readWitness().filter(witness -> witness.state() == Witness.State.REMOVED).isPresent();
-    long diskNonce = state.getActivation(config.nodeId()).nonce();
-    long lastNonce = witnessStore.readWitness().filter(witness -> !removed && witness.state() != Witness.State.UNPROVEN)
-        .map(Witness::activationNonce).orElse(diskNonce);
-    ofOtherActivation = lastNonce != diskNonce && !state.lost();
-    witnessStore
-        .writeWitness(rollback.map(end -> Witness.createRollback(end, lastNonce, removed)).orElse(Witness.UNPROVEN));
+    long lastNonce = witnessStore.readWitness()
+        .filter(witness -> log.getTail().getIndex() > 0 && !(state.lost() && witness.state() == Witness.State.ACTIVE))
+        .map(Witness::activationNonce).orElse(0L);
+    ofOtherActivation =
+        lastNonce != 0 && lastNonce != state.getActivation(config.nodeId()).nonce() && lastNonce != hashActivations();
+    witnessStore.writeWitness(createInactiveWitness(rollback, lastNonce));
     if (!rollback.equals(state.rollback())) {
       log.saveHardState(state.withRollback(rollback));
     }
@@ -331,8 +349,11 @@ final class RestartGuard {
       witnessedCommit = log.getCommittedPrefix().min(durable);
     }
     HardState state = log.getDurableHardState();
-    Witness witness =
-        new Witness(state.term(), state.voted(), durable, witnessedCommit, activationNonce, Witness.State.ACTIVE);
+    storeWitness(
+        new Witness(state.term(), state.voted(), durable, witnessedCommit, activationNonce, Witness.State.ACTIVE));
+  }
+
+  private void storeWitness(Witness witness) {
     if (!witness.equals(writtenWitness)) {
       witnessStore.writeWitness(witness);
       writtenWitness = witness;

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores, formatted disks and changed addresses, which are beyond the invariants of a single history. */
@@ -174,12 +175,14 @@ class IdentityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 3})
-  void servesNoRecordFromDiskOfDiscardedHistory(int discardedElectionCount) {
-    startCluster(5, 5);
+  @CsvSource({"3, 0", "3, 3", "6, 0"})
+  void servesNoRecordFromDiskOfDiscardedHistory(int nodeId, int discardedElectionCount) {
+    startCluster(5, 6);
     Response.LogLocation log = createLog("payments");
+    moveLog(log, FOUNDER_IDS);
+    cluster.callAnyNode(new NodeRequest.ChangeReplicas(log.logId(), List.of(), List.of(6), List.of(), ""));
     appendValue(log, "kept");
-    backUpNodes(FOUNDER_IDS);
+    backUpNodes(List.of(1, 2, 3, 4, 5, 6));
     restoreWithoutReboot();
     for (int round = 0; round < discardedElectionCount; round++) {
       cluster.getNodes().forEach(SimulatedNode::kill);
@@ -188,7 +191,7 @@ class IdentityTest {
     }
     appendValue(log, "discard");
     cluster.runFor(Duration.ofSeconds(1));
-    SimulatedNode restored = cluster.getNode(3);
+    SimulatedNode restored = cluster.getNode(nodeId);
     SimulatedFileSystem.Image discardedDisk = restored.getFileSystem().copyImage();
     restoreWithoutReboot();
     appendValue(log, "current");
@@ -198,8 +201,8 @@ class IdentityTest {
     restored.start();
     cluster.runFor(Duration.ofSeconds(10));
 
-    assertThat(restored.isActive(log.logId())).isTrue();
-    assertThat(readValues(log, restored.getNodeId())).containsExactly("kept", "current");
+    assertThat(restored.isActive(log.logId())).isEqualTo(nodeId != 6);
+    assertThat(readValues(log, nodeId)).containsExactly("kept", "current");
   }
 
   @Test
