@@ -21,4 +21,4 @@ exclude such a disk.
 can need `log trust-disks`. So does a read replica that is
 restored from before any voter's rejoin, or killed just as it stores one.
 
-**Test.** `IdentityTest.servesNoRecordFromDiskOfDiscardedHistory`.
+**Test.** `RestoreTest.servesNoRecordFromDiskOfDiscardedHistory`.

@@ -13,4 +13,4 @@ have passed the log on, so this needs their ids in the witness and a new request
 
 **Cost.** After a restore of all nodes, a log that has left a voter since the copy waits for `log trust-disks`.
 
-**Test.** `IdentityTest.electsNoLeaderAmongFormerVotersThatRestoredCatalogLists`, `BallotTest`.
+**Test.** `RestoreTest.electsNoLeaderAmongFormerVotersThatRestoredCatalogLists`, `BallotTest`.

@@ -100,17 +100,24 @@ public final class AsyncClient implements AutoCloseable {
 
   /** Deletes a log, unless it is deleted already. An attempt that arrives after a refusal has no effect. */
   public CompletableFuture<Response> deleteLog(Response.LogLocation location, Duration timeout) {
-    return callLeader(location, new LogRequest.DescribeReplica(location.logId()), timeout)
-        .handle((response, error) -> error == null ? response : Failures.unwrapFailure(error)).thenCompose(response -> {
-          if (response instanceof Failure failure && failure.code() == ErrorCode.UNKNOWN_LOG) {
-            return CompletableFuture.completedFuture(Response.DONE);
-          }
-          long firstIndex = Failures.castResponse(response, Response.ReplicaReport.class).nextIndex();
-          return new AnyNodeCall(context, "deleting " + LogRoute.describeLog(location),
-              () -> new NodeRequest.DeleteLog(location.logId(), context.options.getActor(), context.createToken(),
-                  firstIndex),
-              timeout, context::rankContacts).submit();
-        });
+    CompletableFuture<Response> report = callLeader(location, new LogRequest.DescribeReplica(location.logId()), timeout)
+        .handle((response, error) -> error == null ? response : Failures.unwrapFailure(error));
+    LogStatusQuery.describeReplicas(this, location).thenAccept(replicas -> {
+      // Such a log gets no leader, and is deleted without one.
+      if (!replicas.isEmpty() && replicas.stream().allMatch(LogStatusQuery::isLostAndEmpty)) {
+        report.complete(new Response.ReplicaReport(replicas.get(0).status().orElseThrow(), 1, 0));
+      }
+    });
+    return report.thenCompose(response -> {
+      if (response instanceof Failure failure && failure.code() == ErrorCode.UNKNOWN_LOG) {
+        return CompletableFuture.completedFuture(Response.DONE);
+      }
+      long firstIndex = Failures.castResponse(response, Response.ReplicaReport.class).nextIndex();
+      return new AnyNodeCall(context, "deleting " + LogRoute.describeLog(location),
+          () -> new NodeRequest.DeleteLog(location.logId(), context.options.getActor(), context.createToken(),
+              firstIndex),
+          timeout, context::rankContacts).submit();
+    });
   }
 
   /** Commits a command, once however often the request is retried. */

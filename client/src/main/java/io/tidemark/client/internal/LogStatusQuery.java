@@ -48,6 +48,12 @@ public final class LogStatusQuery {
         .thenApply(unused -> reports.stream().map(CompletableFuture::join).toList());
   }
 
+  /** Returns whether the replica has answered that it has lost its state, and has received no entry since. */
+  public static boolean isLostAndEmpty(LogStatus.Replica replica) {
+    return replica.status().filter(status -> status.state() == ReplicaStatus.State.LOST)
+        .flatMap(ReplicaStatus::lastPosition).filter(last -> last.index() == 0).isPresent();
+  }
+
   private static LogStatus combine(Response.LogLocation location, Response barrier, List<LogStatus.Replica> replicas) {
     List<ReplicaStatus> reports = replicas.stream().flatMap(replica -> replica.status().stream()).toList();
     boolean confirmed = barrier instanceof Response.Offsets;

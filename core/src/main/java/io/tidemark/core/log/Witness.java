@@ -28,6 +28,7 @@ public record Witness(long term, boolean voted, LogPosition durable, LogPosition
 
   /** Returns a witness that activates no disk, and marks each as rolled back from {@code durable}. */
   public static Witness createRollback(LogPosition durable, long activationNonce, boolean removed) {
-    return new Witness(0, false, durable, LogPosition.START, activationNonce, removed ? State.REMOVED : State.ROLLED_BACK);
+    return new Witness(0, false, durable, LogPosition.START, activationNonce,
+        removed ? State.REMOVED : State.ROLLED_BACK);
   }
 }

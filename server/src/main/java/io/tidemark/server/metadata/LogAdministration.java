@@ -10,7 +10,6 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.controller.LogCreator;
 import io.tidemark.server.shard.NodeDirectory;
 import java.time.Duration;
@@ -67,15 +66,13 @@ final class LogAdministration {
   }
 
   /** A log whose every replica is lost and empty has no state to decide with, and none to protect. */
-  private CompletableFuture<Catalog> removeIfAllLost(Response.LogLocation location, int hostCount, Throwable leaderError) {
+  private CompletableFuture<Catalog> removeIfAllLost(Response.LogLocation location, int hostCount,
+      Throwable leaderError) {
     return LogStatusQuery.describeReplicas(client, location).thenCompose(replicas -> {
-      long lostCount = replicas.stream().flatMap(replica -> replica.status().stream())
-          .filter(status -> status.state() == ReplicaStatus.State.LOST
-              && status.lastPosition().filter(last -> last.index() == 0).isPresent())
-          .count();
+      long lostCount = replicas.stream().filter(LogStatusQuery::isLostAndEmpty).count();
       return lostCount == hostCount
-              ? metadataLog.appendRecord(new CatalogRecord.LogDeleted(location.logId()), STEP_TIMEOUT)
-              : CompletableFuture.failedFuture(leaderError);
+          ? metadataLog.appendRecord(new CatalogRecord.LogDeleted(location.logId()), STEP_TIMEOUT)
+          : CompletableFuture.failedFuture(leaderError);
     });
   }
 

@@ -8,38 +8,24 @@ import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
-import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
-import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
-import io.tidemark.protocol.model.NodeState;
 import io.tidemark.server.metadata.MetadataLocator;
-import io.tidemark.simulation.disk.SimulatedFileSystem;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores, formatted disks and changed addresses, which are beyond the invariants of a single history. */
-class IdentityTest {
-  private static final Duration TIMEOUT = Duration.ofSeconds(20);
-  private static final Map<String, String> SETTINGS = Map.of("rebalance-delay", "off");
-  private static final List<Integer> FOUNDER_IDS = List.of(1, 2, 3, 4, 5);
-  private static final List<Integer> JOINED_IDS = List.of(6, 7, 8, 9, 10);
-
-  private final Map<Integer, SimulatedFileSystem.Image> backups = new TreeMap<>();
-  private LargeCluster cluster;
-
+class IdentityTest extends RestoreScenario {
   @Test
   void adoptsLogThatRestoredCatalogLacks() {
     startCluster(5, 10);
@@ -117,92 +103,6 @@ class IdentityTest {
     restoreBackups();
 
     assertThat(appendValue(resolveLog("payments"), "payment")).isZero();
-  }
-
-  @Test
-  void resumesMovedLogOnTrustAfterRestoreOfAllNodes() {
-    startCluster(5, 10);
-    Response.LogLocation log = createLog("payments");
-    moveLog(log, FOUNDER_IDS);
-    appendValue(log, "kept");
-    backUpNodes(IntStream.rangeClosed(1, 10).boxed().toList());
-    moveLog(log, JOINED_IDS);
-    cluster.runFor(Duration.ofSeconds(1));
-    restoreWithoutReboot();
-    assertThat(cluster.getNode(1).findStatus(log.logId()).orElseThrow().waitingFor()).contains("log trust-disks");
-
-    trustDisks(log, FOUNDER_IDS);
-
-    assertThat(appendValue(resolveLog("payments"), "payment")).isOne();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {2, 5})
-  void electsNoLeaderAmongFormerVotersThatRestoredCatalogLists(int replacedCount) {
-    startCluster(5, 10);
-    Response.LogLocation log = createLog("payments");
-    moveLog(log, FOUNDER_IDS);
-    backUpNodes(FOUNDER_IDS);
-    moveLog(log, IntStream.rangeClosed(1 + replacedCount, 5 + replacedCount).boxed().toList());
-    appendValue(resolveLog("payments"), "payment");
-    cluster.runFor(Duration.ofSeconds(1));
-    JOINED_IDS.forEach(cluster::isolateNode);
-
-    restoreWithoutReboot();
-
-    assertThat(FOUNDER_IDS).noneMatch(nodeId -> cluster.getNode(nodeId).isActive(log.logId()));
-  }
-
-  @Test
-  void deletesLogAgainThatRestoredCatalogLists() {
-    startCluster(5, 10);
-    Response.LogLocation deleted = createLog("payments");
-    moveLog(deleted, JOINED_IDS);
-    backUpNodes(FOUNDER_IDS);
-    awaitResult(deleteLog(deleted));
-    moveLog(createLog("payments"), JOINED_IDS);
-    appendValue(resolveLog("payments"), "payment");
-    restoreBackups();
-
-    cluster.getNode(10).pause();
-    assertThatThrownBy(() -> awaitResult(deleteLog(deleted))).isInstanceOf(CompletionException.class);
-    cluster.getNode(10).resume();
-    awaitResult(deleteLog(deleted));
-    cluster.runFor(Duration.ofSeconds(5));
-
-    assertThat(readValues(resolveLog("payments"))).containsExactly("payment");
-    assertThat(cluster.getNodes()).noneMatch(node -> node.storesReplica(deleted.logId()));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"3, 0", "3, 3", "6, 0"})
-  void servesNoRecordFromDiskOfDiscardedHistory(int nodeId, int discardedElectionCount) {
-    startCluster(5, 6);
-    Response.LogLocation log = createLog("payments");
-    moveLog(log, FOUNDER_IDS);
-    cluster.callAnyNode(new NodeRequest.ChangeReplicas(log.logId(), List.of(), List.of(6), List.of(), ""));
-    appendValue(log, "kept");
-    backUpNodes(List.of(1, 2, 3, 4, 5, 6));
-    restoreWithoutReboot();
-    for (int round = 0; round < discardedElectionCount; round++) {
-      cluster.getNodes().forEach(SimulatedNode::kill);
-      cluster.getNodes().forEach(SimulatedNode::start);
-      cluster.runFor(Duration.ofSeconds(2));
-    }
-    appendValue(log, "discard");
-    cluster.runFor(Duration.ofSeconds(1));
-    SimulatedNode restored = cluster.getNode(nodeId);
-    SimulatedFileSystem.Image discardedDisk = restored.getFileSystem().copyImage();
-    restoreWithoutReboot();
-    appendValue(log, "current");
-    cluster.runFor(Duration.ofSeconds(1));
-
-    restored.restoreDisk(discardedDisk);
-    restored.start();
-    cluster.runFor(Duration.ofSeconds(10));
-
-    assertThat(restored.isActive(log.logId())).isEqualTo(nodeId != 6);
-    assertThat(readValues(log, nodeId)).containsExactly("kept", "current");
   }
 
   @Test
@@ -443,81 +343,5 @@ class IdentityTest {
 
     assertThat(awaitResult(cluster.createClient(3).getAsyncClient().resolveLog("orders", TIMEOUT)).logId())
         .isEqualTo(created.logId());
-  }
-
-  private void startCluster(int founderCount, int nodeCount) {
-    cluster = new LargeCluster(founderCount, nodeCount, 3, SETTINGS);
-    cluster.pollUntil("all nodes are listed", () -> cluster.listNodes().nodes().size() == nodeCount);
-  }
-
-  private void backUpNodes(List<Integer> nodeIds) {
-    cluster.runFor(Duration.ofSeconds(1));
-    nodeIds.forEach(nodeId -> backups.put(nodeId, cluster.getNode(nodeId).getFileSystem().copyImage()));
-  }
-
-  private void restoreBackups() {
-    backups.keySet().forEach(nodeId -> cluster.getNode(nodeId).losePower());
-    restoreWithoutReboot();
-  }
-
-  private void restoreWithoutReboot() {
-    backups.forEach((nodeId, image) -> cluster.getNode(nodeId).restoreDisk(image));
-    cluster.getNodes().forEach(SimulatedNode::start);
-    cluster.runFor(Duration.ofSeconds(5));
-  }
-
-  private void trustDisks(Response.LogLocation log, List<Integer> nodeIds) {
-    nodeIds.forEach(nodeId -> awaitResult(cluster.client.getAsyncClient().callNode(cluster.getNode(nodeId).getInfo(),
-        new LogRequest.TrustDisk(log.logId(), "alice", "all nodes were restored"), TIMEOUT)));
-  }
-
-  private void raiseBudget(Response.LogLocation log, long budgetBytes) {
-    awaitResult(cluster.client.commitCommand(log, new Command.UpdateSettings(Map.of("max-bytes", "" + budgetBytes))));
-    cluster.runFor(Duration.ofSeconds(10));
-    assertThat(((Response.Settings) awaitResult(cluster.client.queryLog(log, new Query.GetSettings()))).budgetBytes())
-        .isEqualTo(budgetBytes);
-  }
-
-  private void appendMetadataRecords(int count) {
-    for (int index = 0; index < count; index++) {
-      cluster.callAnyNode(new NodeRequest.SetNodeState(1, index % 2 == 0 ? NodeState.DRAINED : NodeState.ACTIVE, ""));
-    }
-  }
-
-  private Response.LogLocation createLog(String name) {
-    return awaitResult(cluster.client.getAsyncClient().createLog(name, Map.of("max-bytes", "8MiB"), TIMEOUT));
-  }
-
-  private CompletableFuture<Response> deleteLog(Response.LogLocation log) {
-    return cluster.client.getAsyncClient().callAnyNode(new NodeRequest.DeleteLog(log.logId(), ""), TIMEOUT);
-  }
-
-  private Response.LogLocation resolveLog(String name) {
-    return awaitResult(cluster.client.getAsyncClient().resolveLog(name, TIMEOUT));
-  }
-
-  private void moveLog(Response.LogLocation log, List<Integer> voters) {
-    cluster.callAnyNode(new NodeRequest.ChangeReplicas(log.logId(), voters, List.of(), List.of(), ""));
-    cluster.pollUntil("the end of the move",
-        () -> resolveLog(log.name()).replicas().stream().map(NodeInfo::nodeId).toList().equals(voters));
-  }
-
-  private long appendValue(Response.LogLocation log, String value) {
-    return awaitResult(cluster.client.getAsyncClient().openSession(log, "", TIMEOUT)
-        .thenCompose(session -> session.append(null, value.getBytes(StandardCharsets.UTF_8))));
-  }
-
-  private List<String> readValues(Response.LogLocation log) {
-    return readValues(log, 0);
-  }
-
-  private List<String> readValues(Response.LogLocation log, int nodeId) {
-    return awaitResult(cluster.client.readRecords(log, new SubscriptionSpec(0, false, false, nodeId, "", TIMEOUT))).stream()
-        .map(record -> new String(record.value(), StandardCharsets.UTF_8)).toList();
-  }
-
-  private <T> T awaitResult(CompletableFuture<T> future) {
-    cluster.runUntil("a response", future::isDone);
-    return future.join();
   }
 }

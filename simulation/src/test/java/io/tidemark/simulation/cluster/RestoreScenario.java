@@ -1,0 +1,107 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.model.NodeState;
+import io.tidemark.simulation.disk.SimulatedFileSystem;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** A cluster whose nodes are backed up and restored. */
+abstract class RestoreScenario {
+  static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final Map<String, String> SETTINGS = Map.of("rebalance-delay", "off");
+  static final List<Integer> FOUNDER_IDS = List.of(1, 2, 3, 4, 5);
+  static final List<Integer> JOINED_IDS = List.of(6, 7, 8, 9, 10);
+
+  private final Map<Integer, SimulatedFileSystem.Image> backups = new TreeMap<>();
+  LargeCluster cluster;
+
+  void startCluster(int founderCount, int nodeCount) {
+    cluster = new LargeCluster(founderCount, nodeCount, 3, SETTINGS);
+    cluster.pollUntil("all nodes are listed", () -> cluster.listNodes().nodes().size() == nodeCount);
+  }
+
+  void backUpNodes(List<Integer> nodeIds) {
+    cluster.runFor(Duration.ofSeconds(1));
+    nodeIds.forEach(nodeId -> backups.put(nodeId, cluster.getNode(nodeId).getFileSystem().copyImage()));
+  }
+
+  void restoreBackups() {
+    backups.keySet().forEach(nodeId -> cluster.getNode(nodeId).losePower());
+    restoreWithoutReboot();
+  }
+
+  void restoreWithoutReboot() {
+    backups.forEach((nodeId, image) -> cluster.getNode(nodeId).restoreDisk(image));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(5));
+  }
+
+  void trustDisks(Response.LogLocation log, List<Integer> nodeIds) {
+    nodeIds.forEach(nodeId -> awaitResult(cluster.client.getAsyncClient().callNode(cluster.getNode(nodeId).getInfo(),
+        new LogRequest.TrustDisk(log.logId(), "alice", "all nodes were restored"), TIMEOUT)));
+  }
+
+  void raiseBudget(Response.LogLocation log, long budgetBytes) {
+    awaitResult(cluster.client.commitCommand(log, new Command.UpdateSettings(Map.of("max-bytes", "" + budgetBytes))));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(((Response.Settings) awaitResult(cluster.client.queryLog(log, new Query.GetSettings()))).budgetBytes())
+        .isEqualTo(budgetBytes);
+  }
+
+  void appendMetadataRecords(int count) {
+    for (int index = 0; index < count; index++) {
+      cluster.callAnyNode(new NodeRequest.SetNodeState(1, index % 2 == 0 ? NodeState.DRAINED : NodeState.ACTIVE, ""));
+    }
+  }
+
+  Response.LogLocation createLog(String name) {
+    return awaitResult(cluster.client.getAsyncClient().createLog(name, Map.of("max-bytes", "8MiB"), TIMEOUT));
+  }
+
+  CompletableFuture<Response> deleteLog(Response.LogLocation log) {
+    return cluster.client.getAsyncClient().callAnyNode(new NodeRequest.DeleteLog(log.logId(), ""), TIMEOUT);
+  }
+
+  Response.LogLocation resolveLog(String name) {
+    return awaitResult(cluster.client.getAsyncClient().resolveLog(name, TIMEOUT));
+  }
+
+  void moveLog(Response.LogLocation log, List<Integer> voters) {
+    cluster.callAnyNode(new NodeRequest.ChangeReplicas(log.logId(), voters, List.of(), List.of(), ""));
+    cluster.pollUntil("the end of the move",
+        () -> resolveLog(log.name()).replicas().stream().map(NodeInfo::nodeId).toList().equals(voters));
+  }
+
+  long appendValue(Response.LogLocation log, String value) {
+    return awaitResult(cluster.client.getAsyncClient().openSession(log, "", TIMEOUT)
+        .thenCompose(session -> session.append(null, value.getBytes(StandardCharsets.UTF_8))));
+  }
+
+  List<String> readValues(Response.LogLocation log) {
+    return readValues(log, 0);
+  }
+
+  List<String> readValues(Response.LogLocation log, int nodeId) {
+    return awaitResult(cluster.client.readRecords(log, new SubscriptionSpec(0, false, false, nodeId, "", TIMEOUT)))
+        .stream()
+        .map(record -> new String(record.value(), StandardCharsets.UTF_8)).toList();
+  }
+
+  <T> T awaitResult(CompletableFuture<T> future) {
+    cluster.runUntil("a response", future::isDone);
+    return future.join();
+  }
+}
