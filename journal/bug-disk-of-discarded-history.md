@@ -12,13 +12,15 @@ A read replica has no activation, so its witness holds a hash of the voters' act
 Considered: a new range of terms after a restore of all nodes. It needs the witnesses too, and a restored cluster
 would no longer have the terms of its copy.
 
-Failed attempt: waiting with the copy until the leader commits beyond the witness. An idle log never did.
+Failed attempt: waiting with the copy until the leader commits beyond the witness. In a test, that copy never began.
+Campaign seed 263 then showed an intact read replica that was discarded, because it was killed between its hard state
+and its witness. The hash is now cleared before the table changes.
 
 **Open.** A rebooted host has no witness, and so no evidence. Nor does an election by all voters
 exclude such a disk.
 
 **Cost.** A voter that is restored from before its last rejoin copies the whole log, and three of them
 can need `log trust-disks`. So does a read replica that is
-restored from before any voter's rejoin, or killed just as it stores one.
+restored from before any voter's rejoin.
 
 **Test.** `RestoreTest.servesNoRecordFromDiskOfDiscardedHistory`.

@@ -139,6 +139,7 @@ final class RestartGuard {
       return;
     }
     NonceList list = NonceList.decode(entry);
+    writeInactiveWitness(0);
     if (!active && list.nonces().contains(config.nonce())) {
       // A leader of release 1 names only the nonce.
       storeOwnActivation(entry.header().getPosition());
@@ -150,6 +151,8 @@ final class RestartGuard {
   }
 
   void mergeActivations(Map<Integer, Activation> announced) {
+    // A kill can leave the old or the new table on the disk, and neither may look restored.
+    writeInactiveWitness(0);
     activations.mergeActivations(announced);
     restartIfSuperseded();
   }
@@ -191,8 +194,8 @@ final class RestartGuard {
 
   /** A read replica has no activation of its own, so its witness names those of the voters. */
   void refreshReadReplicaWitness() {
-    if (!active && !revoked && !ofOtherActivation) {
-      storeWitness(createInactiveWitness(log.getHardState().rollback(), hashActivations()));
+    if (log.getHardState().activations().equals(log.getDurableHardState().activations())) {
+      writeInactiveWitness(hashActivations());
     }
   }
 
@@ -226,6 +229,12 @@ final class RestartGuard {
     if (active && trust == null && log.getHardState().getActivation(config.nodeId()).nonce() != activationNonce) {
       revokeActivation();
       host.restartReplica("a later run of this node has rejoined the log; the replica must rejoin too");
+    }
+  }
+
+  private void writeInactiveWitness(long nonce) {
+    if (!active && !revoked && proof == null && !ofOtherActivation) {
+      storeWitness(createInactiveWitness(log.getHardState().rollback(), nonce));
     }
   }
 
