@@ -283,18 +283,26 @@ public final class SpaceDivision {
         || Arrays.stream(hosts[index]).allMatch(node -> unavailableCounts[node] == 0)
             ? computeWorthwhileGrowth(index)
             : 0);
-    long[] urgentDemand =
-        sumByNode(index -> claims.get(index).occupiedBytes() + (isBelowNeed(index) ? growthBytes[index] : 0));
+    // A creation is granted once it has half of its target.
+    IntToLongFunction getUrgentGrowth = index -> Math.clamp(claims.get(index).isCreation()
+        ? Math.max(neededBytes[index], targetBytes[index] / 2)
+        : neededBytes[index] - claims.get(index).budgetBytes(), 0, growthBytes[index]);
+    long[] urgentDemand = sumByNode(index -> claims.get(index).occupiedBytes() + getUrgentGrowth.applyAsLong(index));
     long[] demand = sumByNode(index -> claims.get(index).occupiedBytes() + growthBytes[index]);
     long[] free = computeRoom(index -> claims.get(index).occupiedBytes());
+    // Needs come first, or another log's surplus would take the space that was freed for them.
+    long[] urgentGrants = new long[claims.size()];
+    Arrays.setAll(urgentGrants, index -> takeRoom(free, index, getUrgentGrowth.applyAsLong(index)));
     long[] nextBytes = new long[claims.size()];
     for (int index = 0; index < claims.size(); index++) {
       Claim claim = claims.get(index);
-      long grantedBytes = takeRoom(free, index, growthBytes[index]);
-      long[] relevantDemand = claim.certainty() == Certainty.COMPLETE ? demand : urgentDemand;
-      boolean isContended = Arrays.stream(hosts[index]).anyMatch(node -> relevantDemand[node] > capacities[node]);
-      nextBytes[index] = isContended && targetBytes[index] < claim.budgetBytes()
-          ? targetBytes[index]
+      long grantedBytes = urgentGrants[index] + takeRoom(free, index, growthBytes[index] - urgentGrants[index]);
+      boolean isComplete = claim.certainty() == Certainty.COMPLETE;
+      long[] relevantDemand = isComplete ? demand : urgentDemand;
+      long deficitBytes = -findMinimum(index, node -> capacities[node] - relevantDemand[node]);
+      // The target of a log whose peak is unknown may be far too low, so it gives up only the deficit.
+      nextBytes[index] = deficitBytes > 0 && targetBytes[index] < claim.budgetBytes()
+          ? Math.clamp(isComplete ? 0 : claim.occupiedBytes() - deficitBytes, targetBytes[index], claim.budgetBytes())
           : claim.budgetBytes() + grantedBytes;
     }
     return nextBytes;

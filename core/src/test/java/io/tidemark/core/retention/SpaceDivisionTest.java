@@ -98,4 +98,18 @@ class SpaceDivisionTest {
   private static Claim createClaim(long maxBytes, long budgetBytes, long pinnedBytes) {
     return new Claim("", List.of(1), maxBytes, budgetBytes, budgetBytes, pinnedBytes, pinnedBytes, 0);
   }
+
+  @Test
+  void logWithAnUnknownPeakGivesUpOnlyWhatACreationNeeds() {
+    List<Integer> voters = List.of(1);
+    List<SpaceDivision.Claim> claims = List.of(
+        new SpaceDivision.Claim("orders", voters, 0, 100 << 20, 100 << 20, 0, 0, 0,
+            SpaceDivision.Certainty.PEAK_UNKNOWN),
+        new SpaceDivision.Claim("events", voters, 0, 140 << 20, 140 << 20, 0, 0, 500_000),
+        new SpaceDivision.Claim("tiny", voters, 1 << 20, 0, 0, 0, 0, 0));
+
+    List<SpaceDivision.Allocation> allocations = SpaceDivision.divideSpace(claims, Map.of(1, 242L << 20));
+
+    assertThat(allocations.getFirst().nextBytes()).isEqualTo(97L << 20);
+  }
 }
