@@ -93,6 +93,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [The catalog and the rights were not stored again after a full disk](bug-catalog-write-not-retried.md)
 - [A returning node filled its own disk](bug-catch-up-fills-disk.md)
 - [A renewed certificate without the node's host replaced the working one](bug-certificate-lacks-own-host.md)
+- [A checkpoint of a discarded history passed new records](bug-checkpoint-of-discarded-history.md)
 - [A checkpoint without an epoch passed unread records silently](bug-checkpoint-without-epoch.md)
 - [`close()` hid failed records](bug-close-hides-failure.md)
 - [Closed standard streams became files of the JVM](bug-closed-standard-streams.md)
@@ -105,7 +106,9 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A cut's decision named a replica that held every deleted record](bug-decision-names-current-replica.md)
 - [Two decommissionings counted on one spare node](bug-decommissions-share-spare.md)
 - [Idle connections halted nodes](bug-descriptor-limit-halts-nodes.md)
+- [One restored voter returned the records of a discarded history](bug-disk-of-discarded-history.md)
 - [The division of space deleted records for claims that were never granted](bug-division-shrinks-in-vain.md)
+- [The documented way back to an older release could not work](bug-documented-downgrade.md)
 - [A snapshot download did not leave a hung or killed replica](bug-download-stays-on-failed-replica.md)
 - [`node drain` and `node moves` gave wrong answers](bug-drain-and-moves-answer-wrongly.md)
 - [A drained leader restarted its handover without end](bug-drained-leader-blocks-appends.md)
@@ -118,6 +121,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A stalled disk exhausted direct memory](bug-flush-stall-exhausts-memory.md)
 - [`read --follow` ended if it started during an outage](bug-follow-ends-at-timeout.md)
 - [Formatting three replaced disks reused an acknowledged offset](bug-formatted-disks-outvote-data.md)
+- [Former voters elected a second leader after a restore of the metadata nodes](bug-former-voters-after-metadata-restore.md)
 - [A replica on a full disk looked healthy](bug-full-disk-looks-healthy.md)
 - [An interrupted deletion stayed half done, and left no decision](bug-half-deleted-log.md)
 - [A backup of hard links was overwritten](bug-hard-links-overwritten.md)
@@ -182,6 +186,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A log without a majority kept its neighbors from growing](bug-unavailable-log-freezes-budgets.md)
 - [Tools accepted ports that a node cannot use](bug-unchecked-listener-ports.md)
 - [State checkpoints and preallocated space filled the disks](bug-uncounted-files-fill-disk.md)
+- [A deleted log could not be deleted again after a restore of the metadata nodes](bug-undeletable-log-after-restore.md)
 - [Text with an unpaired surrogate was stored altered](bug-unpaired-surrogates.md)
 - [Stock readers could not decode acknowledged batches](bug-unreadable-compressed-batches.md)
 - [Projections failed at the limit of 16 open uploads](bug-upload-limit-fails-projections.md)
