@@ -74,6 +74,39 @@ class GroupTest {
   }
 
   @Test
+  void fencesANewGroupAtOffsetZeroAfterAnOperatorsCheckpoint() {
+    JoinGroupResponseData member = joinGroup(client, group, log);
+    assertThat(commitOffset(client, group, member, log, 0)).isEqualTo(Errors.NONE);
+    cluster.getAdmin().checkpointConsumer(log, group, 8);
+
+    assertThat(commitOffset(client, group, member, log, 9)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(8);
+  }
+
+  @Test
+  void readsTheCheckpointOfARecreatedLogOnTheSameConnection() {
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isZero();
+    cluster.getAdmin().deleteLog(log);
+    cluster.getAdmin().createLog(log, Map.of("max-bytes", "1MiB"));
+    cluster.appendRecords(log, 5);
+    cluster.getAdmin().registerConsumer(log, ConsumerRegistration.fromOffset(group, 5));
+
+    assertThat(repeatUntil(() -> fetchCommitted(client, group, log), committed -> committed.errorCode() == 0)
+        .committedOffset()).isEqualTo(5);
+  }
+
+  @Test
+  void returnsTheCheckpointOfAnEvictedGroupToATool() throws IOException {
+    cluster.getAdmin().registerConsumer(log, ConsumerRegistration.fromOffset(group, 2));
+    cluster.getAdmin().evictConsumer(log, group, "test");
+    reconnectAsTool();
+
+    var committed = fetchCommitted(client, group, log);
+    assertThat(committed.errorCode()).isZero();
+    assertThat(committed.committedOffset()).isEqualTo(2);
+  }
+
+  @Test
   void refusesANewGroupAfterACutUntilItIsRegistered() {
     SnapshotInfo snapshot = cluster.trimLog(log, 5);
     assertThat(joinGroup(client, group, log).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());

@@ -133,6 +133,30 @@ class ProduceTest {
   }
 
   @Test
+  void fencesANewEpochThatRepeatsRecordsOnTheSameConnection() {
+    for (int sequence = 0; sequence < 3; sequence++) {
+      expectError(createBatchAt(10 + sequence, producerId, 0, sequence, "a"), Errors.NONE, null);
+    }
+    for (long timestamp : List.of(11L, 12L, 12L)) {
+      expectError(createBatchAt(timestamp, producerId, 1, 0, "a"), Errors.PRODUCER_FENCED, "Create a new producer");
+    }
+    expectError(createBatchAt(13, producerId, 0, 3, "x".repeat(2 << 20)), Errors.MESSAGE_TOO_LARGE, null);
+    expectError(createBatchAt(12, producerId, 1, 0, "a"), Errors.PRODUCER_FENCED, "Create a new producer");
+    assertThat(cluster.getEndOffset(log)).isEqualTo(3);
+  }
+
+  @Test
+  void storesTheBatchesOfAnExpiredAcksZeroProducer() {
+    client.sendWithoutResponse(createProduce(log, createBatch(-1, -1, -1, "first")));
+    TestCluster.waitUntil(() -> cluster.getEndOffset(log) == 1);
+    expireProducers();
+    IntStream.range(0, 20)
+        .forEach(_ -> client.sendWithoutResponse(createProduce(log, createBatch(-1, -1, -1, "a", "b"))));
+    allocateProducerId(client); // Its response follows the completion of all earlier requests.
+    assertThat(cluster.getEndOffset(log)).isEqualTo(41 + MAX_PRODUCER_COUNT);
+  }
+
+  @Test
   void answersARetryThatIsOlderThanTheWindowAsADuplicate() {
     IntStream.range(0, 7).forEach(sequence -> produceBatch(client, log, createBatch(producerId, 0, sequence, "a")));
     expectError(createBatch(producerId, 0, 1, "a"), Errors.DUPLICATE_SEQUENCE_NUMBER, null);

@@ -99,6 +99,10 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     ConsumerRecord consumer = requireRegistered(data, command.name());
     requireEpoch(consumer, command.epoch());
     long previousOffset = consumer.getCheckpointOffset();
+    if (command.offset() < previousOffset && consumer.getOwnership().epochUse().awaitsReader()) {
+      throw new RefusedException(ErrorCode.CONSUMER_FENCED, describeConsumer(data, consumer.name()) + " was moved to "
+          + previousOffset + ", so offset " + command.offset() + " is refused; read the checkpoint again");
+    }
     ConsumerRecord moved = command.offset() < previousOffset
         ? moveBack(consumer, command.offset())
         : consumer.withEpoch(entry.index());

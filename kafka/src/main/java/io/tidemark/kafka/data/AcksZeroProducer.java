@@ -10,9 +10,12 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.transport.MemoryQuota;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /**
  * Stands in for a producer with acks=0, which neither numbers its batches nor sends them again. Under an id and
@@ -24,9 +27,35 @@ final class AcksZeroProducer {
   /** Below the request timeouts of clients, which would otherwise continue on a second connection. */
   private static final long RETRY_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** Numbers the batches of one log. */
+  private final class Session {
+    private final Map<Long, LogRequest.ProducerSequence> pendingSequences = new LinkedHashMap<>();
+    private LogRequest.ProducerSequence next = new LogRequest.ProducerSequence(producerIds.allocateId(), 0);
+    private long batchCount;
+
+    /** Returns the batch's key in {@link #pendingSequences}. */
+    long addBatch(int recordCount) {
+      pendingSequences.put(batchCount, next);
+      next = new LogRequest.ProducerSequence(next.producerId(), (next.sequence() + recordCount) & Integer.MAX_VALUE);
+      return batchCount++;
+    }
+
+    /** Numbers the pending batches from 0 under a new id, unless {@code expiredId} has been replaced already. */
+    void replaceProducerId(long expiredId) {
+      if (next.producerId() == expiredId) {
+        long producerId = producerIds.allocateId();
+        int firstSequence = pendingSequences.values().iterator().next().sequence();
+        UnaryOperator<LogRequest.ProducerSequence> renumber =
+            old -> new LogRequest.ProducerSequence(producerId, (old.sequence() - firstSequence) & Integer.MAX_VALUE);
+        pendingSequences.replaceAll((_, sequence) -> renumber.apply(sequence));
+        next = renumber.apply(next);
+      }
+    }
+  }
+
   private final Caller caller;
   private final ProducerIds producerIds;
-  private final Map<Long, LogRequest.ProducerSequence> nextSequencesByLogId = new HashMap<>();
+  private final Map<Long, Session> sessionsByLogId = new HashMap<>();
 
   AcksZeroProducer(Caller caller, ProducerIds producerIds) {
     this.caller = caller;
@@ -35,34 +64,42 @@ final class AcksZeroProducer {
 
   /** After a failure the log accepts no later batch of this object, so the connection must close. */
   CompletableFuture<Response> submitBatch(Response.LogLocation location, ByteBuf batch, int recordCount) {
-    LogRequest.ProducerSequence next = nextSequencesByLogId.computeIfAbsent(location.logId(),
-        _ -> new LogRequest.ProducerSequence(producerIds.allocateId(), 0));
-    nextSequencesByLogId.put(location.logId(),
-        new LogRequest.ProducerSequence(next.producerId(), (next.sequence() + recordCount) & Integer.MAX_VALUE));
+    Session session = sessionsByLogId.computeIfAbsent(location.logId(), _ -> new Session());
     CompletableFuture<Response> result = new CompletableFuture<>();
-    sendAttempt(location, new LogRequest.Produce(location.logId(), 0, Optional.of(next)), batch.retain(),
+    sendAttempt(location, session, session.addBatch(recordCount), batch.retain(),
         caller.getChannel().getEventLoop().getNanoTime() + RETRY_TIMEOUT_NANOS, result);
     return result.whenComplete((_, _) -> batch.release());
   }
 
-  private void sendAttempt(Response.LogLocation location, LogRequest.Produce request, ByteBuf batch, long deadlineNanos,
-      CompletableFuture<Response> result) {
+  private void sendAttempt(Response.LogLocation location, Session session, long batchIndex, ByteBuf batch,
+      long deadlineNanos, CompletableFuture<Response> result) {
     NativeChannel channel = caller.getChannel();
+    LogRequest.ProducerSequence sequence = Objects.requireNonNull(session.pendingSequences.get(batchIndex));
+    var request = new LogRequest.Produce(location.logId(), 0, Optional.of(sequence));
     caller.submitBatch(location, request, batch).thenAccept(response -> {
       if (response instanceof Failure failure
-          && (failure.code() == ErrorCode.OVERLOADED || failure.code() == ErrorCode.SEQUENCE_GAP)
+          && (failure.code() == ErrorCode.OVERLOADED || failure.code() == ErrorCode.SEQUENCE_GAP || isExpired(failure))
           && channel.getEventLoop().getNanoTime() - deadlineNanos < 0) {
+        if (isExpired(failure)) {
+          session.replaceProducerId(sequence.producerId());
+        }
         // A batch counts between its attempts too, so that the node stops reading further ones.
         MemoryQuota.Reservation reservation = caller.getRequestQuota().tryOverdraw(batch.readableBytes());
         channel.schedule(RETRY_DELAY_NANOS, () -> {
           if (reservation != null) {
             reservation.close();
           }
-          sendAttempt(location, request, batch, deadlineNanos, result);
+          sendAttempt(location, session, batchIndex, batch, deadlineNanos, result);
         });
       } else {
+        session.pendingSequences.remove(batchIndex);
         result.complete(response);
       }
     });
+  }
+
+  /** Only a refused batch is sent again, so neither code can concern a stored one. */
+  private static boolean isExpired(Failure failure) {
+    return failure.code() == ErrorCode.SESSION_FENCED || failure.code() == ErrorCode.SESSION_EXPIRED;
   }
 }

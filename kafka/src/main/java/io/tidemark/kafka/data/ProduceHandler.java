@@ -108,6 +108,8 @@ public final class ProduceHandler {
     return caller.submitBatch(location, produce, bytes).thenApply(response -> {
       if (response instanceof Response.Appended(long baseOffset) && baseOffset != ProducerTable.UNKNOWN_OFFSET) {
         acknowledged.addBatch(logId, header, baseOffset);
+      } else if (response instanceof Failure failure && failure.code() != ErrorCode.SEQUENCE_GAP) {
+        acknowledged.addRefusal(logId, header);
       }
       return response;
     });

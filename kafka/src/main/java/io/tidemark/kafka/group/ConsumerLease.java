@@ -161,10 +161,17 @@ final class ConsumerLease {
       Command command = epoch == UNREGISTERED
           ? new Command.RegisterConsumer(name, isShared ? offset : 0, false, "", caller.getActor())
           : new Command.ReopenConsumer(name, epoch, Math.min(offset, observedOffset), isShared);
-      return Futures.chainResponse(commitCommand(caller, command), Response.ConsumerResult.class,
-          result -> result.consumer().checkpointOffset() == offset
-              ? CompletableFuture.completedFuture(result)
-              : storeOffset(caller, offset));
+      return Futures.chainResponse(commitCommand(caller, command), Response.ConsumerResult.class, result -> {
+        if (result.consumer().checkpointOffset() != offset) {
+          return storeOffset(caller, offset);
+        }
+        if (command instanceof Command.RegisterConsumer && canReopen(caller)) {
+          // A registration records no holder, and an operator's checkpoint fences only a holder.
+          observedOffset = offset;
+          return storeOffset(caller, offset);
+        }
+        return CompletableFuture.completedFuture(result);
+      });
     }
     return commitCommand(caller, new Command.Checkpoint(name, epoch, offset)).thenCompose(response -> {
       if (!(response instanceof Failure failure) || failure.code() != ErrorCode.INVALID_ARGUMENT) {

@@ -8,11 +8,14 @@ import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.kafka.wire.Partition;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.server.metrics.KafkaRefusal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Reads and moves the checkpoints of a group's consumers. */
 public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusals refusals,
@@ -46,7 +49,7 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
       return ConsumerScan.findRegistrations(caller, groupId).thenApply(found -> found
           .map(starts -> createReply(starts.stream().map(start -> {
             observedEpochs.recordEpoch(start.topic(), groupId, ConsumerLease.getEpoch(start.value()));
-            return start.withValue(translateStart(request, start.topic(), groupId, start.value()));
+            return start.withValue(translateStart(request, start.topic(), groupId, start.value(), true));
           }).toList())).orElse(createReply(List.of(), KafkaError.COORDINATOR_LOAD_IN_PROGRESS)));
     }
     return Futures.mapPartitions(partitions, partition -> findCommitted(request, partition))
@@ -56,11 +59,18 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
   private CompletableFuture<Committed> findCommitted(Request request, Partition<String> partition) {
     String groupId = partition.value();
     boolean isTool = observedEpochs.isTool(request);
-    return caller
-        .callLog(partition, log -> new NonMemberOffsets(caller, log, groupId, observedEpochs).readCheckpoint(isTool))
+    Supplier<CompletableFuture<Response>> readCheckpoint = () -> caller.callLog(partition,
+        log -> new NonMemberOffsets(caller, log, groupId, observedEpochs).readCheckpoint(isTool));
+    boolean hasCachedLocation = caller.findKnownLog(partition) != null;
+    // UNKNOWN_LOG removes the cached location, so the second call resolves the name, which a new log may have.
+    return readCheckpoint.get()
+        .thenCompose(response -> hasCachedLocation && response instanceof Failure failure
+            && failure.code() == ErrorCode.UNKNOWN_LOG
+                ? readCheckpoint.get()
+                : CompletableFuture.completedFuture(response))
         .thenApply(response -> {
           if (response instanceof Response.StartPoint start) {
-            return translateStart(request, partition.topic(), groupId, start);
+            return translateStart(request, partition.topic(), groupId, start, isTool);
           }
           // librdkafka does not ask again after an error, and the group will be new to the log that is created later.
           KafkaError error = KafkaError.fromGroupResponse(response);
@@ -70,7 +80,9 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
         });
   }
 
-  private Committed translateStart(Request request, String logName, String groupId, Response.StartPoint start) {
+  /** A tool gets the checkpoint of an evicted consumer, since an error would fail its listing of all groups. */
+  private Committed translateStart(Request request, String logName, String groupId, Response.StartPoint start,
+      boolean isTool) {
     if (start.consumer().isEmpty() && start.floorOffset() > 0) {
       refusals.recordRefusal(KafkaRefusal.OFFSET_FETCH, request, groupId,
           ConsumerLease.createUnregisteredFailure(logName, groupId, start).message());
@@ -78,12 +90,12 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
     }
     String metadata = start.snapshot().map(snapshot -> "snapshot " + DescribeConfigsHandler.describeSnapshot(snapshot))
         .orElse("");
-    boolean isEvicted = start.consumer().filter(it -> it.state() == ConsumerInfo.State.EVICTED).isPresent();
-    if (isEvicted) {
+    boolean isRefused = !isTool && start.consumer().filter(it -> it.state() == ConsumerInfo.State.EVICTED).isPresent();
+    if (isRefused) {
       refusals.recordRefusal(KafkaRefusal.OFFSET_FETCH, request, groupId, "consumer '" + groupId + "' of log '"
           + logName + "' is evicted; restore " + (metadata.isEmpty() ? "its state" : metadata) + " and register it");
     }
-    return new Committed(isEvicted ? KafkaError.POLICY_VIOLATION : KafkaError.NONE,
+    return new Committed(isRefused ? KafkaError.POLICY_VIOLATION : KafkaError.NONE,
         start.consumer().map(ConsumerInfo::checkpointOffset).orElse(0L), metadata);
   }
 
