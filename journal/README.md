@@ -87,6 +87,7 @@ the first commit.
 
 One entry per bug found after release 0.1.0: who found it, how it showed, its cause, its fix and its test.
 
+- [An expired acks=0 producer lost records](bug-acks-zero-producer-expires.md)
 - [A voter was ready without the stored snapshots](bug-active-without-snapshot.md)
 - [Alerts resolved when a log's leader changed](bug-alerts-resolve-on-leader-change.md)
 - [Blocked log output hung nodes, and a blocked event loop stranded idle logs](bug-blocked-log-output.md)
@@ -118,6 +119,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [An Error left a replica running with half-updated state](bug-errors-leave-partial-state.md)
 - [`read` sent escape sequences to the terminal](bug-escapes-reach-terminal.md)
 - [An evictable consumer caused `DISK_FULL`](bug-evictable-snapshot-holder.md)
+- [An evicted consumer failed the description of all Kafka groups](bug-evicted-group-breaks-describe.md)
 - [A stalled disk exhausted direct memory](bug-flush-stall-exhausts-memory.md)
 - [`read --follow` ended if it started during an outage](bug-follow-ends-at-timeout.md)
 - [Formatting three replaced disks reused an acknowledged offset](bug-formatted-disks-outvote-data.md)
@@ -150,6 +152,8 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A log that was created during an outage stayed down](bug-log-created-during-outage.md)
 - [A restored or foreign catalog deleted healthy logs](bug-missing-catalog-entry-deletes-log.md)
 - [GET /moves answered 403](bug-moves-need-admin.md)
+- [A new producer epoch stored records twice](bug-new-epoch-stores-twice.md)
+- [A new Kafka group undid an operator's checkpoint](bug-new-group-undoes-skip.md)
 - [Nodes at new addresses never found each other](bug-nodes-miss-new-addresses.md)
 - [Readers and projections continued at an offset of another history](bug-offsets-outlive-their-history.md)
 - [The outbox recipe lost rows with concurrent writers](bug-outbox-row-ids.md)
@@ -161,6 +165,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A read from a future time returned earlier records](bug-read-from-future-time.md)
 - [Slow readers ended nodes](bug-readers-exhaust-memory.md)
 - [Records used up the reserve for commands](bug-records-use-command-reserve.md)
+- [OffsetFetch returned 0 for a log that was created again](bug-recreated-log-committed-zero.md)
 - [An empty spare node did not replace a dead voter](bug-repair-never-finishes.md)
 - [Three restored disks lost records although their witnesses showed it](bug-restored-majority.md)
 - [Whoever answered at an address was taken for the expected node](bug-reused-address-is-trusted.md)
@@ -187,6 +192,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [Tools accepted ports that a node cannot use](bug-unchecked-listener-ports.md)
 - [State checkpoints and preallocated space filled the disks](bug-uncounted-files-fill-disk.md)
 - [A deleted log could not be deleted again after a restore of the metadata nodes](bug-undeletable-log-after-restore.md)
+- [After a change of controller, a small creation cut a third of another log](bug-unknown-peak-shrinks-too-far.md)
 - [Text with an unpaired surrogate was stored altered](bug-unpaired-surrogates.md)
 - [Stock readers could not decode acknowledged batches](bug-unreadable-compressed-batches.md)
 - [Projections failed at the limit of 16 open uploads](bug-upload-limit-fails-projections.md)
