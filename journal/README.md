@@ -185,6 +185,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A renewed certificate still failed with UNAUTHENTICATED](bug-stale-refusals-fail-renewed-client.md)
 - [A delayed usage report cut another log](bug-stale-usage-report.md)
 - [A state checkpoint could exceed the largest frame](bug-state-checkpoint-too-large.md)
+- [HTTP readers that read slowly but steadily were disconnected](bug-steady-http-readers-disconnected.md)
 - [A superseded run counted toward quorums](bug-superseded-run.md)
 - [A just-started replica advised trust-disks](bug-trust-advice-on-healthy-cluster.md)
 - [A trusted replica could leave no decision](bug-trust-without-decision.md)

@@ -25,6 +25,8 @@ import org.slf4j.event.Level;
 /** Accepts HTTP connections on a thread of its own, which keeps their parsing and TLS off the logs' event loops. */
 public final class HttpServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
+  /** A write completes only after a third of this buffer has drained, so a large one hides a slow reader's progress. */
+  private static final int SEND_BUFFER_BYTES = 128 << 10;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final int MAX_HEADER_BYTES = 16 << 10;
 
@@ -54,6 +56,7 @@ public final class HttpServer implements AutoCloseable {
   public void listen() throws IOException {
     ChannelFuture binding = new ServerBootstrap().group(eventLoops).channel(NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true).childOption(ChannelOption.AUTO_READ, false)
+        .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
         .childOption(ChannelOption.SO_KEEPALIVE, true).childHandler(new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
