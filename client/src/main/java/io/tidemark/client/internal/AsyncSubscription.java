@@ -145,9 +145,7 @@ public final class AsyncSubscription {
     }
     Address address = rotation.selectNode();
     if (address == null) {
-      fail(Failure.of(ErrorCode.INVALID_ARGUMENT, "node " + spec.nodeId() + " has no replica of "
-          + LogRoute.describeLog(location) + "; its replicas are on the nodes "
-          + location.replicas().stream().map(NodeInfo::nodeId).toList()));
+      confirmReplicas();
       return;
     }
     awaitingBacklog = false;
@@ -157,6 +155,33 @@ public final class AsyncSubscription {
     exchange = context.connections.send(address, spec.nodeId(), request, List.of(),
         (response, payload) -> handleResponse(address, response, payload))
         .setSilenceLimit(silenceLimitNanos).setTimeout(Math.max(ATTEMPT_TIMEOUT_NANOS, silenceLimitNanos));
+  }
+
+  /** The known location lacks the requested node, but may be outdated or come from a node that is cut off. */
+  private void confirmReplicas() {
+    lastProblem = "it is not a known replica, and no majority of the metadata log has confirmed that";
+    new LogResolution(context, location.name(), context.options.getRequestTimeout()).start(true)
+        .whenComplete((confirmed, error) -> {
+          if (error != null) {
+            fail(Failures.unwrapFailure(error));
+          } else if (confirmed.logId() != location.logId()) {
+            fail(Failure.of(ErrorCode.UNKNOWN_LOG, LogRoute.describeLog(location) + " was deleted"));
+          } else {
+            context.updateRoute(confirmed);
+            continueAtReplica(confirmed);
+          }
+        });
+  }
+
+  private void continueAtReplica(Response.LogLocation confirmed) {
+    if (rankReplicas().isEmpty()) {
+      fail(Failure.of(ErrorCode.INVALID_ARGUMENT, "node " + spec.nodeId() + " has no replica of "
+          + LogRoute.describeLog(location) + "; its replicas are on the nodes "
+          + confirmed.replicas().stream().map(NodeInfo::nodeId).toList()));
+    } else {
+      rotation.restart();
+      sendSubscribe();
+    }
   }
 
   private void handleResponse(Address address, Response response, ByteBuf payload) {

@@ -13,6 +13,7 @@ import io.tidemark.client.internal.ScriptedCluster.Request;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.model.MissingRange;
@@ -28,6 +29,8 @@ class AsyncSubscriptionTest implements SubscriptionListener {
   private static final int WINDOW_BYTES = 4000;
   private static final Response RECORDS = new Response.Records(100, false);
   private static final Response LEADER_RECORDS = new Response.Records(100, true);
+  private static final Response.LogLocation OUTDATED_LOCATION =
+      new Response.LogLocation(7, "orders", LOCATION.replicas().subList(0, 4), 1);
 
   private final ScriptedCluster cluster = new ScriptedCluster();
   private final AsyncClient client = cluster
@@ -234,6 +237,26 @@ class AsyncSubscriptionTest implements SubscriptionListener {
     assertThat(cluster.takeLogRequests(TIMEOUT.toMillis())).isEmpty();
     assertThat(failure).hasMessageContaining("node 4 did not answer");
     assertThat(failure.getCode()).isEqualTo(ErrorCode.UNREACHABLE);
+  }
+
+  @Test
+  void readsFromAReplicaThatOnlyTheConfirmedLocationLists() {
+    client.subscribe(OUTDATED_LOCATION, new SubscriptionSpec(0, false, false, 5, "", TIMEOUT), this);
+    cluster.takeRequest(0).answer(new Response.LogLocation(7, "orders", LOCATION.replicas(), 1, List.of(), 1));
+
+    assertThat(cluster.takeLogRequests(0)).extracting(Request::getNodeId).containsExactly(5);
+    assertThat(failure).isNull();
+  }
+
+  @Test
+  void reportsThatANodeHasNoReplicaOnceThatIsConfirmed() {
+    client.subscribe(OUTDATED_LOCATION, new SubscriptionSpec(0, false, false, 5, "", TIMEOUT), this);
+    Request lookup = cluster.takeRequest(0);
+    assertThat(lookup.message()).isEqualTo(new NodeRequest.ResolveLog("orders", true));
+    lookup.answer(OUTDATED_LOCATION);
+
+    assertThat(failure).hasMessageContaining("node 5 has no replica");
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
   }
 
   private Request subscribe(SubscriptionSpec spec, long startOffset, long endOffset) {

@@ -145,7 +145,8 @@ final class Recorder {
         step.run();
         return;
       } catch (TidemarkException e) {
-        replicas.recordFailure(client, e);
+        // No move is in progress, so no replica may be denied.
+        client.recordFailure(e);
         if (System.nanoTime() - deadlineNanos > 0) {
           recordDefect("the final " + description + " did not succeed within " + workload.finalTimeout() + ": " + e);
           return;
@@ -159,11 +160,12 @@ final class Recorder {
     threads.add(Thread.ofPlatform().name(name).daemon().start(() -> {
       try (RecordingClient client = new RecordingClient(name, workload, history, appendTimeout)) {
         while (running) {
+          long placementVersion = replicas.getPlacementVersion();
           try {
             waitWhilePaused(client);
             worker.runStep(client, () -> running && !workload.isPaused(history.getTimeMicros()));
           } catch (TidemarkException e) {
-            replicas.recordFailure(client, e);
+            replicas.recordFailure(client, e, placementVersion);
             Thread.sleep(RecordingClient.POLL_TIMEOUT);
           }
         }

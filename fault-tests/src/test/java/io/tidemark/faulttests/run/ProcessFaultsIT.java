@@ -15,15 +15,16 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the packaged server. A failure keeps the history and the nodes' logs in the directory that it names. */
 @Tag("long")
 class ProcessFaultsIT {
-  private static final List<FaultKind> KINDS = List.of(FaultKind.KILL_ALL, FaultKind.PAUSE_LEADER,
-      FaultKind.PARTITION_ONE_WAY, FaultKind.STALL_THREE, FaultKind.EMPTY_DISK, FaultKind.RESTORE_OLD_DISK,
-      FaultKind.CORRUPT_FILES);
+  private static final List<FaultKind> KINDS = List.of(FaultKind.KILL_LEADER, FaultKind.KILL_ALL,
+      FaultKind.PAUSE_LEADER, FaultKind.PARTITION_ONE_WAY, FaultKind.PARTITION_RACKS, FaultKind.STALL_THREE,
+      FaultKind.EMPTY_DISK, FaultKind.RESTORE_OLD_DISK, FaultKind.CORRUPT_FILES);
 
   @Test
   void keepsEveryPromiseWhileProcessesAndDisksFail(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
@@ -37,6 +38,13 @@ class ProcessFaultsIT {
     checkRun(directory, new ClusterOptions(6, 3, TemporaryCluster.findFreeBasePort(6),
         Map.of("shared-flush", "always", "rack-relay", "always")), 2,
         List.of(FaultKind.KILL_ALL, FaultKind.PAUSE_LEADER, FaultKind.PARTITION_MINORITY, FaultKind.EMPTY_DISK));
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "tidemark.loopMounts", matches = "true")
+  void keepsEveryPromiseThroughPowerLosses(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    checkRun(directory, ClusterOptions.DEFAULTS.withBasePort(TemporaryCluster.findFreeBasePort(5)), 1,
+        List.of(FaultKind.POWER_LOSS_ONE, FaultKind.POWER_LOSS_ALL));
   }
 
   private static void checkRun(Path directory, ClusterOptions options, int logCount, List<FaultKind> kinds)
