@@ -50,7 +50,7 @@ class ProcessFaultsIT {
   private static void checkRun(Path directory, ClusterOptions options, int logCount, List<FaultKind> kinds)
       throws Exception {
     List<String> progress = new ArrayList<>();
-    LocalRun run = new LocalRun(directory, options, logCount, 1, Duration.ofSeconds(20), 500, kinds, progress::add);
+    LocalRun run = new LocalRun(directory, options, logCount, 1, Duration.ofSeconds(30), 500, kinds, progress::add);
 
     run.recordHistory();
 

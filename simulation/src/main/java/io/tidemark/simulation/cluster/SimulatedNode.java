@@ -348,12 +348,17 @@ public final class SimulatedNode implements NodeDisk {
   }
 
   public void flipBit(Path file, long position) {
-    recordDamage("has a flipped bit in " + file + " at " + position);
+    damageInPlace(file, "has a flipped bit at " + position, () -> fileSystem.flipBit(file, position));
+  }
+
+  /** Runs {@code damage}, which changes {@code file} without ending the process, and tells the invariants. */
+  public void damageInPlace(Path file, String description, Runnable damage) {
+    recordDamage(description + " in " + file);
     recordDamagedFile(file);
     if (process != null) {
       filesDamagedInProcess.add(file);
     }
-    fileSystem.flipBit(file, position);
+    damage.run();
   }
 
   /** Kills the process, and then damages one file from a random position. */

@@ -2,9 +2,8 @@ package io.tidemark.simulation.disk;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Set;
+import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -21,10 +20,10 @@ final class FileInode implements Inode {
   /** The durable content of the sectors that a failed flush marked clean without writing them. */
   private final TreeMap<Integer, byte[]> lostSectors = new TreeMap<>();
 
-  private final Set<Long> unreadableBlocks = new TreeSet<>();
+  private final TreeMap<Long, Integer> unreadableBlocks = new TreeMap<>();
 
-  /** Returns the numbers of the blocks whose reads fail, as a modifiable set. */
-  Set<Long> getUnreadableBlocks() {
+  /** Returns how many more reads fail, by the number of the block, as a modifiable map. */
+  NavigableMap<Long, Integer> getUnreadableBlocks() {
     return unreadableBlocks;
   }
 

@@ -127,7 +127,12 @@ public final class SimulatedFileSystem implements FileSystem {
 
   /** Fails every read of the block that contains {@code position}, until a write replaces the whole block. */
   public void markUnreadable(Path file, long position) {
-    getExistingFile(file).getUnreadableBlocks().add(position / BLOCK_BYTES);
+    markUnreadable(file, position, Integer.MAX_VALUE);
+  }
+
+  /** Like {@link #markUnreadable(Path, long)}, but the block is readable again after {@code readCount} reads. */
+  public void markUnreadable(Path file, long position, int readCount) {
+    getExistingFile(file).getUnreadableBlocks().put(position / BLOCK_BYTES, readCount);
   }
 
   public long getFileSize(Path file) {
@@ -379,8 +384,9 @@ public final class SimulatedFileSystem implements FileSystem {
       checkOpen();
       checkAlignment(target, position);
       long endPosition = Math.min(position + target.remaining(), inode.getSize());
-      if (inode.getUnreadableBlocks().stream()
-          .anyMatch(block -> block >= position / BLOCK_BYTES && block * BLOCK_BYTES < endPosition)) {
+      Long block = inode.getUnreadableBlocks().ceilingKey(position / BLOCK_BYTES);
+      if (block != null && block * BLOCK_BYTES < endPosition) {
+        inode.getUnreadableBlocks().computeIfPresent(block, (_, count) -> count > 1 ? count - 1 : null);
         throw new UnreadableBlockException(path + ": simulated read error at position " + position);
       }
       return inode.read(target, position);
@@ -390,7 +396,7 @@ public final class SimulatedFileSystem implements FileSystem {
     public void write(ByteBuffer source, long position) throws IOException {
       checkAlignment(source, position);
       startChange(position + source.remaining());
-      inode.getUnreadableBlocks().removeIf(
+      inode.getUnreadableBlocks().keySet().removeIf(
           block -> block * BLOCK_BYTES >= position && (block + 1) * BLOCK_BYTES <= position + source.remaining());
       inode.write(source, Math.toIntExact(position));
     }

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Empties, rolls back and corrupts disks, so that at most a minority of any set of voters is faulty at any time. A node
@@ -25,6 +26,7 @@ import java.util.TreeSet;
  */
 final class DiskDamage {
   private static final int MAX_POSITION_DRAWS = 20;
+  private static final int MAX_TRANSIENT_READ_COUNT = 6;
   /** In a cluster of at least this size. */
   private static final int MIN_VOTER_COUNT = 5;
 
@@ -92,8 +94,20 @@ final class DiskDamage {
     }
   }
 
-  /** Prefers nonzero bytes, since much of each file is padding. */
   void flipBit(SimulatedNode node) {
+    damageRandomByte(node, node::flipBit);
+  }
+
+  /** Fails a few reads of a block, or all of them until it is written. */
+  void failReads(SimulatedNode node) {
+    int readCount = random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(1, MAX_TRANSIENT_READ_COUNT + 1);
+    damageRandomByte(node, (file, position) -> node.damageInPlace(file,
+        "fails " + readCount + " reads at " + position,
+        () -> node.getFileSystem().markUnreadable(file, position, readCount)));
+  }
+
+  /** Prefers nonzero bytes, since much of each file is padding. */
+  private void damageRandomByte(SimulatedNode node, ObjLongConsumer<Path> damage) {
     SimulatedFileSystem fileSystem = node.getFileSystem();
     List<Path> files = fileSystem.listFiles().stream().filter(file -> fileSystem.getFileSize(file) > 0).toList();
     if (files.isEmpty()) {
@@ -112,7 +126,7 @@ final class DiskDamage {
       }
     }
     corruptedNodeIds.add(node.getNodeId());
-    node.flipBit(file, position);
+    damage.accept(file, position);
   }
 
   /** An idle write queue shows that the replica's flag for lost state has been cleared on the disk too. */

@@ -139,6 +139,7 @@ public final class FaultGenerator {
       case ERASED_DISK -> replaceDisk(target, damage::eraseDisk);
       case ROLLED_BACK_DISK -> replaceDisk(target, damage::rollBackDisk);
       case BIT_FLIP -> damage.selectNode(target).ifPresent(damage::flipBit);
+      case READ_ERROR -> damage.selectNode(target).ifPresent(damage::failReads);
       case DAMAGED_FILE -> replaceDisk(target, damage::damageFile);
       case PARTITION -> partitionNodes(selectGroup(target), true, true);
       case ONE_WAY_PARTITION -> {

@@ -14,7 +14,7 @@ public record FaultParameters(List<FaultKind> kinds, long meanIntervalNanos, dou
       FaultKind.PAUSE, FaultKind.DISK_STALL, FaultKind.PARTITION, FaultKind.PARTITION, FaultKind.ONE_WAY_PARTITION,
       FaultKind.ERASED_DISK, FaultKind.ROLLED_BACK_DISK);
   private static final List<FaultKind> DAMAGE_FAULTS = List.of(FaultKind.ERASED_DISK, FaultKind.ROLLED_BACK_DISK,
-      FaultKind.BIT_FLIP, FaultKind.DAMAGED_FILE);
+      FaultKind.BIT_FLIP, FaultKind.READ_ERROR, FaultKind.DAMAGED_FILE);
 
   /** Draws parameters. One run in four concentrates on changes of leader, which leave uncommitted suffixes. */
   public static FaultParameters draw(SeededRandom random) {
