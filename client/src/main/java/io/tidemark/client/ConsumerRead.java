@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Response;
 
@@ -27,7 +28,7 @@ public final class ConsumerRead {
 
   /**
    * Allows checkpoints without an epoch up to {@code endOffset}. It commits a command only while the log could take
-   * them for those of a replaced reader. If that fails, the read goes on and such checkpoints are fenced.
+   * them for those of a replaced reader. If that fails, the read goes on and the next call covers these records.
    */
   public void recordDelivery(long endOffset) {
     try {
@@ -35,7 +36,8 @@ public final class ConsumerRead {
         client.commitCommand(location, new Command.RecordRead(consumerName, epoch, endOffset), Response.Done.class);
       }
     } catch (TidemarkException e) {
-      needsRecording = false;
+      // This code says that the read was replaced or has caught up. Any other failure may pass.
+      needsRecording = e.getCode() != ErrorCode.INVALID_ARGUMENT;
     }
   }
 }

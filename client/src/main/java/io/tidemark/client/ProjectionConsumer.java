@@ -43,6 +43,19 @@ final class ProjectionConsumer {
     }
   }
 
+  /** Commits that the projection, with {@code history}, continues in the log as it is now. It moves no checkpoint. */
+  void confirmHistory(String history) {
+    Response.LogLocation location = calls.resolveLog(options.logName());
+    Response.StartPoint start =
+        calls.queryLog(location, new Query.FindStart(options.consumerName()), Response.StartPoint.class);
+    if (start.restoredEndOffset().isPresent()) {
+      long offset = start.consumer().map(ConsumerInfo::checkpointOffset).orElseThrow();
+      calls.commitCommand(location,
+          new Command.Checkpoint(options.consumerName(), epoch, offset, 0, History.parse(history).historyId()),
+          Response.class);
+    }
+  }
+
   /** Returns the consumer if this run holds it and it is registered. */
   private Optional<ConsumerInfo> findHeldConsumer(Response.LogLocation location) {
     if (epoch == 0) {
@@ -75,7 +88,8 @@ final class ProjectionConsumer {
     }
     epoch = 0;
     Command open = new Command.OpenConsumer(options.consumerName(),
-        Optional.of(new Command.ConsumerOptions(options.evictable(), options.snapshotKind(), options.owner())));
+        Optional.of(new Command.ConsumerOptions(options.evictable(), options.snapshotKind(), options.owner(),
+            Optional.of(checkpointOffset))));
     ConsumerInfo consumer = calls.commitCommand(location, open, Response.ConsumerResult.class).consumer();
     if (consumer.evictable() != options.evictable() || !consumer.snapshotKind().equals(options.snapshotKind())) {
       throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION, "consumer " + Names.quote(consumer.name())

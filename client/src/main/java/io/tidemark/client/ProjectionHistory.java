@@ -2,6 +2,8 @@ package io.tidemark.client;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
 
 /** Keeps a projection from continuing in a log whose records are not those that it has applied. */
 final class ProjectionHistory {
@@ -28,6 +30,16 @@ final class ProjectionHistory {
       history = newHistory;
       projection.setHistory(newHistory);
     }
+  }
+
+  /** Returns whether records of {@code newHistory} would be the first of that history, and it would not be stored. */
+  boolean isUnstoredChange(String newHistory) {
+    return !newHistory.equals(history) && projection.getDurableHistory().isEmpty();
+  }
+
+  /** Returns the id of the applied records' history, or 0. */
+  long getHistoryId() {
+    return history.isEmpty() ? 0 : History.parse(history).historyId();
   }
 
   /** Returns the history of the log's records below {@code offset}. */
@@ -59,11 +71,21 @@ final class ProjectionHistory {
     }
   }
 
-  /** A projection applies nothing before it has registered, and a log with consumers cannot be deleted. */
+  /**
+   * A projection applies nothing before it has registered, and a log with consumers cannot be deleted. It applies
+   * nothing beyond a possible restore before it has opened or checkpointed its consumer again.
+   */
   private void requireRegistration(long nextOffset) {
     String name = options.consumerName();
-    if (client.getAdmin().listConsumers(options.logName()).stream()
-        .noneMatch(consumer -> consumer.name().equals(name))) {
+    Response.StartPoint start =
+        client.getBlockingClient().queryLog(options.logName(), new Query.FindStart(name), Response.StartPoint.class);
+    long restoredEndOffset = start.restoredEndOffset().orElse(Long.MAX_VALUE);
+    if (nextOffset > restoredEndOffset) {
+      throw TidemarkException.of(ErrorCode.HISTORY_DIVERGED, "the projection is at offset " + nextOffset + ", but log "
+          + Names.quote(options.logName()) + " was restored to offset " + restoredEndOffset + ", so the later records"
+          + " are others; start the projection with an empty state");
+    }
+    if (start.consumer().isEmpty()) {
       throw TidemarkException.of(ErrorCode.HISTORY_DIVERGED, "the projection is at offset " + nextOffset + ", but log "
           + Names.quote(options.logName()) + " has no consumer " + Names.quote(name) + ", so the log may have been"
           + " created again. Start the projection with an empty state; or, if its state is from this log, run"

@@ -100,7 +100,7 @@ public final class ProjectionRunner {
     try {
       do {
         try (LogConsumer consumer = openConsumer(registration, follow)) {
-          consumeRecords(consumer);
+          consumeRecords(registration, consumer);
           return;
         } catch (TidemarkException e) {
           if (applying || !isRecoverable(e)) {
@@ -152,10 +152,13 @@ public final class ProjectionRunner {
     }
   }
 
-  private void consumeRecords(LogConsumer consumer) {
+  private void consumeRecords(ProjectionConsumer registration, LogConsumer consumer) {
     long checkpointNanos = System.nanoTime();
     while (stopSignal.getCount() > 0 && !consumer.isAtEnd()) {
       RecordBatch batch = consumer.poll(POLL_TIMEOUT);
+      if (!batch.isEmpty() && history.isUnstoredChange(consumer.getHistory())) {
+        confirmHistory(registration, consumer.getHistory());
+      }
       applyRecords(batch, consumer.getHistory());
       boolean isSnapshotDue = hasElapsed(snapshotNanos, options.snapshotInterval());
       if (isSnapshotDue) {
@@ -170,6 +173,17 @@ public final class ProjectionRunner {
       publishSnapshot();
     }
     moveCheckpoint(consumer);
+  }
+
+  private static void confirmHistory(ProjectionConsumer registration, String batchHistory) {
+    try {
+      registration.confirmHistory(batchHistory);
+    } catch (TidemarkException e) {
+      // A full log may refuse the command. The next checkpoint has the same effect.
+      if (e.getCode() != ErrorCode.DISK_FULL) {
+        throw e;
+      }
+    }
   }
 
   private void applyRecords(RecordBatch batch, String batchHistory) {
@@ -197,7 +211,7 @@ public final class ProjectionRunner {
   private void publishSnapshot() {
     if (nextOffset > snapshotOffset) {
       checkLogIdentity();
-      snapshots.publish(nextOffset);
+      snapshots.publish(nextOffset, history.getHistoryId());
       snapshotOffset = nextOffset;
     }
   }

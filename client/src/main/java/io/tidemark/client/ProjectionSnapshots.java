@@ -50,12 +50,12 @@ final class ProjectionSnapshots {
     });
   }
 
-  void publish(long offset) {
+  void publish(long offset, long historyId) {
     withTemporaryFile(file -> {
       try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
         projection.writeSnapshot(output);
       }
-      snapshots.publishSnapshot(options.logName(), offset, options.snapshotKind(), file);
+      snapshots.uploadFile(options.logName(), offset, options.snapshotKind(), historyId, file, ProgressListener.NONE);
     });
   }
 

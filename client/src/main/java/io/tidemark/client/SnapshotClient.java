@@ -40,11 +40,14 @@ public final class SnapshotClient {
 
   /** Stores {@code content} on the log's replicas, and returns once a majority has flushed it. */
   public SnapshotInfo publishSnapshot(String logName, long offset, String kind, byte[] content) {
-    return upload(logName, offset, kind, content.length,
+    return upload(logName, offset, kind, 0, content.length,
         (position, chunk) -> System.arraycopy(content, (int) position, chunk, 0, chunk.length));
   }
 
-  /** Stores the content of a regular file on the log's replicas, and returns once a majority has flushed it. */
+  /**
+   * Stores the content of a regular file on the log's replicas, and returns once a majority has flushed it. A file that
+   * is open for writing, or changes meanwhile, is refused.
+   */
   public SnapshotInfo publishSnapshot(String logName, long offset, String kind, Path file) {
     return publishSnapshot(logName, offset, kind, file, ProgressListener.NONE);
   }
@@ -56,16 +59,23 @@ public final class SnapshotClient {
       if (!Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
         throw new IllegalArgumentException("snapshot file " + Names.quote(file.toString()) + " is not a regular file");
       }
-      try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
-        SnapshotFileSource source = new SnapshotFileSource(file, input);
-        long sizeBytes = source.getSizeBytes();
-        return upload(logName, offset, kind, sizeBytes, (position, chunk) -> {
-          source.readChunk(position, chunk);
-          listener.onProgress(position + chunk.length, sizeBytes);
-        });
-      }
+      FileWriters.requireNone(file);
+      return uploadFile(logName, offset, kind, 0, file, listener);
     } catch (IOException e) {
       throw createFileException("read", file, e);
+    }
+  }
+
+  /** {@code historyId} is that of the records below {@code offset}, or 0. */
+  SnapshotInfo uploadFile(String logName, long offset, String kind, long historyId, Path file,
+      ProgressListener listener) throws IOException {
+    try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
+      SnapshotFileSource source = new SnapshotFileSource(file, input);
+      long sizeBytes = source.getSizeBytes();
+      return upload(logName, offset, kind, historyId, sizeBytes, (position, chunk) -> {
+        source.readChunk(position, chunk);
+        listener.onProgress(position + chunk.length, sizeBytes);
+      });
     }
   }
 
@@ -74,7 +84,7 @@ public final class SnapshotClient {
    * upload, it fails with the code NOT_LEADER and nothing is published.
    */
   public SnapshotInfo publishSnapshot(String logName, long offset, String kind, InputStream content, long sizeBytes) {
-    return upload(logName, offset, kind, sizeBytes, new SnapshotStreams.Source(content, sizeBytes));
+    return upload(logName, offset, kind, 0, sizeBytes, new SnapshotStreams.Source(content, sizeBytes));
   }
 
   /**
@@ -186,9 +196,10 @@ public final class SnapshotClient {
     }
   }
 
-  private SnapshotInfo upload(String logName, long offset, String kind, long sizeBytes, SnapshotUpload.Source source) {
+  private SnapshotInfo upload(String logName, long offset, String kind, long historyId, long sizeBytes,
+      SnapshotUpload.Source source) {
     Command.BeginSnapshot command = new Command.BeginSnapshot(Arguments.requireOffset(offset),
-        Arguments.requireSnapshotKind(kind), sizeBytes);
+        Arguments.requireSnapshotKind(kind), sizeBytes, historyId);
     CallerExecutor executor = new CallerExecutor();
     return executor.runUntilDone(
         new SnapshotUpload(client.async, client.resolveLog(logName), command, source, executor).start(), client);

@@ -162,9 +162,9 @@ public final class TidemarkAdmin {
 
   /**
    * Moves a consumer's checkpoint forward for a reader that has not opened it. Fails with the code CONSUMER_FENCED if
-   * the consumer may have been opened or rewound since that reader began.
+   * the consumer may have been opened or moved, or the log restored, since that reader began.
    *
-   * @param readEpoch {@link ConsumerInfo#epoch()} from before the read, if it is known
+   * @param readEpoch {@link ConsumerRead#getEpoch()}, if it is known
    */
   public void checkpointConsumer(String logName, String consumerName, long offset, OptionalLong readEpoch) {
     if (readEpoch.orElse(1) < 1) {
@@ -180,8 +180,9 @@ public final class TidemarkAdmin {
     Response.LogLocation location = client.resolveLog(logName);
     Response.StartPoint start = client.queryLog(location,
         new Query.FindStart(Arguments.requireConsumerName(consumerName)), Response.StartPoint.class);
-    return start.consumer()
-        .map(found -> new ConsumerRead(client, location, consumerName, found.epoch(), start.needsRecordedRead()));
+    // A leader of 0.1.0 sends no read epoch, and checks none.
+    return start.consumer().map(found -> new ConsumerRead(client, location, consumerName,
+        start.readEpoch() == 0 ? found.epoch() : start.readEpoch(), start.needsRecordedRead()));
   }
 
   /** Moves a consumer's checkpoint back, and fences its running instance. */

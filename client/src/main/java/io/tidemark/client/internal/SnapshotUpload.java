@@ -35,12 +35,13 @@ public final class SnapshotUpload {
   private final AsyncClient client;
   private final EventLoop loop;
   private final Response.LogLocation location;
-  private final Command.BeginSnapshot command;
   private final Source source;
   private final Executor ioExecutor;
   private final Duration timeout;
   private final Backoff backoff;
   private final CompletableFuture<SnapshotInfo> result = new CompletableFuture<>();
+  /** Has a history id from the first attempt on, so that no later attempt publishes into a restored log. */
+  private volatile Command.BeginSnapshot command;
   private int failureCount;
   private long firstFailureNanos;
 
@@ -67,6 +68,10 @@ public final class SnapshotUpload {
     LeaderCall call = client.createCommandCall(location, command, timeout);
     call.submit().exceptionally(Failures::unwrapFailure).thenAccept(response -> {
       if (response instanceof Response.UploadOpened opened) {
+        if (command.historyId() == 0) {
+          command =
+              new Command.BeginSnapshot(command.offset(), command.kind(), command.sizeBytes(), opened.historyId());
+        }
         loop.execute(new Attempt(call.getTarget(), opened.snapshotId())::start);
       } else if (response instanceof Failure failure && isUploadLimit(failure) && shouldRetry(failure)) {
         loop.schedule(UPLOAD_LIMIT_DELAY.toNanos() + backoff.nextDelayNanos(), this::beginAttempt);

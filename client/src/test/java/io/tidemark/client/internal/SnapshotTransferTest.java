@@ -56,7 +56,10 @@ class SnapshotTransferTest {
     Request abort = cluster.takeRequest(100);
     assertThat(((LogRequest.Control) abort.message()).command()).isEqualTo(new Command.AbortSnapshot(11));
     abort.answer(Response.DONE);
-    cluster.takeRequest(0).answer(new Response.UploadOpened(12));
+    Request begin = cluster.takeRequest(0);
+    assertThat(((LogRequest.Control) begin.message()).command())
+        .isEqualTo(new Command.BeginSnapshot(5, "ledger", content.length, 77));
+    begin.answer(new Response.UploadOpened(12));
 
     for (int round = 0; round < 2; round++) {
       for (Request request : cluster.takeRequests(0)) {
@@ -157,7 +160,7 @@ class SnapshotTransferTest {
   private CompletableFuture<SnapshotInfo> startUpload(SnapshotUpload.Source source) {
     CompletableFuture<SnapshotInfo> result = new SnapshotUpload(client, LOCATION,
         new Command.BeginSnapshot(5, "ledger", content.length), source, cluster.loop).start();
-    cluster.takeRequest(0).answer(new Response.UploadOpened(11));
+    cluster.takeRequest(0).answer(new Response.UploadOpened(11, 77));
     return result;
   }
 

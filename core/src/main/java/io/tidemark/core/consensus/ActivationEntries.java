@@ -32,7 +32,7 @@ final class ActivationEntries {
         recordActivation(voterId, grant.envelope());
       }
     });
-    long index = appendNonces(EntryType.TERM_START, unanimousNonces);
+    long index = appendNonces(EntryType.TERM_START, unanimousNonces, ballot.mayFollowRestore());
     ballot.getGrants().values().forEach(grant -> appendTrustDecision(grant.envelope()));
     if (!context.guard().isActive()) {
       int nodeId = context.config().nodeId();
@@ -44,7 +44,7 @@ final class ActivationEntries {
   /** Returns the index of the entry. A superseded run learns from it that it must start again. */
   long appendRejoin(int senderId, PeerMessage.Consensus envelope) {
     recordActivation(senderId, envelope);
-    return appendNonces(EntryType.REJOIN, List.of(envelope.senderNonce()));
+    return appendNonces(EntryType.REJOIN, List.of(envelope.senderNonce()), false);
   }
 
   /** The decision precedes every record that its replica helps to commit, even if that replica then dies. */
@@ -62,8 +62,8 @@ final class ActivationEntries {
             : new Activation(claimed.nonce(), context.log().getTerm(), leader.getTail().getIndex() + 1))));
   }
 
-  private long appendNonces(EntryType type, List<Long> nonces) {
+  private long appendNonces(EntryType type, List<Long> nonces, boolean mayFollowRestore) {
     return leader.appendPayload(type,
-        NonceList.CODEC.encode(new NonceList(nonces, context.activations().getActivations())));
+        NonceList.CODEC.encode(new NonceList(nonces, context.activations().getActivations(), mayFollowRestore)));
   }
 }

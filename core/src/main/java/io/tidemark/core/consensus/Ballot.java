@@ -55,6 +55,12 @@ final class Ballot {
     return membership.isQuorum(voter -> hasGrant(voter, Grant::active)) || isUnanimous();
   }
 
+  /** Returns whether the ballot needs a voter whose disk may be an old copy. A power loss of a majority looks alike. */
+  boolean mayFollowRestore() {
+    return !membership
+        .isQuorum(voter -> hasGrant(voter, grant -> grant.active() && grant.envelope().trustDecision().isEmpty()));
+  }
+
   /** Returns the nonces of all voters if the ballot is unanimous, and otherwise none. */
   List<Long> getUnanimousNonces() {
     return isUnanimous()

@@ -12,11 +12,12 @@ import java.util.Map;
  *
  * @param nonces the runs of replicas that the entry makes active
  * @param activations the leader's whole {@link ActivationTable}, with those runs
+ * @param mayFollowRestore whether the term was won without a proof that the voters kept their committed entries
  */
-record NonceList(List<Long> nonces, Map<Integer, Activation> activations) {
+public record NonceList(List<Long> nonces, Map<Integer, Activation> activations, boolean mayFollowRestore) {
   static final Codec<NonceList> CODEC = Codec.of(NonceList.class);
 
-  static NonceList decode(Entry entry) {
+  public static NonceList decode(Entry entry) {
     return CODEC.decode(entry.slicePayload());
   }
 }

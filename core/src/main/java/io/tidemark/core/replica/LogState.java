@@ -1,5 +1,6 @@
 package io.tidemark.core.replica;
 
+import io.tidemark.core.consensus.NonceList;
 import io.tidemark.core.consensus.StateMachine;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
@@ -102,7 +103,10 @@ final class LogState implements StateMachine {
         yield result;
       }
       case TERM_START -> {
-        history.applyTermStart(entry);
+        long historyId = history.applyTermStart(entry);
+        if (NonceList.decode(entry).mayFollowRestore()) {
+          retention.applyPossibleRestore(entry.header(), historyId);
+        }
         yield Response.DONE;
       }
       case REJOIN, MEMBERSHIP -> Response.DONE;

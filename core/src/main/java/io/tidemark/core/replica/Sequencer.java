@@ -238,8 +238,20 @@ final class Sequencer {
     openRecordCount = 0;
   }
 
-  private boolean hasDiverged(Command.Checkpoint checkpoint) {
-    return state.getHistory().hasDiverged(checkpoint.offset(), checkpoint.historyId());
+  private boolean hasDiverged(Command command) {
+    return switch (command) {
+      case Command.Checkpoint checkpoint -> state.getHistory().hasDiverged(checkpoint.offset(), checkpoint.historyId());
+      case Command.BeginSnapshot begin -> state.getHistory().hasDiverged(begin.offset(), begin.historyId());
+      default -> false;
+    };
+  }
+
+  /** The id is not part of the applied answer, because replicas may remember different parts of the history. */
+  private Response addHistoryId(LogRequest.@Nullable Control request, Response response) {
+    return request != null && request.command() instanceof Command.BeginSnapshot begin
+        && response instanceof Response.UploadOpened opened
+            ? new Response.UploadOpened(opened.snapshotId(), state.getHistory().findHistoryId(begin.offset()))
+            : response;
   }
 
   private void appendControl(Proposal.Control control, SessionTable sessions) {
@@ -250,11 +262,11 @@ final class Sequencer {
       refuse(control, Response.DONE);
       return;
     }
-    if (request != null && request.command() instanceof Command.Checkpoint checkpoint && hasDiverged(checkpoint)) {
+    if (request != null && hasDiverged(request.command())) {
       // A deposed leader lacks its successor's history too, so the refusal needs a barrier.
-      raft.addReadBarrier(passed -> refuse(control, passed && hasDiverged(checkpoint)
-          ? Failure.of(ErrorCode.HISTORY_DIVERGED, "the records below offset " + checkpoint.offset() + " are not those "
-              + "that were read: the log was restored from an older copy. Open the consumer again")
+      raft.addReadBarrier(passed -> refuse(control, passed && hasDiverged(request.command())
+          ? Failure.of(ErrorCode.HISTORY_DIVERGED, "the records below the given offset are not those that were read: "
+              + "the log was restored from an older copy. Discard what was built from them, and read again")
           : Failure.of(ErrorCode.REPLICA_UNAVAILABLE, "this leader may lack the records that were read; retry")));
       return;
     }
@@ -268,7 +280,7 @@ final class Sequencer {
       Optional<Response> answer = state.findAnswer(request).or(() -> state.getRetention()
           .checkCommand(raft.getSegments(), leader.getTail().bytePosition(), request.command()));
       if (answer.isPresent()) {
-        refuse(control, answer.get());
+        refuse(control, addHistoryId(request, answer.get()));
         return;
       }
     }
@@ -280,7 +292,7 @@ final class Sequencer {
     }
     heldAnswers.add(new HeldAnswer(header.index(), null, response -> {
       attemptsByToken.remove(token);
-      attempts.forEach(attempt -> attempt.accept(response));
+      attempts.forEach(attempt -> attempt.accept(addHistoryId(request, response)));
     }));
     if (request != null && request.command() instanceof Command.SessionCommand command) {
       sessions.applyCommand(header, request.token(), command, 0, state.getRetention().getFormatVersion());

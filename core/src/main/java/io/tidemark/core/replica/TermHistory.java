@@ -45,13 +45,18 @@ public final class TermHistory {
         && !idsByFirstOffset.tailMap(firstOffset).containsValue(historyId);
   }
 
-  /** A leadership without records is replaced by its successor, so that elections on an idle log displace nothing. */
-  void applyTermStart(Entry entry) {
+  /**
+   * Returns the id of the new leadership. One without records is replaced by its successor, so that elections on an
+   * idle log displace nothing.
+   */
+  long applyTermStart(Entry entry) {
     ByteBuffer hash = ByteBuffer.wrap(Checksums.createSha256().digest(ByteBufUtil.getBytes(entry.frame())));
-    idsByFirstOffset.put(entry.header().firstOffset(), hash.getLong() | 1);
+    long historyId = hash.getLong() | 1;
+    idsByFirstOffset.put(entry.header().firstOffset(), historyId);
     if (idsByFirstOffset.size() > MAX_TERM_COUNT) {
       idsByFirstOffset.pollFirstEntry();
     }
+    return historyId;
   }
 
   List<Term> listTerms() {

@@ -17,6 +17,7 @@ import java.util.Optional;
 record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
   /** Evicted consumers count too, because they stay listed. */
   static final int MAX_CONSUMER_COUNT = 4096;
+  private static final int MAX_UNREGISTERED_NAMES = 1024;
 
   Response registerConsumer(Command.RegisterConsumer command) {
     String name = validateName("consumer name", command.name());
@@ -34,14 +35,19 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
           + MAX_CONSUMER_COUNT + " consumers, evicted ones included; unregister one to register '" + name + "'");
     }
     ConsumerRecord.Progress start = resolveStart(command.fromOffset(), command.snapshotKind());
-    return storeConsumer(new ConsumerRecord(name, entry.index(), command.evictable(), command.snapshotKind(),
-        command.owner(), 0, start, start, start, Optional.empty()));
+    ConsumerRecord consumer = new ConsumerRecord(name, entry.index(), command.evictable(), command.snapshotKind(),
+        command.owner(), 0, start, start, start, Optional.empty());
+    boolean mayHaveReader = data.unregisteredNames.remove(name) || existing != null;
+    return storeConsumer(mayHaveReader ? takeOver(consumer, Ownership.Holder.NONE, EpochUse.EXCLUSIVE) : consumer);
   }
 
   Response openConsumer(Command.OpenConsumer command) {
     ConsumerRecord consumer = requireRegistered(data, command.name());
-    ConsumerRecord updated =
-        tracksOwnership() ? command.options().map(consumer::withOptions).orElse(consumer) : consumer;
+    Optional<Command.ConsumerOptions> options = command.options().filter(_ -> tracksOwnership());
+    ConsumerRecord updated = options.map(consumer::withOptions).orElse(consumer);
+    Optional<ConsumerRecord.Progress> rewindStart = options.flatMap(Command.ConsumerOptions::maxCheckpointOffset)
+        .filter(offset -> offset < consumer.getCheckpointOffset())
+        .map(offset -> resolveStart(offset, updated.snapshotKind()));
     if (!updated.equals(consumer)) {
       validateText("owner", updated.owner());
       if (!updated.snapshotKind().isEmpty()) {
@@ -49,7 +55,9 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
       }
       addDecision(consumer, "options changed from " + describeOptions(consumer) + " to " + describeOptions(updated));
     }
-    return storeConsumer(takeOver(updated.withEpoch(entry.index()), Ownership.Holder.INSTANCE, EpochUse.EXCLUSIVE));
+    ConsumerRecord opened =
+        rewindStart.map(start -> updated.withRewind(start, entry.index())).orElse(updated.withEpoch(entry.index()));
+    return storeConsumer(takeOver(opened, Ownership.Holder.INSTANCE, EpochUse.EXCLUSIVE));
   }
 
   Response moveCheckpoint(Command.Checkpoint command) {
@@ -59,11 +67,12 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     }
     long previousOffset = consumer.getCheckpointOffset();
     if (tracksOwnership() && command.epoch() == Command.Checkpoint.ANY_EPOCH && command.readEpoch() != 0
-        && command.offset() != previousOffset
-        && !consumer.acceptsFromReader(command, actor)) {
+        && command.offset() != previousOffset && !acceptsFromReader(consumer, command)) {
       throw new RefusedException(ErrorCode.CONSUMER_FENCED, describeConsumer(data, consumer.name())
-          + " was opened elsewhere or rewound, and has epoch " + consumer.epoch() + "; read again from its checkpoint "
-          + previousOffset + ", and give the epoch of that read with each checkpoint");
+          + " was opened elsewhere, moved or registered again, or its log may have been restored; read again with "
+          + "consumer=" + consumer.name() + ", which starts at " + previousOffset
+          + ", and give the X-Consumer-Epoch of "
+          + "that read as the epoch of each checkpoint");
     }
     if (command.offset() < previousOffset) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "offset " + command.offset() + " is below the checkpoint "
@@ -71,18 +80,31 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     }
     requireReadable(data, entry, command.offset(), consumer.snapshotKind());
     if (command.offset() > previousOffset) {
-      data.putConsumer(updateHolder(consumer, command)
+      data.putConsumer(confirmHistory(updateHolder(consumer, command))
           .withProgress(ConsumerRecord.Progress.createAt(entry, command.offset())));
       if (data.snapshots.hasSnapshotAt(previousOffset)) {
         data.removeObsoleteSnapshots();
       }
+    } else if (command.historyId() != 0) {
+      data.putConsumer(confirmHistory(consumer));
     }
     return Response.DONE;
   }
 
+  private boolean acceptsFromReader(ConsumerRecord consumer, Command.Checkpoint command) {
+    return command.readEpoch() == Command.Checkpoint.UNKNOWN_EPOCH
+        ? consumer.acceptsWithoutEpoch(command.offset(), actor)
+        : command.readEpoch() == data.computeReadEpoch(consumer);
+  }
+
+  private ConsumerRecord confirmHistory(ConsumerRecord consumer) {
+    return consumer.ownership().map(found -> consumer.withOwnership(found.withCheckpoint(entry.firstOffset())))
+        .orElse(consumer);
+  }
+
   Response recordRead(Command.RecordRead command) {
     ConsumerRecord consumer = requireRegistered(data, command.name());
-    if (!consumer.isCurrentRead(command.readEpoch()) || !consumer.mayHaveReplacedReader()) {
+    if (command.readEpoch() != data.computeReadEpoch(consumer) || !consumer.mayHaveReplacedReader()) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT,
           describeConsumer(data, consumer.name()) + " needs no record of a read in epoch " + command.readEpoch());
     }
@@ -162,6 +184,10 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     new DecisionWriter(data, entry, actor).addDecision(Decision.Type.UNREGISTRATION, consumer.name(),
         "unregistered at checkpoint " + consumer.getCheckpointOffset());
     data.consumers.remove(consumer.name());
+    if (tracksOwnership() && data.unregisteredNames.add(consumer.name())
+        && data.unregisteredNames.size() > MAX_UNREGISTERED_NAMES) {
+      data.unregisteredNames.removeFirst();
+    }
     data.removeObsoleteSnapshots();
     return Response.DONE;
   }
@@ -246,8 +272,9 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
       return consumer.withOwnership(ownership.withHolder(Ownership.Holder.INSTANCE));
     }
     Ownership.Holder sender = command.readEpoch() == 0 ? Ownership.Holder.NONE : Ownership.Holder.READER;
-    ConsumerRecord updated = consumer.withOwnership(ownership.withHolder(sender)
-        .withEpochUse(sender == Ownership.Holder.NONE ? EpochUse.AWAITING_READER : EpochUse.EXCLUSIVE));
+    ConsumerRecord updated = consumer.withOwnership(sender == Ownership.Holder.NONE
+        ? ownership.withHolder(sender).withEpochUse(EpochUse.AWAITING_READER).withTakeoverEpoch(entry.index())
+        : ownership.withHolder(sender).withEpochUse(EpochUse.EXCLUSIVE));
     if (ownership.holder() == Ownership.Holder.NONE || ownership.holder() == sender) {
       return updated;
     }

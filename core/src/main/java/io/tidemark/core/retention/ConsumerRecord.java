@@ -33,21 +33,14 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
 
   /** Returns whether a checkpoint without an epoch may come from a reader that has been replaced. */
   boolean mayHaveReplacedReader() {
-    return getOwnership().holder() == Ownership.Holder.INSTANCE
+    return getOwnership().holder() == Ownership.Holder.INSTANCE || getOwnership().restoredEndOffset().isPresent()
         || getCheckpointOffset() < getOwnership().takeoverEndOffset();
   }
 
-  /** Returns whether a reader that began in {@code readEpoch} has not been replaced. A later one is of another log. */
-  boolean isCurrentRead(long readEpoch) {
-    return getOwnership().takeoverEpoch() <= readEpoch && readEpoch <= epoch;
-  }
-
-  /** Returns whether a reader that has not opened the consumer may commit {@code command}. */
-  boolean acceptsFromReader(Command.Checkpoint command, String actor) {
-    return command.readEpoch() != Command.Checkpoint.UNKNOWN_EPOCH
-        ? isCurrentRead(command.readEpoch())
-        : !mayHaveReplacedReader()
-            || actor.equals(getOwnership().readActor()) && command.offset() <= getOwnership().readEndOffset();
+  /** Returns whether {@code actor}, which has not opened the consumer, may checkpoint without an epoch. */
+  boolean acceptsWithoutEpoch(long offset, String actor) {
+    return !mayHaveReplacedReader()
+        || actor.equals(getOwnership().readActor()) && offset <= getOwnership().readEndOffset();
   }
 
   ConsumerRecord withOwnership(Ownership newOwnership) {

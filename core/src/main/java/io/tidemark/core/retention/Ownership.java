@@ -1,18 +1,22 @@
 package io.tidemark.core.retention;
 
 import io.tidemark.protocol.model.EpochUse;
+import java.util.Optional;
 
 /**
  * Who reads for a consumer, so that nobody else moves its checkpoint unnoticed.
  *
- * @param takeoverEpoch the epoch of the last opening, rewind or registration; whoever read before it is replaced
- * @param takeoverEndOffset the end of the log at the last opening or rewind, up to which a replaced reader has read
+ * @param takeoverEpoch the index of the last opening, rewind, registration or operator's checkpoint; whoever read
+ *        before it is replaced
+ * @param takeoverEndOffset the end of the log at the last takeover, up to which a replaced reader has read
  * @param readActor who has read since the takeover without opening the consumer, up to {@code readEndOffset}
+ * @param restoredEndOffset the end of the log when it may have been restored, if nobody has opened or checkpointed the
+ *        consumer since
  */
 record Ownership(Holder holder, long takeoverEpoch, long takeoverEndOffset, EpochUse epochUse, String readActor,
-    long readEndOffset) {
+    long readEndOffset, Optional<Long> restoredEndOffset) {
   Ownership(Holder holder, long takeoverEpoch, long takeoverEndOffset, EpochUse epochUse) {
-    this(holder, takeoverEpoch, takeoverEndOffset, epochUse, "", 0);
+    this(holder, takeoverEpoch, takeoverEndOffset, epochUse, "", 0, Optional.empty());
   }
 
   /** Encoded by ordinal. */
@@ -21,19 +25,39 @@ record Ownership(Holder holder, long takeoverEpoch, long takeoverEndOffset, Epoc
     /** An instance that has opened the consumer, and checkpoints with its epoch. */
     INSTANCE,
     /** A reader that has not opened the consumer, as over HTTP. */
-    READER
+    READER,
+    /** Any of the others: format 1 did not record it. */
+    UNKNOWN
   }
 
   Ownership withHolder(Holder newHolder) {
-    return new Ownership(newHolder, takeoverEpoch, takeoverEndOffset, epochUse, readActor, readEndOffset);
+    return new Ownership(newHolder, takeoverEpoch, takeoverEndOffset, epochUse, readActor, readEndOffset,
+        restoredEndOffset);
   }
 
   Ownership withEpochUse(EpochUse newUse) {
-    return new Ownership(holder, takeoverEpoch, takeoverEndOffset, newUse, readActor, readEndOffset);
+    return new Ownership(holder, takeoverEpoch, takeoverEndOffset, newUse, readActor, readEndOffset,
+        restoredEndOffset);
   }
 
   Ownership withRead(String actor, long endOffset) {
     return new Ownership(holder, takeoverEpoch, takeoverEndOffset, epochUse, actor,
-        actor.equals(readActor) ? Math.max(readEndOffset, endOffset) : endOffset);
+        actor.equals(readActor) ? Math.max(readEndOffset, endOffset) : endOffset, restoredEndOffset);
+  }
+
+  Ownership withTakeoverEpoch(long epoch) {
+    return new Ownership(holder, epoch, takeoverEndOffset, epochUse, readActor, readEndOffset, restoredEndOffset);
+  }
+
+  Ownership withPossibleRestore(long endOffset) {
+    return new Ownership(holder, takeoverEpoch, takeoverEndOffset, epochUse, "", 0,
+        restoredEndOffset.or(() -> Optional.of(endOffset)));
+  }
+
+  /** The first checkpoint after a possible restore counts as a takeover at {@code endOffset}, the end of the log. */
+  Ownership withCheckpoint(long endOffset) {
+    return restoredEndOffset.isEmpty()
+        ? this
+        : new Ownership(holder, takeoverEpoch, endOffset, epochUse, readActor, readEndOffset, Optional.empty());
   }
 }

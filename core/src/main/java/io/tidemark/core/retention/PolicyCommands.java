@@ -125,6 +125,11 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
       throw new MalformedDataException("log " + data.getLogName() + " has format version " + command.formatVersion()
           + ", but this release reads up to version " + FormatVersion.CURRENT + "; upgrade this node");
     }
+    if (data.formatVersion < FormatVersion.V2 && command.formatVersion() >= FormatVersion.V2) {
+      // A backup of format 1 passes this point again after each restore, at another time.
+      data.generationId = entry.timeMillis();
+      data.updateOwnerships(ownership -> ownership.withHolder(Ownership.Holder.UNKNOWN));
+    }
     data.formatVersion = Math.max(data.formatVersion, command.formatVersion());
     return Response.DONE;
   }

@@ -2,23 +2,29 @@ package io.tidemark.core.retention;
 
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.SegmentTable;
+import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.RetentionExplanation;
 import io.tidemark.protocol.model.SnapshotInfo;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The fields of a {@link RetentionState}, and the values derived from them. The command classes change them. */
 final class RetentionData {
+  private static final int READ_EPOCH_BITS = 53;
   private static final Codec<Image> CODEC = Codec.of(Image.class);
 
   /** A refusal of appends that is in force, with the facts at its start. */
@@ -26,14 +32,19 @@ final class RetentionData {
 
   private record Image(long floorOffset, LogSettings settings, long budgetBytes, long fencingToken, boolean canGrow,
       boolean deleted, long originTimeMillis, Optional<Refusal> refusal, List<ConsumerRecord> consumers,
-      SnapshotCatalog.Image snapshots, DecisionLog.Image decisions, int formatVersion) {}
+      SnapshotCatalog.Image snapshots, DecisionLog.Image decisions, int formatVersion, long generationId,
+      List<String> unregisteredNames) {}
 
   final LogDescriptor descriptor;
   final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
+  /** The last names that were unregistered and are not in use again, oldest first. Their readers may still run. */
+  final SequencedSet<String> unregisteredNames;
   final SnapshotCatalog snapshots;
   final DecisionLog decisions;
   /** The rules by which entries are applied. A rule that format 1 lacks must not be used before this is raised. */
   int formatVersion;
+  /** Changes whenever the log may have been restored, to a value that no discarded history has had. */
+  long generationId;
   long floorOffset;
   Budget budget;
   long fencingToken;
@@ -53,6 +64,8 @@ final class RetentionData {
     snapshots = new SnapshotCatalog(image.snapshots());
     decisions = new DecisionLog(image.decisions());
     formatVersion = FormatVersion.fromField(image.formatVersion());
+    generationId = image.generationId();
+    unregisteredNames = new LinkedHashSet<>(image.unregisteredNames());
     floorOffset = image.floorOffset();
     budget = new Budget(image.budgetBytes(), image.settings());
     fencingToken = image.fencingToken();
@@ -66,7 +79,7 @@ final class RetentionData {
     return new RetentionData(descriptor,
         new Image(0, descriptor.initialSettings(), descriptor.initialBudgetBytes(), 0, false, false, 0,
             Optional.empty(), List.of(), new SnapshotCatalog.Image(List.of(), List.of()), DecisionLog.Image.EMPTY,
-            FormatVersion.V1));
+            FormatVersion.V1, 0, List.of()));
   }
 
   static RetentionData decode(LogDescriptor descriptor, byte[] bytes) {
@@ -76,7 +89,7 @@ final class RetentionData {
   Supplier<byte[]> captureState() {
     Image image = new Image(floorOffset, budget.settings(), budget.totalBytes(), fencingToken, canGrow, deleted,
         originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage(),
-        formatVersion);
+        formatVersion, generationId, List.copyOf(unregisteredNames));
     return () -> CODEC.encode(image);
   }
 
@@ -87,6 +100,21 @@ final class RetentionData {
 
   void putConsumer(ConsumerRecord consumer) {
     consumers.put(consumer.name(), consumer);
+  }
+
+  /**
+   * Returns the epoch of the readers that do not open {@code consumer}. It is a hash, because entry indexes repeat
+   * after a restore and in a log that is created again. It has at most 53 bits, so that JavaScript represents it
+   * exactly.
+   */
+  long computeReadEpoch(ConsumerRecord consumer) {
+    byte[] input = ByteBuffer.allocate(3 * Long.BYTES).putLong(descriptor.logId()).putLong(generationId)
+        .putLong(consumer.getOwnership().takeoverEpoch()).array();
+    return ByteBuffer.wrap(Checksums.createSha256().digest(input)).getLong() >>> (Long.SIZE - READ_EPOCH_BITS) | 1;
+  }
+
+  void updateOwnerships(UnaryOperator<Ownership> change) {
+    consumers.replaceAll((_, consumer) -> consumer.withOwnership(change.apply(consumer.getOwnership())));
   }
 
   void removeObsoleteSnapshots() {

@@ -110,6 +110,14 @@ public final class RetentionState {
     }
   }
 
+  /** Applies the first entry of a term that may follow a restore. Readers that name no history must read again. */
+  public void applyPossibleRestore(EntryHeader entry, long historyId) {
+    if (data.formatVersion >= FormatVersion.V2) {
+      data.generationId = historyId;
+      data.updateOwnerships(ownership -> ownership.withPossibleRestore(entry.firstOffset()));
+    }
+  }
+
   /** Applies a committed {@link LeaderCommand}, without moving the indexes of {@code payload}. */
   public Response applyLeaderCommand(EntryHeader entry, ByteBuf payload) {
     LeaderCommand command = LEADER_COMMAND_CODEC.decode(payload.duplicate());
@@ -210,7 +218,9 @@ public final class RetentionState {
     return new Response.StartPoint(consumer.map(found -> found.toInfo(extent, data.originTimeMillis)), data.floorOffset,
         data.snapshots.findRestorable(consumer.map(ConsumerRecord::snapshotKind).orElse("")),
         consumer.map(found -> found.getOwnership().epochUse()).orElse(EpochUse.EXCLUSIVE),
-        consumer.filter(ConsumerRecord::mayHaveReplacedReader).isPresent());
+        consumer.filter(ConsumerRecord::mayHaveReplacedReader).isPresent(),
+        consumer.map(data::computeReadEpoch).orElse(0L),
+        consumer.flatMap(found -> found.getOwnership().restoredEndOffset()));
   }
 
   /**

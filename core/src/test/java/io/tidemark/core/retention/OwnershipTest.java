@@ -5,6 +5,7 @@ import static io.tidemark.protocol.message.Command.Checkpoint.UNKNOWN_EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
@@ -16,16 +17,11 @@ import org.junit.jupiter.api.Test;
 
 class OwnershipTest {
   private final RetentionFixture log = RetentionFixture.createWithPositionPolicy();
-  private final long firstEpoch;
-
-  OwnershipTest() {
-    log.appendUnplanned(100);
-    firstEpoch = getEpoch(log.registerConsumer("audit", 50, false, ""));
-  }
+  private long firstEpoch;
 
   @Test
   void operatorsCheckpointFencesTheOpenInstanceAndLeavesOneDecision() {
-    raiseFormat();
+    startInFormat2();
     long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
 
     assertThat(log.moveCheckpoint("audit", 60)).isEqualTo(Response.DONE);
@@ -37,10 +33,12 @@ class OwnershipTest {
 
   @Test
   void readerFromBeforeARewindIsFencedWithOrWithoutItsEpoch() {
-    raiseFormat();
-    long epoch = getEpoch(log.applyCommand(new Command.RewindConsumer("audit", 0)));
+    startInFormat2();
+    long replacedEpoch = getReadEpoch();
+    log.applyCommand(new Command.RewindConsumer("audit", 0));
+    long epoch = getReadEpoch();
 
-    assertFenced(checkpointAsReader(100, firstEpoch));
+    assertFenced(checkpointAsReader(100, replacedEpoch));
     assertFenced(checkpointAsReader(100, UNKNOWN_EPOCH));
     assertThat(checkpointAsReader(10, epoch)).isEqualTo(Response.DONE);
     assertFenced(checkpointAsReader(100, UNKNOWN_EPOCH));
@@ -53,9 +51,11 @@ class OwnershipTest {
 
   @Test
   void recordedReadLetsASuccessorWithoutAnEpochCheckpointWhatItWasSent() {
-    raiseFormat();
-    long epoch = getEpoch(log.applyCommand(new Command.RewindConsumer("audit", 0)));
-    assertThat(log.applyCommand(new Command.RecordRead("audit", firstEpoch, 100))).isInstanceOf(Failure.class);
+    startInFormat2();
+    long replacedEpoch = getReadEpoch();
+    log.applyCommand(new Command.RewindConsumer("audit", 0));
+    long epoch = getReadEpoch();
+    assertThat(log.applyCommand(new Command.RecordRead("audit", replacedEpoch, 100))).isInstanceOf(Failure.class);
 
     assertThat(log.applyCommand(new Command.RecordRead("audit", epoch, 10))).isEqualTo(Response.DONE);
 
@@ -65,27 +65,28 @@ class OwnershipTest {
 
   @Test
   void readerWithTheHigherEpochOfADeletedLogIsFenced() {
-    raiseFormat();
+    startInFormat2();
 
     assertFenced(checkpointAsReader(100, firstEpoch + 50));
   }
 
   @Test
   void readerThatReplacesAnInstanceKeepsItsOwnEpochValid() {
-    raiseFormat();
+    startInFormat2();
     long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
+    long readEpoch = getReadEpoch();
 
-    assertThat(checkpointAsReader(60, epoch)).isEqualTo(Response.DONE);
+    assertThat(checkpointAsReader(60, readEpoch)).isEqualTo(Response.DONE);
     log.state = RetentionState.decode(log.descriptor, log.state.captureState().get());
 
-    assertThat(checkpointAsReader(70, epoch)).isEqualTo(Response.DONE);
+    assertThat(checkpointAsReader(70, readEpoch)).isEqualTo(Response.DONE);
     assertFenced(log.applyCommand(new Command.Checkpoint("audit", epoch, 80)));
     assertThat(log.listDecisions()).hasSize(1);
   }
 
   @Test
   void reopeningUnderAnEarlierEpochNeitherMovesTheCheckpointNorFencesTheSuccessor() {
-    raiseFormat();
+    startInFormat2();
     long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
 
     assertFenced(log.applyCommand(new Command.ReopenConsumer("audit", firstEpoch, 10, false)));
@@ -95,7 +96,7 @@ class OwnershipTest {
 
   @Test
   void reopeningPastAnInstanceFencesItAndLeavesADecision() {
-    raiseFormat();
+    startInFormat2();
     long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
 
     long sharedEpoch = getEpoch(log.applyCommand(new Command.ReopenConsumer("audit", epoch, 60, true)));
@@ -107,8 +108,10 @@ class OwnershipTest {
 
   @Test
   void logOfFormat1AppliesTheNewFieldsAsRelease1Does() {
+    startInFormat1();
     Response opened = log.applyCommand(
-        new Command.OpenConsumer("audit", Optional.of(new Command.ConsumerOptions(true, "ledger", ""))));
+        new Command.OpenConsumer("audit",
+            Optional.of(new Command.ConsumerOptions(true, "ledger", "", Optional.of(0L)))));
 
     assertThat(((Response.ConsumerResult) opened).consumer().evictable()).isFalse();
     assertThat(checkpointAsReader(60, firstEpoch)).isEqualTo(Response.DONE);
@@ -116,16 +119,121 @@ class OwnershipTest {
     assertThat(log.listDecisions()).isEmpty();
   }
 
-  /** A known issue: format 1 did not record that an instance holds the consumer. */
   @Test
-  void expectedToFailOperatorsCheckpointFencesAnInstanceOpenedInFormat1() {
+  void operatorsCheckpointFencesAnInstanceOpenedInFormat1() {
+    startInFormat1();
     long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
     raiseFormat();
 
     assertThat(log.moveCheckpoint("audit", 60)).isEqualTo(Response.DONE);
-    Response response = log.applyCommand(new Command.Checkpoint("audit", epoch, 80));
+
+    assertFenced(log.applyCommand(new Command.Checkpoint("audit", epoch, 80)));
+    assertThat(log.listDecisions()).hasSize(1);
+  }
+
+  @Test
+  void operatorsCheckpointFencesAReaderWithAnEpoch() {
+    startInFormat2();
+    long epoch = getReadEpoch();
+    assertThat(checkpointAsReader(55, epoch)).isEqualTo(Response.DONE);
+
+    log.moveCheckpoint("audit", 60);
+
+    assertFenced(checkpointAsReader(80, epoch));
+    assertThat(checkpointAsReader(80, getReadEpoch())).isEqualTo(Response.DONE);
+  }
+
+  @Test
+  void registeringANameAgainFencesItsReaderWithoutAnEpoch() {
+    startInFormat2();
+    log.applyCommand(new Command.UnregisterConsumer("audit"));
+    log.state = RetentionState.decode(log.descriptor, log.state.captureState().get());
+
+    log.registerConsumer("audit", 0, false, "");
+
+    assertFenced(checkpointAsReader(100, UNKNOWN_EPOCH));
+    log.applyCommand(new Command.RecordRead("audit", getReadEpoch(), 10));
+    assertThat(checkpointAsReader(10, UNKNOWN_EPOCH)).isEqualTo(Response.DONE);
+  }
+
+  @Test
+  void readerOfADiscardedHistoryIsFencedAfterEachRestoreOfOneBackup() {
+    startInFormat2();
+    byte[] backup = log.state.captureState().get();
+    for (long historyId = 1; historyId <= 2; historyId++) {
+      long discardedEpoch = getReadEpoch();
+      log.state = RetentionState.decode(log.descriptor, backup);
+      applyPossibleRestore(historyId);
+
+      assertFenced(checkpointAsReader(100, discardedEpoch));
+      assertFenced(checkpointAsReader(100, UNKNOWN_EPOCH));
+      assertThat(checkpointAsReader(60, getReadEpoch())).isEqualTo(Response.DONE);
+      assertFenced(checkpointAsReader(100, UNKNOWN_EPOCH));
+    }
+  }
+
+  @Test
+  void keepsTheEndOfTheFirstRestoreUntilAnInstanceConfirmsItsHistory() {
+    startInFormat2();
+    long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
+    applyPossibleRestore(1);
+    log.appendUnplanned(10);
+    applyPossibleRestore(2);
+    assertThat(findStart().restoredEndOffset()).contains(100L);
+
+    assertThat(log.applyCommand(new Command.Checkpoint("audit", epoch, 50, 0, 2))).isEqualTo(Response.DONE);
+
+    assertThat(findStart().restoredEndOffset()).isEmpty();
+  }
+
+  @Test
+  void openingWithAKindThatCannotStartChangesNothing() {
+    startInFormat2();
+    log.trimLog();
+    var before = findStart().consumer().orElseThrow();
+
+    Response response = log.applyCommand(new Command.OpenConsumer("audit",
+        Optional.of(new Command.ConsumerOptions(true, "ledger", "", Optional.of(0L)))));
+
+    assertThat(response).isInstanceOfSatisfying(Failure.class,
+        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.BELOW_FLOOR));
+    assertThat(findStart().consumer().orElseThrow()).usingRecursiveComparison()
+        .comparingOnlyFields("epoch", "evictable", "snapshotKind", "checkpointOffset").isEqualTo(before);
+  }
+
+  /** A known issue: both readers send the same bytes. */
+  @Test
+  void expectedToFailReplacedReaderWithoutAnEpochIsFencedAfterItsSuccessorHasReadAsFar() {
+    startInFormat2();
+    log.applyCommand(new Command.RewindConsumer("audit", 0));
+    log.applyCommand(new Command.RecordRead("audit", getReadEpoch(), 100));
+
+    Response response = checkpointAsReader(100, UNKNOWN_EPOCH);
 
     assertThatThrownBy(() -> assertFenced(response)).isInstanceOf(AssertionError.class);
+  }
+
+  private void startInFormat1() {
+    log.appendUnplanned(100);
+    firstEpoch = getEpoch(log.registerConsumer("audit", 50, false, ""));
+  }
+
+  private void startInFormat2() {
+    raiseFormat();
+    startInFormat1();
+  }
+
+  private Response.StartPoint findStart() {
+    return (Response.StartPoint) log.state.findStart("audit",
+        LogExtent.approximateAt(log.appendEntry(EntryType.REJOIN, 0, 40)));
+  }
+
+  private long getReadEpoch() {
+    return findStart().readEpoch();
+  }
+
+  private void applyPossibleRestore(long historyId) {
+    log.state.applyPossibleRestore(log.appendEntry(EntryType.TERM_START, 0, 40), historyId);
   }
 
   private void raiseFormat() {

@@ -157,7 +157,7 @@ final class RetentionFixture {
     }
   }
 
-  private EntryHeader appendEntry(EntryType type, int recordCount, int payloadBytes) {
+  EntryHeader appendEntry(EntryType type, int recordCount, int payloadBytes) {
     boolean startsSegment = tail.bytePosition() + EntryHeader.BYTES + payloadBytes
         - segments.getLastStart().bytePosition() > state.getSegmentBytes() && tail.getIndex() > 0;
     if (startsSegment) {

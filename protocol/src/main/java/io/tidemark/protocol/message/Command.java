@@ -56,8 +56,13 @@ public sealed interface Command {
     }
   }
 
-  /** The options of {@link RegisterConsumer}. An empty {@code owner} keeps the registered one. */
-  record ConsumerOptions(boolean evictable, String snapshotKind, String owner) {}
+  /**
+   * The options of {@link RegisterConsumer}.
+   *
+   * @param owner empty to keep the registered one
+   * @param maxCheckpointOffset a higher checkpoint is rewound to this offset; if that fails, nothing changes
+   */
+  record ConsumerOptions(boolean evictable, String snapshotKind, String owner, Optional<Long> maxCheckpointOffset) {}
 
   /**
    * Moves a checkpoint forward. Answered with {@link Response.Done}; an offset below the current checkpoint is
@@ -65,7 +70,7 @@ public sealed interface Command {
    *
    * @param epoch the consumer's epoch, or {@link #ANY_EPOCH} from a sender that has not opened the consumer. Such a
    *        sender fences an open instance, which leaves a decision
-   * @param readEpoch with {@link #ANY_EPOCH}: the consumer's epoch when the sender began to read, or
+   * @param readEpoch with {@link #ANY_EPOCH}: {@link Response.StartPoint#readEpoch} of the sender's read, or
    *        {@link #UNKNOWN_EPOCH}, or 0 for an operator's command, which is never fenced
    * @param historyId 0, or the id with which the records below {@code offset} were read
    */
@@ -111,9 +116,18 @@ public sealed interface Command {
   @WireTag(15)
   record UnregisterConsumer(String name) implements RetentionCommand {}
 
-  /** Opens the upload of a stored snapshot. Answered with {@link Response.UploadOpened}. */
+  /**
+   * Opens the upload of a stored snapshot. Answered with {@link Response.UploadOpened}.
+   *
+   * @param historyId as in {@link Checkpoint}
+   */
   @WireTag(20)
-  record BeginSnapshot(long offset, String kind, long sizeBytes) implements RetentionCommand {}
+  record BeginSnapshot(long offset, String kind, long sizeBytes, long historyId) implements RetentionCommand {
+    /** Names no history. */
+    public BeginSnapshot(long offset, String kind, long sizeBytes) {
+      this(offset, kind, sizeBytes, 0);
+    }
+  }
 
   /** Abandons an upload. Answered with {@link Response.Done}. */
   @WireTag(21)

@@ -166,13 +166,23 @@ public sealed interface Response extends Message
    * Where a reader can begin: at the consumer's checkpoint, at the floor, or at the snapshot that suits it.
    *
    * @param needsRecordedRead whether a checkpoint without an epoch needs {@link Command.RecordRead} first
+   * @param readEpoch what a reader that does not open the consumer gives with its checkpoints
+   * @param restoredEndOffset the end of the log when it may have been restored, if nobody has opened or checkpointed
+   *        the consumer since
    */
   @WireTag(96)
   record StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
-      EpochUse epochUse, boolean needsRecordedRead) implements Response {}
+      EpochUse epochUse, boolean needsRecordedRead, long readEpoch,
+      Optional<Long> restoredEndOffset) implements Response {}
 
+  /** {@code historyId} is that of the records below the snapshot's offset, or 0. */
   @WireTag(116)
-  record UploadOpened(long snapshotId) implements Response {}
+  record UploadOpened(long snapshotId, long historyId) implements Response {
+    /** Names no history. */
+    public UploadOpened(long snapshotId) {
+      this(snapshotId, 0);
+    }
+  }
 
   @WireTag(117)
   record SnapshotPublished(SnapshotInfo snapshot) implements Response {}

@@ -131,6 +131,10 @@ final class AccessPolicy {
     };
   }
 
+  List<String> listGrantedUsers() {
+    return grants.keySet().stream().map(Key::user).distinct().toList();
+  }
+
   boolean hasGrant(String user, String logName, Predicate<Grant> condition) {
     for (String keyName : List.of(logName, Grant.WILDCARD)) {
       for (Grant grant : grants.getOrDefault(new Key(user, keyName), Set.of())) {

@@ -22,6 +22,7 @@ import java.security.MessageDigest;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -191,6 +192,10 @@ public final class NodeSecurity {
     return store.isCaughtUp() || refreshAttempted || !isRevocable(identity)
         ? Optional.empty()
         : Optional.of(createUnavailableFailure());
+  }
+
+  List<String> listGrantedUsers() {
+    return store.getPolicy().listGrantedUsers();
   }
 
   /** Returns whether the user may checkpoint some consumers of the log but not all, and is not its admin. */

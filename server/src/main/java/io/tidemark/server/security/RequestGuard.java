@@ -110,7 +110,7 @@ final class RequestGuard implements ConnectionListener {
         return;
       }
       var kindCheck = new SnapshotKindCheck(security, metadata, identity, logName.get());
-      Optional<String> kind = kindCheck.findCheckedKind(message);
+      Optional<SnapshotKindCheck.KindUse> kind = kindCheck.findCheckedKind(message);
       if (kind.isPresent()) {
         awaitRefusal(() -> kindCheck.checkKind(logId.orElseThrow(), kind.get()), responder, passOnLater);
         return;

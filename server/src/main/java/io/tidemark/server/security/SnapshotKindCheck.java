@@ -10,29 +10,37 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.Right;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Keeps a user whose grants name only its own consumers from publishing the snapshots that others restore from. */
+/**
+ * Keeps a user whose grants name only its own consumers from publishing the snapshots that others restore from, and
+ * from choosing another publisher's kind for its own consumer.
+ */
 record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity identity, String logName) {
-  /** Returns the kind that {@code message} publishes, if the user's right to do so depends on the log's consumers. */
-  Optional<String> findCheckedKind(Message message) {
+  /** {@code isDeclaration} is true for a consumer's option, and false for a publication. */
+  record KindUse(String kind, boolean isDeclaration) {}
+
+  /** Returns the kind that {@code message} uses, if the user's right to do so depends on the log's consumers. */
+  Optional<KindUse> findCheckedKind(Message message) {
     if (!(message instanceof LogRequest.Control control)) {
       return Optional.empty();
     }
-    Optional<String> kind = switch (control.command()) {
-      case Command.BeginSnapshot begin -> Optional.of(begin.kind());
-      case Command.PublishExternalSnapshot publish -> Optional.of(publish.kind());
+    Optional<KindUse> use = switch (control.command()) {
+      case Command.BeginSnapshot begin -> createPublication(begin.kind());
+      case Command.PublishExternalSnapshot publish -> createPublication(publish.kind());
+      case Command.RegisterConsumer register -> createDeclaration(register.snapshotKind());
+      case Command.OpenConsumer open -> open.options().flatMap(options -> createDeclaration(options.snapshotKind()));
       default -> Optional.empty();
     };
-    return kind.map(name -> name.isEmpty() ? SnapshotInfo.DEFAULT_KIND : name)
-        .filter(_ -> security.isLimitedToOwnConsumers(identity, logName));
+    return use.filter(_ -> isLimitedPublisher(identity));
   }
 
   /** Completes with the refusal, if any. */
-  CompletableFuture<Optional<Failure>> checkKind(long logId, String kind) {
+  CompletableFuture<Optional<Failure>> checkKind(long logId, KindUse use) {
     return metadata.queryReplica(logId, new Query.ListSnapshots())
         .thenCombine(metadata.queryReplica(logId, new Query.ListConsumers()), (snapshots, consumers) -> {
           if (!(snapshots instanceof Response.SnapshotList snapshotList)) {
@@ -41,28 +49,57 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
           if (!(consumers instanceof Response.ConsumerList consumerList)) {
             return Optional.of((Failure) consumers);
           }
-          return isOwnKind(snapshotList.snapshots(), consumerList.consumers(), kind)
-              ? Optional.empty()
-              : consumerList.consumers().stream().filter(consumer -> consumer.snapshotKind().equals(kind)
-                  && !isOwnConsumer(consumer))
-                  .findFirst().map(consumer -> Failure.of(ErrorCode.ACCESS_DENIED, "user " + identity.name()
-                      + " may not publish snapshot kind " + Names.quote(kind) + " of log " + Names.quote(logName)
-                      + ", from which consumer " + Names.quote(consumer.name()) + " restores; use another kind, or "
-                      + "grant the right 'checkpoint' for that consumer"));
+          List<ConsumerInfo> declarers =
+              consumerList.consumers().stream().filter(consumer -> consumer.snapshotKind().equals(use.kind())).toList();
+          if (isOwnKind(snapshotList.snapshots(), declarers, use.kind())
+              || use.isDeclaration() && declarers.stream().anyMatch(this::isOwnConsumer)) {
+            return Optional.empty();
+          }
+          return declarers.stream()
+              .filter(consumer -> !isOwnConsumer(consumer) && (!use.isDeclaration() || hasPublisher(consumer)))
+              .findFirst().map(consumer -> createRefusal(use, consumer));
         });
+  }
+
+  private static Optional<KindUse> createPublication(String kind) {
+    return Optional.of(new KindUse(kind.isEmpty() ? SnapshotInfo.DEFAULT_KIND : kind, false));
+  }
+
+  private static Optional<KindUse> createDeclaration(String kind) {
+    return kind.isEmpty() ? Optional.empty() : Optional.of(new KindUse(kind, true));
+  }
+
+  private Failure createRefusal(KindUse use, ConsumerInfo consumer) {
+    return Failure.of(ErrorCode.ACCESS_DENIED, "user " + identity.name() + " may not "
+        + (use.isDeclaration() ? "declare" : "publish") + " snapshot kind " + Names.quote(use.kind()) + " of log "
+        + Names.quote(logName) + ", from which consumer " + Names.quote(consumer.name())
+        + " restores; use another kind, "
+        + (use.isDeclaration()
+            ? "or have an admin register the consumer if both have the same state"
+            : "or grant the right 'checkpoint' for that consumer"));
+  }
+
+  private boolean isLimitedPublisher(Identity user) {
+    return security.isLimitedToOwnConsumers(user, logName)
+        && security.checkAccess(user, Permission.of(Right.SNAPSHOT, logName)).isEmpty();
+  }
+
+  /** Returns whether the consumer belongs to a team that publishes, rather than to one that only restores. */
+  private boolean hasPublisher(ConsumerInfo consumer) {
+    return security.listGrantedUsers().stream().map(Identity::ofUser).anyMatch(user -> isLimitedPublisher(user)
+        && security.checkAccess(user, Permission.ofCheckpoint(logName, consumer.name())).isEmpty());
   }
 
   /**
    * A kind belongs to the last limited user who published it, whatever an admin published since. Without one, it is
    * open to the users whose consumers declare it.
    */
-  private boolean isOwnKind(List<SnapshotInfo> snapshots, List<ConsumerInfo> consumers, String kind) {
+  private boolean isOwnKind(List<SnapshotInfo> snapshots, List<ConsumerInfo> declarers, String kind) {
     // An actor is a user name, which has no space, and possibly a token's id after it.
     return snapshots.reversed().stream().filter(snapshot -> snapshot.kind().equals(kind))
         .map(snapshot -> snapshot.actor().split(" ", 2)[0])
         .filter(user -> security.isLimitedToOwnConsumers(Identity.ofUser(user), logName)).findFirst()
-        .map(identity.name()::equals).orElseGet(() -> consumers.stream()
-            .anyMatch(consumer -> consumer.snapshotKind().equals(kind) && isOwnConsumer(consumer)));
+        .map(identity.name()::equals).orElseGet(() -> declarers.stream().anyMatch(this::isOwnConsumer));
   }
 
   private boolean isOwnConsumer(ConsumerInfo consumer) {

@@ -120,8 +120,10 @@ class AccessControlTest {
     TidemarkClient payments = cluster.connectUser("payments");
     TidemarkClient search = cluster.connectUser("search");
     payments.getAdmin().registerConsumer(logName, new ConsumerRegistration("payments-1", 0, false, "state", ""));
+    var sharedKind = new ConsumerRegistration("search-1", 0, false, "state", "");
+    assertFailure(ErrorCode.ACCESS_DENIED, () -> search.getAdmin().registerConsumer(logName, sharedKind));
     payments.getSnapshots().publishSnapshot(logName, 0, "state", new byte[1]);
-    search.getAdmin().registerConsumer(logName, new ConsumerRegistration("search-1", 0, false, "state", ""));
+    cluster.admin.getAdmin().registerConsumer(logName, sharedKind);
 
     assertFailure(ErrorCode.ACCESS_DENIED,
         () -> search.getSnapshots().publishSnapshot(logName, 0, "state", new byte[2]));
@@ -130,6 +132,19 @@ class AccessControlTest {
     search.getSnapshots().publishSnapshot(logName, 0, "index", new byte[2]);
     cluster.admin.getSnapshots().publishSnapshot(logName, 0, "state", new byte[3]);
     payments.getSnapshots().publishSnapshot(logName, 0, "state", new byte[3]);
+  }
+
+  @Test
+  void sharesAKindBetweenItsPublisherAndUsersThatOnlyRestore() throws IOException {
+    String logName = cluster.admin.getAdmin().createLog("restorers").name();
+    addGrant("ledger", Right.SNAPSHOT, logName);
+    for (String team : List.of("audit", "ledger", "reports")) {
+      cluster.admin.getAccess().addGrant(new Grant(team, Right.CHECKPOINT, logName, team + "-*"));
+      cluster.connectUser(team).getAdmin().registerConsumer(logName,
+          new ConsumerRegistration(team + "-1", 0, false, "state", ""));
+    }
+
+    assertThat(cluster.admin.getAdmin().listConsumers(logName)).hasSize(3);
   }
 
   @Test

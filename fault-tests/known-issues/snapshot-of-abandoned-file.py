@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""'snapshot publish' stores half of a file whose writer has it open and writes nothing during the upload.
+"""'snapshot publish' stores half of a file whose writer has exited before the end.
 
 CONTROL=1 lets the writer finish first.
 """
@@ -12,12 +12,8 @@ def check_behavior() -> tuple[bool, str]:
     with start_cluster() as cluster:
         cluster.append(generate_values(10))
         path = cluster.directory.parent / "state.bin"
-        with open(path, "wb", buffering=0) as writer:
-            writer.write(HALF_CONTENT)
-            if IS_CONTROL:
-                writer.write(HALF_CONTENT)
-                writer.close()
-            cluster.try_call("snapshot", "publish", LOG, "--offset", 10, "--file", path)
+        path.write_bytes(HALF_CONTENT * (2 if IS_CONTROL else 1))
+        cluster.try_call("snapshot", "publish", LOG, "--offset", 10, "--file", path)
         sizes = [row["size_bytes"] for row in cluster.call("snapshot", "list", LOG)]
         return len(HALF_CONTENT) not in sizes, f"the complete file has {2 * len(HALF_CONTENT)} bytes; snapshots: {sizes}"
 

@@ -1,0 +1,33 @@
+package io.tidemark.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+class FileWritersTest {
+  @Test
+  void refusesOnlyTheFileThatIsOpenForWriting(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("state.bin");
+    Path link = Files.createSymbolicLink(directory.resolve("latest"), file);
+    Path namesake = Files.write(Files.createDirectory(directory.resolve("other")).resolve("state.bin"), new byte[1]);
+
+    try (OutputStream output = Files.newOutputStream(file); InputStream input = Files.newInputStream(namesake)) {
+      output.write(1);
+      assertThat(input.read()).isZero();
+      assertThatThrownBy(() -> FileWriters.requireNone(link))
+          .hasMessageContaining("process " + ProcessHandle.current().pid());
+      FileWriters.requireNone(namesake);
+    }
+    FileWriters.requireNone(file);
+  }
+}

@@ -1,0 +1,66 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What clients that name no history can commit after a restore of all nodes. */
+class RestoredConsumerTest extends RestoreScenario {
+  @Test
+  void refusesCheckpointAndUploadOfDiscardedRecords() {
+    Response.LogLocation log = startWithConsumer();
+    backUpNodes(FOUNDER_IDS);
+    appendValue(log, "discarded");
+    long readEpoch = findStart(log).readEpoch();
+    long historyId = ((Response.UploadOpened) commit(log, new Command.BeginSnapshot(2, "ledger", 1))).historyId();
+    restoreBackups();
+    appendValue(log, "replacement");
+
+    assertThat(findStart(log).restoredEndOffset()).contains(1L);
+    assertThatThrownBy(() -> checkpoint(log, readEpoch)).hasMessageContaining("may have been restored");
+    assertThatThrownBy(() -> commit(log, new Command.BeginSnapshot(2, "ledger", 1, historyId)))
+        .hasMessageContaining("restored from an older copy");
+    checkpoint(log, findStart(log).readEpoch());
+  }
+
+  @Test
+  void keepsReadEpochThroughARestartOfAllProcesses() {
+    Response.LogLocation log = startWithConsumer();
+    long readEpoch = findStart(log).readEpoch();
+
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(findStart(log).readEpoch()).isEqualTo(readEpoch);
+    assertThat(findStart(log).needsRecordedRead()).isFalse();
+  }
+
+  private Response.LogLocation startWithConsumer() {
+    startCluster(5, 5);
+    Response.LogLocation log = createLog("payments");
+    appendValue(log, "kept");
+    commit(log, new Command.RegisterConsumer("ledger", 0, false, "", ""));
+    return log;
+  }
+
+  private Response.StartPoint findStart(Response.LogLocation log) {
+    return (Response.StartPoint) awaitResult(cluster.client.queryLog(log, new Query.FindStart("ledger")));
+  }
+
+  private void checkpoint(Response.LogLocation log, long readEpoch) {
+    commit(log, new Command.Checkpoint("ledger", Command.Checkpoint.ANY_EPOCH, 2, readEpoch, 0));
+  }
+
+  private Response commit(Response.LogLocation log, Command command) {
+    CompletableFuture<Response> result = cluster.createClient(1).commitCommand(log, command);
+    cluster.runUntil("the answer to " + command, result::isDone);
+    return result.join();
+  }
+}
