@@ -16,6 +16,7 @@ public final class NodeLoad {
   private PlacedNode node;
   private long fixedBytes;
   private long requiredBytes;
+  private long budgetBytes;
   private int incomingCount;
   private boolean avoided;
 
@@ -58,7 +59,12 @@ public final class NodeLoad {
 
   /** Returns whether the logs here, incoming ones included, require more than the node has. */
   public boolean isOvercommitted() {
-    return computeFreeBytes(0) + node.getMoveToleranceBytes() < 0;
+    return getShortageBytes() > node.getMoveToleranceBytes();
+  }
+
+  /** Returns by how much the required bytes of the logs here exceed the node's capacity, or 0. */
+  public long getShortageBytes() {
+    return Math.max(0, -computeFreeBytes(0));
   }
 
   /** Marks a node that could not store a copy, so that it is chosen only if no other node can take a replica. */
@@ -68,7 +74,14 @@ public final class NodeLoad {
 
   /** Returns whether a replica of {@code log} is likely to fail here, now or once the log has grown. */
   boolean isLastResortFor(PlacedLog log) {
-    return avoided || node.isTooSmallFor(log.budgetBytes());
+    boolean mayOutgrow = node.isTooSmallFor(log.referenceBytes()) && (log.fixedBytes() == 0 || !hasRoomForBudget(log));
+    return avoided || node.isVacating() || node.isTooSmallFor(log.budgetBytes()) || mayOutgrow
+        || !hasRoomFor(log.requiredBytes());
+  }
+
+  /** Returns whether a replica of {@code log} can move here while every log keeps its budget. */
+  boolean hasRoomForBudget(PlacedLog log) {
+    return log.budgetBytes() <= computeFreeBytes(1) + requiredBytes - budgetBytes + node.getMoveToleranceBytes();
   }
 
   long getFixedBytes() {
@@ -92,6 +105,7 @@ public final class NodeLoad {
     }
     fixedBytes += sign * log.fixedBytes();
     requiredBytes += sign * log.requiredBytes();
+    budgetBytes += sign * log.budgetBytes();
     incomingCount += log.incomingNodeIds().contains(node.nodeId()) ? sign : 0;
     if (log.voters().contains(node.nodeId())) {
       for (int voter : log.voters()) {

@@ -10,13 +10,14 @@ import java.util.stream.Stream;
  * @param fixedBytes the setting {@code max-bytes}, or 0 for a log that shares space
  * @param requiredBytes the smallest budget with which the log keeps everything that it must keep
  * @param budgetBytes the budget that the log has now
+ * @param referenceBytes the usable part of its {@link ReferenceCapacity}
  */
 public record PlacedLog(long logId, List<Integer> voters, List<Integer> readReplicas, boolean moving,
-    List<Integer> incomingNodeIds, long fixedBytes, long requiredBytes, long budgetBytes) {
+    List<Integer> incomingNodeIds, long fixedBytes, long requiredBytes, long budgetBytes, long referenceBytes) {
 
   /** Describes a log that has only voters and is not moving. */
   public PlacedLog(long logId, List<Integer> voters, long fixedBytes, long requiredBytes) {
-    this(logId, voters, List.of(), false, List.of(), fixedBytes, requiredBytes, requiredBytes);
+    this(logId, voters, List.of(), false, List.of(), fixedBytes, requiredBytes, requiredBytes, 0);
   }
 
   /** Returns the voters and the read replicas. */
@@ -30,12 +31,12 @@ public record PlacedLog(long logId, List<Integer> voters, List<Integer> readRepl
     List<Integer> incoming = Stream.concat(move.voters().stream(), move.readReplicas().stream())
         .filter(nodeId -> !hosts.contains(nodeId) || incomingNodeIds.contains(nodeId)).toList();
     return new PlacedLog(logId, move.voters(), move.readReplicas(), true, incoming, fixedBytes, requiredBytes,
-        budgetBytes);
+        budgetBytes, referenceBytes);
   }
 
   /** Returns this log with other space requirements. */
   public PlacedLog withBytes(long newFixedBytes, long newRequiredBytes, long newBudgetBytes) {
     return new PlacedLog(logId, voters, readReplicas, moving, incomingNodeIds, newFixedBytes, newRequiredBytes,
-        newBudgetBytes);
+        newBudgetBytes, referenceBytes);
   }
 }

@@ -13,10 +13,12 @@ public record PlacedNode(int nodeId, String rack, long capacityBytes, boolean up
     SERVING,
     /** Keeps its replicas, and gets a new one only if no other node can take it. */
     DRAINED,
-    /** Has been down, or too small for its budgets, for so long that its replicas are replaced. */
+    /** Has been down for so long that its replicas are replaced. */
     FAILED,
     /** Is being decommissioned: its replicas are replaced, and it gets no new one. */
-    LEAVING
+    LEAVING,
+    /** Has failed by being too small for its budgets, but still takes a replica that no other node can. */
+    UNDERSIZED
   }
 
   /** Returns whether the node has failed to hold {@code budgetBytes}. Budgets follow a smaller loss of capacity. */
@@ -34,8 +36,13 @@ public record PlacedNode(int nodeId, String rack, long capacityBytes, boolean up
     return up && role == Role.SERVING;
   }
 
+  /** Returns whether a repair may move a replica to the node. */
+  public boolean acceptsRepairs() {
+    return isAvailable() || up && role == Role.UNDERSIZED;
+  }
+
   /** Returns whether the node's replicas are to be replaced. */
   public boolean isVacating() {
-    return role == Role.FAILED || role == Role.LEAVING;
+    return role == Role.FAILED || role == Role.LEAVING || role == Role.UNDERSIZED;
   }
 }

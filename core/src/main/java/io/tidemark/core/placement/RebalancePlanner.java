@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /**
  * Plans moves onto nodes whose load is well below the mean, such as new ones. The destination stays at or below the
- * source's remaining load, so no move is ever reversed and rebalancing ends.
+ * source's remaining load, so no move is ever reversed and rebalancing ends. No move shrinks a budget.
  */
 public final class RebalancePlanner {
   /** A node below this fraction of the mean load takes replicas. */
@@ -69,7 +69,8 @@ public final class RebalancePlanner {
     double lowestCost = Double.POSITIVE_INFINITY;
     for (PlacedLog log : layout.getLogs()) {
       if (log.logId() <= LogDescriptor.METADATA_LOG_ID || log.moving()
-          || !DestinationChoice.canHost(destination, log) || destination.isLastResortFor(log)) {
+          || !DestinationChoice.canHost(destination, log) || destination.isLastResortFor(log)
+          || !destination.hasRoomForBudget(log)) {
         continue;
       }
       for (int sourceId : log.voters()) {

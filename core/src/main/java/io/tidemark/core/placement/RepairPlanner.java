@@ -51,10 +51,13 @@ public final class RepairPlanner {
 
   /** Returns the move that takes the log off {@code source}, if any node can take the replica. */
   public Optional<PlannedMove> planReplacement(PlacedLog log, PlacedNode source) {
-    MoveReason reason = source.role() == PlacedNode.Role.FAILED ? MoveReason.REPAIR : MoveReason.DECOMMISSION;
+    MoveReason reason = source.role() == PlacedNode.Role.LEAVING ? MoveReason.DECOMMISSION : MoveReason.REPAIR;
+    // A node that is too small still serves, so another one like it would be no gain.
+    boolean isUndersized = source.up() && reason == MoveReason.REPAIR;
     if (!log.voters().contains(source.nodeId())) {
       List<Integer> readReplicas = copyWithout(log.readReplicas(), source.nodeId());
-      Optional<NodeLoad> replacement = destinations.chooseReadReplica(log, source.rack());
+      Optional<NodeLoad> replacement = destinations.chooseReadReplica(log, source.rack())
+          .filter(node -> !isUndersized || !node.isLastResortFor(log));
       replacement.ifPresent(node -> readReplicas.add(node.getNodeId()));
       // A read replica holds nothing that the voters lack, so it does not keep a node from leaving.
       return replacement.isPresent() || reason == MoveReason.DECOMMISSION
@@ -64,8 +67,6 @@ public final class RepairPlanner {
     int rackLimit = rackLimitsByVoterCount[log.voters().size()];
     int currentCount = layout.countLargestRack(log.voters());
     int weakestLimit = Math.max(currentCount, (log.voters().size() - 1) / 2);
-    // A node that is too small still votes, so another one like it would be no gain.
-    boolean isUndersized = source.up() && reason == MoveReason.REPAIR;
     return Stream.of(Math.min(rackLimit, currentCount), weakestLimit)
         .flatMap(limit -> replaceVoter(log, source.nodeId(), limit, reason).stream())
         .filter(move -> isSuitable(log, move)).findFirst()

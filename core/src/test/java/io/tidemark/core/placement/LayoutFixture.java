@@ -82,7 +82,13 @@ final class LayoutFixture {
     return layout.findLog(logId).orElseThrow();
   }
 
-  /** Checks what must hold for every move of every planner. Only a repair may exceed a node's space, by 1/64. */
+  private boolean hasAlternativeWithRoom(PlacedLog log, int nodeId) {
+    return layout.getNodes().stream().anyMatch(other -> other.getNode().isAvailable()
+        && other.getNode().rack().equals(layout.getNode(nodeId).getNode().rack())
+        && !log.listHosts().contains(other.getNodeId()) && other.hasRoomFor(log.requiredBytes()));
+  }
+
+  /** Checks every move. Only a repair may exceed a node's space, by 1/64, and only if no node of the rack has room. */
   private void applyMove(PlannedMove move, boolean isRepair) {
     PlacedLog before = getLog(move.logId());
     PlacedLog after = before.withMove(move);
@@ -91,10 +97,11 @@ final class LayoutFixture {
     assertThat(layout.isRackSafe(after.voters()) || !layout.isRackSafe(before.voters())).as("rack safety").isTrue();
     for (int nodeId : after.incomingNodeIds()) {
       assertThat(layout.getNode(nodeId).getNode().isAvailable()).isTrue();
-      long toleranceBytes = isRepair ? layout.getNode(nodeId).getNode().capacityBytes() / 64 : 0;
+      long toleranceBytes = isRepair && !hasAlternativeWithRoom(after, nodeId)
+          ? layout.getNode(nodeId).getNode().capacityBytes() / 64 : 0;
       assertThat(layout.getNode(nodeId).hasRoomFor(before.requiredBytes() - toleranceBytes)).isTrue();
     }
     layout.putLog(new PlacedLog(move.logId(), move.voters(), move.readReplicas(), false, List.of(), before.fixedBytes(),
-        before.requiredBytes(), before.budgetBytes()));
+        before.requiredBytes(), before.budgetBytes(), before.referenceBytes()));
   }
 }

@@ -184,8 +184,10 @@ final class BudgetController {
     long nextBytes = allocation.nextBytes() > budgetBytes && !mayGrow.test(log.getEntry().listHosts())
         ? budgetBytes
         : allocation.nextBytes();
+    // A log whose growth waits for its neighbors to be fenced must wait too, and not evict.
+    boolean canGrow = allocation.canGrow() || nextBytes < allocation.nextBytes();
     boolean needsCommand =
-        nextBytes != budgetBytes || allocation.canGrow() != log.getUsage().canGrow() || log.hasUnconfirmedCommand();
+        nextBytes != budgetBytes || canGrow != log.getUsage().canGrow() || log.hasUnconfirmedCommand();
     if (log.isChangedByReport() || needsCommand && !log.isConfirmed()
         || nextBytes < budgetBytes && !log.hasUsageSince(previousRoundNanos)) {
       // Reports are coarse, and a budget below the log's real need would evict its consumers.
@@ -193,7 +195,7 @@ final class BudgetController {
     } else if (nextBytes < budgetBytes && !mayShrink.test(log.getEntry().listHosts())) {
       hasSkippedCalls = true;
     } else if (needsCommand) {
-      callLog(log, new Command.SetBudget(nextBytes, fencingToken + 1, allocation.canGrow()), true);
+      callLog(log, new Command.SetBudget(nextBytes, fencingToken + 1, canGrow), true);
     } else if (log.isCutting()) {
       callLog(log, null, false);
     }

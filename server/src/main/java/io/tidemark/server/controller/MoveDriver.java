@@ -119,12 +119,12 @@ final class MoveDriver {
     return hasRoom;
   }
 
-  /** A node that is too small for the log's budget does not shrink it, and only has to hold what the log requires. */
+  /** A node that is too small for the log shrinks no budget, and only has to hold what the log requires. */
   private boolean hasRoomOn(int nodeId) {
     NodeLoad load = context.layout.getNode(nodeId);
     TrackedLogs.NodeSpace space = logs.computeSpace(nodeId, 0);
-    boolean isTooSmall =
-        logs.findLog(entry.getLogId()).filter(log -> load.getNode().isTooSmallFor(log.getBudgetBytes())).isPresent();
+    boolean isTooSmall = load.getNode().role() == PlacedNode.Role.UNDERSIZED
+        || logs.findLog(entry.getLogId()).filter(log -> logs.isTooSmallFor(log, nodeId)).isPresent();
     return logs.getLogsOn(nodeId).stream().allMatch(TrackedLog::isAccountedFor) && (isTooSmall
         ? !load.isOvercommitted()
         : space.occupiedBytes() <= space.capacityBytes() + load.getNode().getMoveToleranceBytes());
@@ -214,7 +214,7 @@ final class MoveDriver {
     }
     // Otherwise, with a leaving node in both voter sets, each cancellation would cancel the previous one.
     boolean mustFinish = node.up() && move.reason() == MoveReason.CANCELLATION;
-    return node.isVacating() && !mustFinish
+    return node.isVacating() && !node.acceptsRepairs() && !mustFinish
         || !node.up() && now - downNanosByLearnerId.computeIfAbsent(nodeId, _ -> now) > LEARNER_TIMEOUT.toNanos();
   }
 }

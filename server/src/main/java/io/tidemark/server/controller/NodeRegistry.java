@@ -287,9 +287,12 @@ final class NodeRegistry {
     }
     long failureMillis = getFailureMillis(entry.getNodeId());
     Long undersizedNanos = undersizedSinceNanosByNodeId.get(entry.getNodeId());
-    if (failureMillis != 0 && getSteadyTimeMillis() >= failureMillis || undersizedNanos != null
-        && context.eventLoop.getNanoTime() - undersizedNanos >= context.config.controller().repairDelay().toNanos()) {
+    if (failureMillis != 0 && getSteadyTimeMillis() >= failureMillis) {
       return PlacedNode.Role.FAILED;
+    }
+    if (undersizedNanos != null
+        && context.eventLoop.getNanoTime() - undersizedNanos >= context.config.controller().repairDelay().toNanos()) {
+      return entry.state() == NodeState.DRAINED ? PlacedNode.Role.FAILED : PlacedNode.Role.UNDERSIZED;
     }
     return entry.state() == NodeState.DRAINED ? PlacedNode.Role.DRAINED : PlacedNode.Role.SERVING;
   }

@@ -15,20 +15,38 @@ import java.util.stream.Collectors;
 
 /**
  * The input of one {@link SpaceDivision}. It leaves out the nodes that must not limit a budget: a minority of a log's
- * voters that is too small for the budgets that it was given, and the destination of a move that cannot get room.
+ * voters that is too small for the log or for the budgets that it was given, and the destination of a move that cannot
+ * get room.
  */
 final class SpaceClaims {
   private final ClusterLayout layout;
   private final TrackedLogs logs;
   private final Set<Integer> undersizedNodeIds = new TreeSet<>();
+  /** For each log that has any, the hosts that are too small for it. */
+  private final Map<TrackedLog, List<Integer>> smallHostsByLog = new HashMap<>();
 
   SpaceClaims(ClusterLayout layout, TrackedLogs logs) {
     this.layout = layout;
     this.logs = logs;
     Map<Integer, Long> budgetsByNodeId = new HashMap<>();
     for (TrackedLog log : logs.getAll()) {
-      listMembers(log.getEntry()).forEach(nodeId -> budgetsByNodeId.merge(nodeId, log.getBudgetBytes(),
-          (sum, bytes) -> Math.min(Long.MAX_VALUE / 2, sum + bytes + SpaceDivision.LOG_OVERHEAD_BYTES)));
+      if (log.getExcessBytes() > 0 && log.getEntry().listHosts().stream().map(nodeId -> logs.computeSpace(nodeId, 0))
+          .allMatch(space -> space.occupiedBytes() <= space.capacityBytes())) {
+        log.clearExcess();
+      }
+      long referenceBytes = logs.computeReferenceBytes(log.getEntry());
+      List<Integer> members = listMembers(log.getEntry());
+      for (int nodeId : log.getEntry().listHosts()) {
+        boolean isSmall = layout.getNode(nodeId).getNode().isTooSmallFor(referenceBytes);
+        if (isSmall) {
+          smallHostsByLog.computeIfAbsent(log, _ -> new ArrayList<>()).add(nodeId);
+        }
+        if (isSmall || members.contains(nodeId)) {
+          // An excess is no fault of the node, and the division takes it back.
+          budgetsByNodeId.merge(nodeId, log.getBudgetBytes() - (isSmall ? 0 : log.getExcessBytes()),
+              (sum, bytes) -> Math.min(Long.MAX_VALUE / 2, sum + bytes + SpaceDivision.LOG_OVERHEAD_BYTES));
+        }
+      }
     }
     budgetsByNodeId.forEach((nodeId, bytes) -> {
       if (layout.getNode(nodeId).getNode().isTooSmallFor(bytes)) {
@@ -46,15 +64,36 @@ final class SpaceClaims {
   List<SpaceDivision.Allocation> divideSpace(List<TrackedLog> tracked, List<SpaceReservations.Request> requests,
       boolean expectsCreations, long nanoTime) {
     List<SpaceDivision.Claim> claims = new ArrayList<>();
-    tracked.forEach(log -> claims.add(log.toClaim(listLimitingHosts(log), nanoTime)));
+    List<SpaceDivision.Claim> smallHostClaims = new ArrayList<>();
+    for (TrackedLog log : tracked) {
+      List<Integer> hosts = listLimitingHosts(log);
+      long shortageBytes = log.getExcessBytes() == 0
+          ? 0
+          : hosts.stream().mapToLong(nodeId -> layout.getNode(nodeId).getShortageBytes()).max().orElse(0);
+      claims.add(log.toClaim(hosts, shortageBytes, nanoTime));
+      // The logs that a small host does limit must not grow into the space of this one.
+      List<Integer> smallHosts = getSmallHosts(log).stream()
+          .filter(nodeId -> !hosts.contains(nodeId) && !undersizedNodeIds.contains(nodeId)).toList();
+      if (!smallHosts.isEmpty() && log.getOccupiedBytes() > 0) {
+        smallHostClaims.add(createFixedClaim(log.getEntry().getName(), smallHosts, log.getOccupiedBytes()));
+      }
+    }
+    claims.addAll(smallHostClaims);
     // A grant cannot be changed until the log exists, so it counts as a fixed budget.
-    logs.getGrants().forEach(grant -> claims.add(new SpaceDivision.Claim(grant.name(), grant.voters(),
-        grant.budgetBytes(), grant.budgetBytes(), grant.budgetBytes(), 0, 0, 0)));
+    logs.getGrants().forEach(grant -> claims.add(createFixedClaim(grant.name(), grant.voters(), grant.budgetBytes())));
     requests.forEach(request -> claims.add(new SpaceDivision.Claim(request.name(),
-        removeUndersizedMinority(request.voters(), request.voters()), request.maxBytes(), 0, 0, 0, 0, 0)));
+        removeUndersizedMinority(request.voters(), request.voters(), List.of()), request.maxBytes(), 0, 0, 0, 0, 0)));
     Map<Integer, Long> capacities = layout.getNodes().stream()
         .collect(Collectors.toMap(NodeLoad::getNodeId, node -> node.getNode().capacityBytes()));
     return SpaceDivision.divideSpace(claims, capacities, expectsCreations);
+  }
+
+  private static SpaceDivision.Claim createFixedClaim(String name, List<Integer> nodeIds, long bytes) {
+    return new SpaceDivision.Claim(name, nodeIds, bytes, bytes, bytes, 0, 0, 0);
+  }
+
+  private List<Integer> getSmallHosts(TrackedLog log) {
+    return smallHostsByLog.getOrDefault(log, List.of());
   }
 
   private List<Integer> listLimitingHosts(TrackedLog log) {
@@ -63,23 +102,27 @@ final class SpaceClaims {
     List<Integer> hosts = entry.move().isEmpty()
         ? members
         : entry.listHosts().stream().filter(nodeId -> members.contains(nodeId) || canMakeRoom(log, nodeId)).toList();
-    return removeUndersizedMinority(hosts, entry.descriptor().voters());
+    return removeUndersizedMinority(hosts, entry.descriptor().voters(), getSmallHosts(log));
   }
 
   private boolean canMakeRoom(TrackedLog log, int destinationId) {
     NodeLoad destination = layout.getNode(destinationId);
-    if (!destination.getLogIds().contains(log.getEntry().getLogId())
-        || destination.getNode().isTooSmallFor(log.getBudgetBytes())) {
+    if (!destination.getLogIds().contains(log.getEntry().getLogId()) || logs.isTooSmallFor(log, destinationId)) {
       return false;
     }
     TrackedLogs.NodeSpace space = logs.computeSpace(destinationId, 0);
     return space.occupiedBytes() <= space.capacityBytes() || !log.isUnavailable() && !destination.isOvercommitted();
   }
 
-  private List<Integer> removeUndersizedMinority(List<Integer> hosts, List<Integer> voters) {
-    return undersizedNodeIds.isEmpty() || !Membership.isMajority(voters, nodeId -> !undersizedNodeIds.contains(nodeId))
-        ? hosts
-        : hosts.stream().filter(nodeId -> !undersizedNodeIds.contains(nodeId)).toList();
+  private List<Integer> removeUndersizedMinority(List<Integer> hosts, List<Integer> voters, List<Integer> smallHosts) {
+    if (undersizedNodeIds.isEmpty() && smallHosts.isEmpty()) {
+      return hosts;
+    }
+    boolean omitsUndersized =
+        Membership.isMajority(voters, nodeId -> !undersizedNodeIds.contains(nodeId) && !smallHosts.contains(nodeId));
+    return hosts.stream()
+        .filter(nodeId -> !smallHosts.contains(nodeId) && !(omitsUndersized && undersizedNodeIds.contains(nodeId)))
+        .toList();
   }
 
   private static List<Integer> listMembers(LogEntry entry) {

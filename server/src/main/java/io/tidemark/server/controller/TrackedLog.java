@@ -26,6 +26,8 @@ final class TrackedLog {
   private long reportedEstimateBytes = -1;
   /** The part of that estimate for which its nodes had room, or -1. */
   private long estimateBytes = -1;
+  /** The budget that the other logs left for this one before it reported a larger one, or -1. */
+  private long assumedBytes = -1;
   /** Until this time, an earlier controller may have seen a higher peak. */
   private final long peakUnknownUntilNanos;
   private long usageNanos;
@@ -167,6 +169,10 @@ final class TrackedLog {
     changedByReport = !isAnswer && (changedByReport
         || known && (reported.budgetBytes() != usage.budgetBytes() || reported.maxBytes() != usage.maxBytes()));
     confirmed = isAnswer || confirmed && !changedByReport;
+    assumedBytes = known ? assumedBytes : estimateBytes;
+    if (reported.budgetBytes() <= assumedBytes) {
+      assumedBytes = -1;
+    }
     usage = reported;
     known = true;
     silent = false;
@@ -191,6 +197,15 @@ final class TrackedLog {
     return known ? usage.budgetBytes() : Math.max(0, estimateBytes);
   }
 
+  /** Returns the part of the budget that may since have been given to other logs, because it was not known. */
+  long getExcessBytes() {
+    return assumedBytes < 0 ? 0 : usage.budgetBytes() - assumedBytes;
+  }
+
+  void clearExcess() {
+    assumedBytes = -1;
+  }
+
   /** Returns the part of {@code max-bytes} that the log has been granted. */
   long getFixedBytes() {
     return Math.min(usage.maxBytes(), getBudgetBytes());
@@ -201,13 +216,19 @@ final class TrackedLog {
     return SpaceDivision.computeRequiredBytes(usage.maxBytes(), getBudgetBytes(), usage.pinnedBytes());
   }
 
-  SpaceDivision.Claim toClaim(List<Integer> nodeIds, long nanoTime) {
+  /** {@code shortageBytes} is what the log's nodes lack; a fixed log releases it from its excess. */
+  SpaceDivision.Claim toClaim(List<Integer> nodeIds, long shortageBytes, long nanoTime) {
     if (isUnavailable()) {
       long bytes = getOccupiedBytes();
       return new SpaceDivision.Claim(entry.getName(), nodeIds, bytes, bytes, bytes, 0, 0, 0,
           SpaceDivision.Certainty.UNAVAILABLE);
     }
-    return new SpaceDivision.Claim(entry.getName(), nodeIds, usage.maxBytes(), usage.budgetBytes(), getOccupiedBytes(),
+    long releasedBytes = usage.maxBytes() == 0 ? 0 : Math.min(shortageBytes, getExcessBytes());
+    long maxBytes = releasedBytes == 0
+        ? usage.maxBytes()
+        : Math.max(usage.budgetBytes() - releasedBytes,
+            SpaceDivision.computeRequiredBytes(0, usage.budgetBytes(), usage.pinnedBytes()));
+    return new SpaceDivision.Claim(entry.getName(), nodeIds, maxBytes, usage.budgetBytes(), getOccupiedBytes(),
         usage.pinnedBytes(), peakPinnedBytes, usage.appendBytesPerSecond(),
         nanoTime - peakUnknownUntilNanos < 0 ? SpaceDivision.Certainty.PEAK_UNKNOWN : SpaceDivision.Certainty.COMPLETE);
   }

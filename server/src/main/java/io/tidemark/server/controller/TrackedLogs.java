@@ -3,6 +3,7 @@ package io.tidemark.server.controller;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.placement.PlacedLog;
 import io.tidemark.core.placement.PlannedMove;
+import io.tidemark.core.placement.ReferenceCapacity;
 import io.tidemark.core.retention.SpaceDivision;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.metadata.LogEntry;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The logs that have budgets, by id and by node. Keeps the planners' layout in line with the catalog and reports. */
@@ -86,7 +88,7 @@ final class TrackedLogs {
     List<Integer> incoming = Stream.concat(entry.getTargetVoters().stream(), entry.getTargetReadReplicas().stream())
         .filter(nodeId -> !members.contains(nodeId)).toList();
     PlacedLog placed = new PlacedLog(entry.getLogId(), entry.getTargetVoters(), entry.getTargetReadReplicas(),
-        entry.move().isPresent(), incoming, 0, 0, 0);
+        entry.move().isPresent(), incoming, 0, 0, 0, computeReferenceBytes(entry));
     for (PlannedMove move : context.unrecordedMoves.listMoves(entry.getLogId())) {
       placed = placed.withMove(move);
     }
@@ -122,6 +124,28 @@ final class TrackedLogs {
         updateLayout(log);
       }
     }
+  }
+
+  /**
+   * Returns the usable part of the log's {@link ReferenceCapacity}, for capacities that the catalog may not have yet. A
+   * move that leaves most voters with less lowers it at once, since the log has to fit on them.
+   */
+  long computeReferenceBytes(LogEntry entry) {
+    long bytes = ReferenceCapacity.computeBytes(SpaceDivision.computeUsableBytes(entry.referenceCapacityBytes()),
+        streamCapacities(entry.descriptor().voters()));
+    return entry.move().isEmpty()
+        ? bytes
+        : Math.min(bytes, ReferenceCapacity.computeBytes(bytes, streamCapacities(entry.getTargetVoters())));
+  }
+
+  /** Returns whether the node is well below the log's budget or its reference capacity. */
+  boolean isTooSmallFor(TrackedLog log, int nodeId) {
+    return context.layout.getNode(nodeId).getNode()
+        .isTooSmallFor(Math.max(log.getBudgetBytes(), computeReferenceBytes(log.getEntry())));
+  }
+
+  private LongStream streamCapacities(List<Integer> nodeIds) {
+    return nodeIds.stream().mapToLong(nodeId -> context.layout.getNode(nodeId).getNode().capacityBytes());
   }
 
   /** Sums the budgets on a node, as if it had {@code additionalCount} more logs. */

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -161,6 +162,7 @@ public final class Catalog {
     changes.nodeIds().addAll(nodesById.keySet());
     nodesById.clear();
     image.nodes().forEach(this::putNode);
+    formatVersion = FormatVersion.fromField(image.formatVersion());
     image.logs().forEach(this::putLog);
     nextOffset = image.nextOffset();
     controllerEpoch = image.controllerEpoch();
@@ -169,7 +171,6 @@ public final class Catalog {
     deletedLogIds.clear();
     deletedLogIds.addAll(image.deletedLogIds());
     commands.restoreImage(image.commands());
-    formatVersion = FormatVersion.fromField(image.formatVersion());
   }
 
   void applyRecord(CatalogRecord record) {
@@ -193,7 +194,10 @@ public final class Catalog {
         // The access store applies it.
       }
       case CatalogRecord.ControllerStarted _ -> controllerEpoch = version;
-      case CatalogRecord.FormatRaised raise -> formatVersion = Math.max(formatVersion, raise.formatVersion());
+      case CatalogRecord.FormatRaised raise -> {
+        formatVersion = Math.max(formatVersion, raise.formatVersion());
+        updateReferenceCapacities(_ -> true);
+      }
       case CatalogRecord.ClusterIdentified identity ->
           clusterUuid = clusterUuid.isEmpty() ? identity.clusterUuid() : clusterUuid;
       case CatalogRecord.FencingRaised raise -> epochBase = Math.max(epochBase, raise.epochBase());
@@ -231,7 +235,7 @@ public final class Catalog {
 
   private void createLog(LogDescriptor descriptor, long token, List<Long> foundingNonces) {
     if (!logsByName.containsKey(descriptor.name()) && isValidPlacement(descriptor.voters(), List.of())) {
-      putLog(new LogEntry(descriptor, token, foundingNonces, 0, Optional.empty()));
+      putLog(new LogEntry(descriptor, token, foundingNonces, 0, Optional.empty(), 0));
     }
   }
 
@@ -253,7 +257,7 @@ public final class Catalog {
             membership.listMembers(Membership.Role.READ_REPLICA))) {
       long newVersion = Math.max(version, membership.epoch() + ADOPTION_VERSION_STEP);
       putLog(listed == null
-          ? new LogEntry(descriptor, 0, List.of(), newVersion, Optional.empty())
+          ? new LogEntry(descriptor, 0, List.of(), newVersion, Optional.empty(), 0)
           : listed.withMembership(membership, listed.computeNextVersion(newVersion)));
     }
   }
@@ -261,7 +265,11 @@ public final class Catalog {
   private void changeNode(NodeEntry entry) {
     boolean wasRemoved = findNode(entry.getNodeId()).filter(node -> node.state() == NodeState.REMOVED).isPresent();
     if (!wasRemoved && (entry.state() != NodeState.REMOVED || getReplicaCount(entry.getNodeId()) == 0)) {
+      long previousBytes = findNode(entry.getNodeId()).map(NodeEntry::capacityBytes).orElse(0L);
       putNode(entry);
+      if (entry.capacityBytes() != previousBytes && getReplicaCount(entry.getNodeId()) > 0) {
+        updateReferenceCapacities(log -> log.descriptor().voters().contains(entry.getNodeId()));
+      }
     }
   }
 
@@ -270,7 +278,20 @@ public final class Catalog {
     changes.nodeIds().add(entry.getNodeId());
   }
 
-  private void putLog(LogEntry log) {
+  private void updateReferenceCapacities(Predicate<LogEntry> filter) {
+    getLogs().stream().filter(filter).filter(log -> !addVoterCapacities(log).equals(log)).toList()
+        .forEach(this::putLog);
+  }
+
+  private LogEntry addVoterCapacities(LogEntry log) {
+    return formatVersion < FormatVersion.V2
+        ? log
+        : log.withVoterCapacities(log.descriptor().voters().stream().flatMap(nodeId -> findNode(nodeId).stream())
+            .mapToLong(NodeEntry::capacityBytes));
+  }
+
+  private void putLog(LogEntry changed) {
+    LogEntry log = addVoterCapacities(changed);
     removeLog(log.getLogId());
     logsById.put(log.getLogId(), log);
     logsByName.put(log.getName(), log);

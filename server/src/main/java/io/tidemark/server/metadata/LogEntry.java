@@ -1,6 +1,7 @@
 package io.tidemark.server.metadata;
 
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.placement.ReferenceCapacity;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MoveReason;
@@ -8,6 +9,7 @@ import io.tidemark.protocol.model.NodeInfo;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -18,9 +20,10 @@ import java.util.stream.Stream;
  * @param foundingNonces the process and boot nonces that its creation named; emptied by the first move
  * @param version the offset of the last record that changed the log's hosts, plus 1, or more after an adoption;
  *        0 if none has
+ * @param referenceCapacityBytes see {@link ReferenceCapacity}; 0 in format 1
  */
 public record LogEntry(LogDescriptor descriptor, long token, List<Long> foundingNonces, long version,
-    Optional<Move> move) {
+    Optional<Move> move, long referenceCapacityBytes) {
 
   /**
    * The membership that a log is moving to. The entry's {@code version} is the epoch of the change.
@@ -32,7 +35,7 @@ public record LogEntry(LogDescriptor descriptor, long token, List<Long> founding
 
   /** Returns the entry of a log that is known only from a replica's descriptor or from the configuration. */
   static LogEntry of(LogDescriptor descriptor) {
-    return new LogEntry(descriptor, 0, List.of(), descriptor.membership().epoch(), Optional.empty());
+    return new LogEntry(descriptor, 0, List.of(), descriptor.membership().epoch(), Optional.empty(), 0);
   }
 
   public long getLogId() {
@@ -79,11 +82,17 @@ public record LogEntry(LogDescriptor descriptor, long token, List<Long> founding
     List<Integer> hosts = Stream.of(listHosts(), start.voters(), start.readReplicas()).flatMap(List::stream).distinct()
         .sorted().toList();
     return new LogEntry(descriptor, token, foundingNonces, epoch,
-        Optional.of(new Move(start.voters(), start.readReplicas(), hosts, start.reason(), start.timeMillis())));
+        Optional.of(new Move(start.voters(), start.readReplicas(), hosts, start.reason(), start.timeMillis())),
+        referenceCapacityBytes);
   }
 
   LogEntry withMembership(Membership membership, long newVersion) {
     return new LogEntry(new LogDescriptor(getLogId(), getName(), membership, descriptor.initialSettings(),
-        descriptor.initialBudgetBytes()), token, List.of(), newVersion, Optional.empty());
+        descriptor.initialBudgetBytes()), token, List.of(), newVersion, Optional.empty(), referenceCapacityBytes);
+  }
+
+  LogEntry withVoterCapacities(LongStream capacities) {
+    return new LogEntry(descriptor, token, foundingNonces, version, move,
+        ReferenceCapacity.computeBytes(referenceCapacityBytes, capacities));
   }
 }

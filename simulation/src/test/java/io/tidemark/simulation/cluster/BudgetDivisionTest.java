@@ -5,15 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.retention.SpaceDivision;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.ControllerRequest;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeState;
+import io.tidemark.simulation.network.MessageRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,6 +178,103 @@ class BudgetDivisionTest extends ControllerScenario {
     cluster.runFor(Duration.ofSeconds(2));
     assertThat(getBudget(healthy) + (8 << 20)).as("the budgets on nodes 1 and 2")
         .isLessThan(SpaceDivision.computeUsableBytes(32 << 20));
+  }
+
+  /** Each history leaves at most two voters of a log on small disks, so the other three could keep everything. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void noRepairMoveJoinOrRestartShrinksABudgetOrCausesAnEviction(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    startCluster(4, Map.of("disk-capacity", "32MiB", "repair-delay", "1s", "rebalance-delay", "1s"));
+    addNode("rack-2", "32MiB");
+    cluster.awaitMoves(cluster.getClient());
+    List<Response.LogLocation> logs = IntStream.range(0, random.nextInt(2, 6))
+        .mapToObj(index -> cluster.createLog("log-" + index, POSITION_POLICY)).toList();
+    cluster.runFor(Duration.ofSeconds(3));
+    Map<Long, Long> budgetsByLogId = logs.stream().collect(Collectors.toMap(log -> log.logId(), this::getBudget));
+    List<Message> reductions = new ArrayList<>();
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.message() instanceof LogRequest.Control control && control.command() instanceof Command.SetBudget change
+          && change.budgetBytes() < budgetsByLogId.getOrDefault(control.logId(), 0L)) {
+        reductions.add(control);
+      }
+    });
+
+    for (int nodeId : List.of(5, random.nextInt(1, 5))) {
+      applyRandomChange(random, cluster.getNode(nodeId), logs.getFirst());
+      cluster.runFor(Duration.ofSeconds(6));
+      if (random.nextBoolean()) {
+        replaceController();
+      }
+    }
+    assertThat(reductions).isEmpty();
+
+    Response.LogLocation log = logs.getFirst();
+    logs.stream().skip(1).forEach(other -> callAnyNode(new NodeRequest.DeleteLog(other.logId(), "operator")));
+    commitCommand(log, new Command.RegisterConsumer("indexer", 0, true, "", ""));
+    appendBytes(log, 18 << 20);
+    assertThat(commitCommand(log, new Command.OpenConsumer("indexer"))).isNotInstanceOf(Failure.class);
+  }
+
+  @Test
+  void logThatReturnsWithALargerBudgetThanTheControllerKnewReleasesTheExcess() {
+    assertThat(sumBudgetsAfterUnknownGrowth(0)).isLessThan(SpaceDivision.computeUsableBytes(32 << 20));
+  }
+
+  /** A known issue: neither log can release the space. */
+  @Test
+  void expectedToFailLogThatHasFilledAnUnknownBudgetOvercommitsNoNode() {
+    long totalBytes = sumBudgetsAfterUnknownGrowth(10 << 20);
+
+    assertThatThrownBy(() -> assertThat(totalBytes).isLessThan(SpaceDivision.computeUsableBytes(32 << 20)))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Returns the budgets on nodes 1 and 2, which miss that a log grows and takes {@code pinnedBytes}. */
+  private long sumBudgetsAfterUnknownGrowth(int pinnedBytes) {
+    startCluster(5, SMALL_DISKS);
+    Response.LogLocation healthy = cluster.createLog("orders", Map.of("max-bytes", "2MiB"));
+    Response.LogLocation returning = cluster.createLog("archive", Map.of("max-bytes", "2MiB"));
+    List<SimulatedNode> added = Stream.of("rack-0", "rack-0", "rack-1").map(rack -> addNode(rack, "32MiB")).toList();
+    moveLog(returning, List.of(1, 2, 6, 7, 8));
+    cluster.awaitResult(cluster.getClient().getAsyncClient().callLeader(returning,
+        new LogRequest.TransferLeadership(returning.logId(), 6), TIMEOUT));
+    MessageRule isolation = cluster.getNetwork().addRule(frame -> frame
+        .findConsensusBody(returning.logId(), ConsensusMessage.AppendEntries.class).isPresent()
+        && List.of(1, 2).contains(frame.receiverId()));
+    commitCommand(returning, new Command.UpdateSettings(Map.of("max-bytes", "20MiB")));
+    waitUntil("the budget has grown", () -> getBudget(returning) == 20 << 20);
+    appendBytes(returning, pinnedBytes);
+    added.forEach(SimulatedNode::kill);
+    cluster.runFor(Duration.ofMillis(100));
+    isolation.remove();
+    replaceController();
+    commitCommand(healthy, new Command.UpdateSettings(Map.of("max-bytes", "20MiB")));
+    waitUntil("the budget has grown", () -> getBudget(healthy) == 20 << 20);
+
+    added.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(getBudget(healthy)).isEqualTo(20 << 20);
+    return getBudget(healthy) + getBudget(returning);
+  }
+
+  private void applyRandomChange(SplittableRandom random, SimulatedNode voter, Response.LogLocation log) {
+    String capacity = random.nextInt(14, 23) + "MiB";
+    int choice = random.nextInt(5);
+    if (choice == 0 && voter.getNodeId() == 5) {
+      voter.kill();
+      cluster.changeSetting(voter, "disk-capacity", capacity);
+      voter.start();
+      return;
+    }
+    int spareId = addNode(voter.getInfo().rack(), capacity).getNodeId();
+    switch (choice) {
+      case 0, 1 -> voter.kill();
+      case 2 -> callAnyNode(new NodeRequest.SetNodeState(voter.getNodeId(), NodeState.DECOMMISSIONING, "operator"));
+      case 3 -> moveLog(log, getVoters(log).stream().map(id -> id == voter.getNodeId() ? spareId : id).toList());
+      default -> cluster.runFor(Duration.ofSeconds(1));
+    }
   }
 
   /** Lets the division settle, and returns the budget. From then on, {@code lowestBudgetBytes} follows it. */
