@@ -1,109 +1,154 @@
 package io.tidemark.api;
 
-import io.tidemark.client.BelowFloorException;
-import io.tidemark.client.LogReader;
-import io.tidemark.client.LogRecord;
+import io.tidemark.client.AppendSession;
 import io.tidemark.client.NewRecord;
-import io.tidemark.client.ReadOptions;
-import io.tidemark.client.TidemarkClient;
-import io.tidemark.client.TidemarkException;
-import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NumberHistory;
-import io.tidemark.protocol.record.Header;
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.Iterator;
-import java.util.List;
-import java.util.stream.IntStream;
+import io.tidemark.protocol.record.RecordDigests;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Confirms that records whose numbers a session has passed are in the log, before they are reported as duplicates.
- * Contents are compared as far as the session remembers the offsets and the client can still read them.
+ * Confirms that consecutive records whose numbers a session has passed were stored, before they are reported as
+ * duplicates. A record is confirmed by an equal one in the log, or, with its whole run, by the run's digest.
  */
 public final class DuplicateCheck implements AutoCloseable {
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+  private static final long MIN_SEARCH_RECORDS = 1024;
+  private static final int SEARCH_GROWTH_FACTOR = 8;
 
-  private final TidemarkClient client;
-  private final String logName;
   private final NumberHistory history;
-  private @Nullable LogReader reader;
-  private Iterator<LogRecord> records = Collections.emptyIterator();
-  private long nextOffset;
-  private long firstReadableOffset;
+  private final long lastNumber;
+  private final RecordSearch search;
+  private final Supplier<Response.Offsets> getOffsets;
+  private Response.@Nullable Offsets offsets;
+  /** Follows the last record that was found, or is 0. */
+  private long foundEndOffset;
+  private long digest;
+  private boolean coversRunStart;
+  /** The last records, which could not be compared with the log. */
+  private long pendingCount;
+  private long firstPendingLine;
+  private boolean awaitsDigest;
 
-  /** {@code history} is that of a session that has stored nothing since it was opened. */
-  public DuplicateCheck(TidemarkClient client, String logName, NumberHistory history) {
-    this.client = client;
-    this.logName = logName;
-    this.history = history;
+  /** {@code session} has stored nothing since it was opened; {@code getOffsets} returns the bounds of its log. */
+  public DuplicateCheck(AppendSession session, RecordSearch.Source source, Supplier<Response.Offsets> getOffsets) {
+    this.getOffsets = getOffsets;
+    history = session.getNumberHistory();
+    lastNumber = session.getLastNumber();
+    search = new RecordSearch(source);
   }
 
-  /** Throws an {@link OperationFailure} unless {@code record}, at {@code lineNumber} of the input, is stored. */
-  public void requireStored(long number, NewRecord record, long lineNumber) {
-    if (!history.isStored(number)) {
-      throw createFailure("NUMBER_GAP", lineNumber, "the session has skipped number " + number
-          + ", or numbers near it, "
-          + "so the record does not count as a duplicate. If it is not in the log, send it under a number above the "
-          + "session's last");
+  /**
+   * Checks the record at {@code lineNumber} of the input, and returns how many more records are confirmed, in order.
+   *
+   * @throws OperationFailure if a record is not a duplicate
+   */
+  public long checkRecord(long number, NewRecord record, long lineNumber) {
+    if (pendingCount++ == 0) {
+      firstPendingLine = lineNumber;
     }
-    LogRecord stored = history.findRun(number).map(run -> readRecord(run.getOffset(number))).orElse(null);
-    if (stored != null && !hasEqualContent(record, stored)) {
-      throw createFailure("NUMBER_CONFLICT", lineNumber, "the session has stored another record under number " + number
-          + ", at offset " + stored.offset() + ". Give each producer its own session, and continue above its last "
-          + "number");
+    boolean isConfirmed =
+        history.isTracked(number) ? checkTracked(number, record, lineNumber)
+            : checkUntracked(number, record, lineNumber);
+    long confirmedCount = isConfirmed ? pendingCount : 0;
+    pendingCount -= confirmedCount;
+    return confirmedCount;
+  }
+
+  /** Throws an {@link OperationFailure} unless all records are confirmed. Call it after the last one. */
+  public void requireAllConfirmed() {
+    if (pendingCount > 0) {
+      throw createUnverified();
     }
   }
 
   @Override
   public void close() {
-    if (reader != null) {
-      reader.close();
-      reader = null;
-    }
+    search.close();
   }
 
-  /** Returns null if the record is deleted, or the client may not read. */
-  private @Nullable LogRecord readRecord(long offset) {
-    if (offset < firstReadableOffset) {
-      return null;
+  private boolean checkTracked(long number, NewRecord record, long lineNumber) {
+    NumberHistory.Run run = history.findRun(number).filter(found -> !found.hasGaps())
+        .orElseThrow(() -> createGap(number, lineNumber));
+    if (number == run.firstNumber()) {
+      coversRunStart = true;
+      digest = 0;
     }
-    try {
-      LogReader current = reader;
-      if (current == null || offset != nextOffset) {
-        close();
-        records = Collections.emptyIterator();
-        current = client.openReader(logName, ReadOptions.fromOffset(offset));
-        reader = current;
-      }
-      while (!records.hasNext()) {
-        if (current.isAtEnd()) {
-          throw TidemarkException.of(ErrorCode.UNKNOWN_LOG, "log '" + logName + "' was created again meanwhile");
-        }
-        records = current.poll(POLL_TIMEOUT).iterator();
-      }
-      nextOffset = offset + 1;
-      return records.next();
-    } catch (BelowFloorException e) {
-      firstReadableOffset = e.getFloorOffset();
-    } catch (TidemarkException e) {
-      if (e.getCode() != ErrorCode.ACCESS_DENIED) {
-        throw e;
-      }
-      firstReadableOffset = Long.MAX_VALUE;
+    digest += RecordDigests.computeDigest(number, record.key(), record.value(), record.headers());
+    RecordSearch.Result result = awaitsDigest
+        ? RecordSearch.Result.UNKNOWN
+        : findRecord(record, Math.max(foundEndOffset, run.getMinOffset(number)), run.getMaxOffset(number));
+    if (result == RecordSearch.Result.ABSENT) {
+      throw createConflict("another record under number " + number, lineNumber);
     }
-    close();
-    return readRecord(offset);
+    if (run.digest() != 0 && result == RecordSearch.Result.UNKNOWN) {
+      if (!coversRunStart) {
+        throw createUnverified();
+      }
+      awaitsDigest = true;
+    }
+    if (run.digest() != 0 && coversRunStart && number == run.lastNumber()) {
+      if (digest != run.digest()) {
+        throw createConflict("other records under the numbers " + run.firstNumber() + " to " + number,
+            lineNumber - (number - run.firstNumber()));
+      }
+      awaitsDigest = false;
+      return true;
+    }
+    return result == RecordSearch.Result.FOUND;
   }
 
-  /** The timestamp is left out, because by default it is the time of each attempt. */
-  private static boolean hasEqualContent(NewRecord record, LogRecord stored) {
-    List<Header> headers = record.headers();
-    return Arrays.equals(record.key(), stored.key()) && Arrays.equals(record.value(), stored.value())
-        && headers.size() == stored.headers().size() && IntStream.range(0, headers.size())
-            .allMatch(index -> headers.get(index).name().equals(stored.headers().get(index).name())
-                && Arrays.equals(headers.get(index).value(), stored.headers().get(index).value()));
+  /** Format 1 recorded no offsets. A repeated record is usually recent, so the search widens from the end. */
+  private boolean checkUntracked(long number, NewRecord record, long lineNumber) {
+    if (offsets == null) {
+      offsets = getOffsets.get();
+    }
+    long floorOffset = offsets.floorOffset();
+    long endOffset = history.runs().isEmpty() ? offsets.endOffset() : history.runs().getFirst().firstOffset();
+    long laterCount = (history.runs().isEmpty() ? lastNumber : history.firstTrackedNumber() - 1) - number;
+    if (floorOffset > 0 && laterCount >= endOffset - floorOffset) {
+      return false;
+    }
+    long lowestOffset = Math.max(floorOffset, foundEndOffset);
+    long distance = foundEndOffset > 0 ? endOffset : Math.min(laterCount, endOffset) + MIN_SEARCH_RECORDS;
+    for (long upperOffset = endOffset; upperOffset > lowestOffset; distance *= SEARCH_GROWTH_FACTOR) {
+      long lowerOffset = Math.max(lowestOffset, endOffset - distance);
+      RecordSearch.Result result = findRecord(record, lowerOffset, upperOffset - 1);
+      if (result != RecordSearch.Result.ABSENT) {
+        return result == RecordSearch.Result.FOUND;
+      }
+      upperOffset = lowerOffset;
+    }
+    if (floorOffset == 0 || foundEndOffset > 0) {
+      throw createGap(number, lineNumber);
+    }
+    return false;
+  }
+
+  private RecordSearch.Result findRecord(NewRecord record, long minOffset, long maxOffset) {
+    RecordSearch.Result result = search.findRecord(record, minOffset, maxOffset);
+    if (result == RecordSearch.Result.FOUND) {
+      foundEndOffset = search.getNextOffset();
+    }
+    return result;
+  }
+
+  private OperationFailure createUnverified() {
+    return createFailure("NUMBER_UNVERIFIED", firstPendingLine, "the session has passed this number, but the record is "
+        + "deleted or may not be read, so it cannot be compared. Repeat the whole input of the session, or continue "
+        + "above its last number " + lastNumber);
+  }
+
+  private static OperationFailure createGap(long number, long lineNumber) {
+    return createFailure("NUMBER_GAP", lineNumber, "the session has skipped number " + number + ", or numbers near it, "
+        + "so the record does not count as a duplicate. If it is not in the log, send it under a number above the "
+        + "session's last");
+  }
+
+  private static OperationFailure createConflict(String stored, long lineNumber) {
+    return createFailure("NUMBER_CONFLICT", lineNumber,
+        "the session has stored " + stored
+            + ". Give each producer its own session, and continue above its last number");
   }
 
   private static OperationFailure createFailure(String code, long lineNumber, String reason) {

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /**
  * Operations on logs, consumers and retention. Each blocks until it is committed or answered. A change that fails with
@@ -233,15 +234,27 @@ public final class TidemarkAdmin {
     return decisions;
   }
 
-  /** Passes the decision records from {@code fromId} on to {@code action}, oldest first, in constant memory. */
+  /**
+   * Passes the decision records from {@code fromId} on to {@code action}, oldest first, in constant memory. Fails with
+   * the code LIMIT_EXCEEDED if records expire between those that were passed and the rest.
+   */
   public void forEachDecision(String logName, long fromId, Consumer<Decision> action) {
     Response.LogLocation location = client.resolveLog(logName);
+    readDecisionPages(fromId,
+        nextId -> client.queryLog(location, new Query.ListDecisions(nextId), Response.DecisionList.class).decisions(),
+        action);
+  }
+
+  static void readDecisionPages(long fromId, LongFunction<List<Decision>> readPage, Consumer<Decision> action) {
     long nextId = fromId;
     while (true) {
-      List<Decision> page = client.queryLog(location, new Query.ListDecisions(nextId), Response.DecisionList.class)
-          .decisions();
+      List<Decision> page = readPage.apply(nextId);
       if (page.isEmpty()) {
         return;
+      }
+      if (nextId != fromId && page.get(0).decisionId() != nextId) {
+        throw TidemarkException.of(ErrorCode.LIMIT_EXCEEDED, "the decisions " + nextId + " to "
+            + (page.get(0).decisionId() - 1) + " expired while the earlier ones were read; read them all again");
       }
       page.forEach(action);
       nextId = page.get(page.size() - 1).decisionId() + 1;

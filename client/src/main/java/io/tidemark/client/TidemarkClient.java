@@ -3,7 +3,6 @@ package io.tidemark.client;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.client.internal.CheckpointWriter;
-import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Command;
@@ -24,8 +23,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A connection to a cluster. It is thread-safe, and one per process is enough. Retries, failover and the choice of
@@ -37,7 +34,6 @@ import org.slf4j.LoggerFactory;
  * loop, so their callbacks must not block.
  */
 public final class TidemarkClient implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TidemarkClient.class);
   private static final AtomicInteger CLIENT_COUNT = new AtomicInteger();
 
   private final @Nullable Network ownedNetwork;
@@ -155,8 +151,9 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   /**
-   * Waits for the unacknowledged records of all sessions, then closes everything that this client opened. A record that
-   * fails meanwhile is reported through its future, and logged.
+   * Waits for the unacknowledged records of all sessions, then closes everything that this client opened.
+   *
+   * @throws AppendException as {@link AppendSession#close()} does, for a session that was still open
    */
   @Override
   public void close() {
@@ -166,13 +163,10 @@ public final class TidemarkClient implements AutoCloseable {
     }
     try {
       List.copyOf(readers).forEach(LogReader::close);
-      for (CompletableFuture<Response> closing : List.copyOf(sessions).stream().map(AppendSession::startClose)
-          .toList()) {
-        client.await(closing.exceptionally(error -> {
-          LOGGER.warn("A record failed while the client was closing: {}", Failures.unwrapFailure(error).message());
-          return Response.DONE;
-        }));
-      }
+      List<CompletableFuture<Response>> closings =
+          List.copyOf(sessions).stream().map(AppendSession::startClose).toList();
+      closings.forEach(closing -> client.await(closing.exceptionally(ignored -> Response.DONE)));
+      closings.stream().filter(CompletableFuture::isCompletedExceptionally).findFirst().ifPresent(client::await);
     } finally {
       client.close();
       if (ownedNetwork != null) {

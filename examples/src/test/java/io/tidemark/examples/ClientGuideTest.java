@@ -197,6 +197,19 @@ class ClientGuideTest {
     assertFails(ErrorCode.CLOSED, () -> closed.openSession(logName));
   }
 
+  @Test
+  void closingAClientReportsAFailedRecordOfAnOpenSession() {
+    TidemarkClient closed = TidemarkClient.connect(cluster.bootstrap);
+    AppendSession replaced = closed.openSession(logName, "outbox");
+    closed.openSession(logName, "outbox");
+    CompletableFuture<Long> offset = replaced.append(null, new byte[1]);
+
+    assertFails(ErrorCode.SESSION_FENCED, closed::close);
+
+    assertThat(offset).isCompletedExceptionally();
+    assertFails(ErrorCode.CLOSED, () -> closed.openSession(logName));
+  }
+
   private static void assertFails(ErrorCode expectedCode, ThrowingCallable operation) {
     assertThatThrownBy(operation).isInstanceOfSatisfying(TidemarkException.class,
         exception -> assertThat(exception.getCode()).as(exception.getMessage()).isEqualTo(expectedCode));

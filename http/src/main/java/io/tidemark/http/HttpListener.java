@@ -73,11 +73,12 @@ public final class HttpListener implements AutoCloseable {
   /** Returns the routes that the OpenAPI description covers. */
   List<Route> listApiRoutes() {
     var memory = new MemoryBudget(node.getResources().getHttpRequestBytes());
+    var recordMemory = new RecordMemory(node.getResources());
     return Stream.of(new MonitoringRoutes(config, node).listRoutes(), ClusterRoutes.listRoutes(),
         LogRoutes.listRoutes(), ConsumerRoutes.listRoutes(), new SnapshotRoutes(memory).listRoutes(),
         RetentionRoutes.listRoutes(),
-        List.of(new AppendRoute(memory, () -> connectClient(node.getNetwork())).getRoute(),
-            new ReadRoute(memory, new RecordMemory(node.getResources())).getRoute(),
+        List.of(new AppendRoute(memory, recordMemory, () -> connectClient(node.getNetwork())).getRoute(),
+            new ReadRoute(memory, recordMemory).getRoute(),
             StaticRoutes.getDescriptionRoute()))
         .flatMap(List::stream).toList();
   }

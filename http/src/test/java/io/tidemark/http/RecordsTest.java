@@ -127,6 +127,30 @@ class RecordsTest {
   }
 
   @Test
+  void comparesOldNumbersWithTheLogAndDeletedOnesWithTheirDigest() {
+    String numbered = records + "?session=s&first_number=";
+    List<String> bodies = IntStream.range(0, 40).mapToObj(number -> "{'value':'v" + number + "'}").toList();
+    for (int number = 0; number < bodies.size(); number++) {
+      api.send("POST", numbered + number, bodies.get(number)).assertSuccess();
+      api.send("POST", records, "{'value':'unrelated'}").assertSuccess();
+    }
+    for (int number = 0; number < bodies.size(); number++) {
+      api.send("POST", numbered + number, bodies.get(number)).assertSuccess();
+      api.send("POST", numbered + number, "{'value':'other'}").assertFailure(409, "NUMBER_CONFLICT");
+    }
+
+    api.send("POST", "logs/" + logName + "/external-snapshots", "{'offset':80,'uri':'file:/state'}").assertSuccess();
+    api.send("POST", "logs/" + logName + "/retention/trim", "{}").assertSuccess();
+
+    String input = "[" + String.join(",", bodies) + "]";
+    api.send("POST", numbered + 0, input).assertSuccess();
+    api.send("POST", numbered + 0, input.replace("'v7'", "'other'")).assertFailure(409, "NUMBER_CONFLICT");
+    api.send("POST", numbered + 39, bodies.get(39)).assertSuccess();
+    api.send("POST", numbered + 39, "{'value':'other'}").assertFailure(409, "NUMBER_CONFLICT");
+    api.send("POST", numbered + 0, "{'value':'other'}").assertFailure(409, "NUMBER_UNVERIFIED");
+  }
+
+  @Test
   void reportsNoDuplicateForANumberThatOneBatchSkipped() {
     try (TidemarkClient client = NODE.getNode().connectNativeClient()) {
       AppendSession session = client.openSession(logName, "s");

@@ -9,6 +9,7 @@ import io.tidemark.cli.LogCommand;
 import io.tidemark.cli.Output;
 import io.tidemark.client.AppendException;
 import io.tidemark.client.AppendSession;
+import io.tidemark.client.ReadOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ErrorCode;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -67,32 +68,48 @@ public final class AppendCommand extends LogCommand {
   private void submitLines(TidemarkClient client, AppendSession session) {
     var reader = new LineReader(System.in, lineFormat.getMaxLineBytes(session.getMaxRecordBytes()));
     long storedNumber = session.getLastNumber();
-    var duplicates = new DuplicateCheck(client, logName, session.getNumberHistory());
+    var duplicates = new DuplicateCheck(session, offset -> client.openReader(logName, ReadOptions.fromOffset(offset)),
+        () -> client.getAdmin().getOffsets(logName));
     try {
       for (long lineIndex = 0; true; lineIndex++) {
         byte[] line = reader.readLine();
         if (line == null) {
+          duplicates.requireAllConfirmed();
           addResult(CompletableFuture.completedFuture(END_OF_INPUT));
           return;
         } else if (firstNumber == null) {
           addResult(session.append(lineFormat.parseLine(line)));
         } else if (firstNumber + lineIndex > storedNumber) {
+          duplicates.requireAllConfirmed();
           duplicates.close();
           addResult(session.append(firstNumber + lineIndex, lineFormat.parseLine(line)));
         } else {
-          duplicates.requireStored(firstNumber + lineIndex, lineFormat.parseLine(line), lineIndex + 1);
-          addResult(CompletableFuture.completedFuture(ALREADY_STORED));
+          long confirmedCount =
+              duplicates.checkRecord(firstNumber + lineIndex, lineFormat.parseLine(line), lineIndex + 1);
+          for (long index = 0; index < confirmedCount; index++) {
+            addResult(CompletableFuture.completedFuture(ALREADY_STORED));
+          }
         }
       }
     } catch (LineReader.LineTooLongException _) {
-      addResult(CompletableFuture.failedFuture(new AppendException(ErrorCode.RECORD_TOO_LARGE, "the record was not "
+      addResult(failLine(duplicates, new AppendException(ErrorCode.RECORD_TOO_LARGE, "the record was not "
           + "stored: it exceeds max-record-bytes=" + session.getMaxRecordBytes() + "; split it, or raise the limit "
           + "with 'tidemark log update " + logName + " --set max-record-bytes=SIZE'")));
     } catch (IllegalArgumentException e) {
-      addResult(CompletableFuture.failedFuture(
+      addResult(failLine(duplicates,
           new AppendException(ErrorCode.INVALID_ARGUMENT, "the record was not stored: " + e.getMessage())));
     } catch (Throwable e) {
       addResult(CompletableFuture.failedFuture(e));
+    }
+  }
+
+  /** An earlier line that is still unconfirmed fails first, because results are in the order of the lines. */
+  private static CompletableFuture<Long> failLine(DuplicateCheck duplicates, AppendException failure) {
+    try {
+      duplicates.requireAllConfirmed();
+      return CompletableFuture.failedFuture(failure);
+    } catch (OperationFailure e) {
+      return CompletableFuture.failedFuture(e);
     }
   }
 

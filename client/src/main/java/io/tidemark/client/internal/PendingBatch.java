@@ -8,6 +8,7 @@ import io.tidemark.protocol.record.Compression;
 import io.tidemark.protocol.record.Header;
 import io.tidemark.protocol.record.RecordBatchBuilder;
 import io.tidemark.protocol.record.RecordBatches;
+import io.tidemark.protocol.record.RecordDigests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,7 @@ final class PendingBatch {
   private int uncompressedBytes;
   private long firstNumber = LogRequest.NO_NUMBER;
   private long lastNumber = LogRequest.NO_NUMBER;
+  private long digest;
 
   PendingBatch(long sequence, long creationNanos, ByteBuf buffer) {
     this.sequence = sequence;
@@ -52,6 +54,7 @@ final class PendingBatch {
     if (number != LogRequest.NO_NUMBER) {
       firstNumber = firstNumber == LogRequest.NO_NUMBER ? number : firstNumber;
       lastNumber = number;
+      digest += RecordDigests.computeDigest(number, key, value, headers);
     }
     CompletableFuture<Long> future = new CompletableFuture<>();
     futures.add(future);
@@ -80,7 +83,7 @@ final class PendingBatch {
   }
 
   LogRequest.Append createRequest(long logId, long sessionId, long sessionToken) {
-    return new LogRequest.Append(logId, sessionId, sequence, firstNumber, lastNumber, sessionToken);
+    return new LogRequest.Append(logId, sessionId, sequence, firstNumber, lastNumber, sessionToken, digest);
   }
 
   List<ByteBuf> retainPayload() {

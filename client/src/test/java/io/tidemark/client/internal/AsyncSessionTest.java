@@ -17,6 +17,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NumberHistory;
 import io.tidemark.protocol.record.RecordBatches;
+import io.tidemark.protocol.record.RecordDigests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -243,7 +244,9 @@ class AsyncSessionTest {
     session.append(41, 0, null, null, List.of());
     session.append(50, 0, null, null, List.of());
     Request request = cluster.takeRequest(0);
-    assertThat(request.message()).isEqualTo(new LogRequest.Append(LOCATION.logId(), 3, 0, 41, 50));
+    long digest =
+        RecordDigests.computeDigest(41, null, null, List.of()) + RecordDigests.computeDigest(50, null, null, List.of());
+    assertThat(request.message()).isEqualTo(new LogRequest.Append(LOCATION.logId(), 3, 0, 41, 50, 0, digest));
     assertThat(session.getLastNumber()).isEqualTo(40);
 
     request.answer(new Response.Appended(0));

@@ -13,11 +13,13 @@ import java.util.List;
 /**
  * The payload of a data entry: the record batches as readers get them; then for each batch its session id, sequence and
  * last record number, 8 bytes each; then the number of batches in 4 bytes. From format 2 on, the sequence of a
- * session's batch has {@link #SPARSE_FLAG} if its numbers are not one for each record, consecutively.
+ * session's batch has {@link #SPARSE_FLAG} if its numbers are not one for each record, consecutively. If a
+ * batch then has a digest, the number of batches has {@link #DIGEST_FLAG}, and each row ends with a digest of 8 bytes.
  */
 public final class DataEntries {
   private static final int ROW_BYTES = 3 * Long.BYTES;
   private static final long SPARSE_FLAG = 1L << 62;
+  private static final int DIGEST_FLAG = 1 << 30;
 
   private DataEntries() {}
 
@@ -31,12 +33,18 @@ public final class DataEntries {
     return frame.slice(start, findTable(entry) - start).retain();
   }
 
-  static int computePayloadBytes(int batchCount, int totalBatchBytes) {
-    return totalBatchBytes + batchCount * ROW_BYTES + Integer.BYTES;
+  static int computePayloadBytes(int batchCount, int totalBatchBytes, boolean hasDigests) {
+    return totalBatchBytes + batchCount * getRowBytes(hasDigests) + Integer.BYTES;
+  }
+
+  static boolean hasDigest(Proposal.Batch batch, int formatVersion) {
+    LogRequest.Append append = batch.append();
+    return append.digest() != 0 && hasNumbers(append.sessionId(), append.lastNumber(), formatVersion);
   }
 
   /** Copies the batches into {@code frame} and numbers their records from {@code firstOffset}. */
-  static void writePayload(ByteBuf frame, long firstOffset, List<Proposal.Batch> batches, int formatVersion) {
+  static void writePayload(ByteBuf frame, long firstOffset, List<Proposal.Batch> batches, int formatVersion,
+      boolean hasDigests) {
     long offset = firstOffset;
     for (Proposal.Batch batch : batches) {
       int start = frame.writerIndex();
@@ -50,13 +58,17 @@ public final class DataEntries {
           && append.lastNumber() - append.firstNumber() != batch.getRecordCount() - 1;
       frame.writeLong(append.sessionId()).writeLong(append.sequence() | (isSparse ? SPARSE_FLAG : 0))
           .writeLong(append.lastNumber());
+      if (hasDigests) {
+        frame.writeLong(append.digest());
+      }
     }
-    frame.writeInt(batches.size());
+    frame.writeInt(batches.size() | (hasDigests ? DIGEST_FLAG : 0));
   }
 
   static void recordBatches(Entry entry, SessionTable sessions, int formatVersion) {
     ByteBuf frame = entry.frame();
     int tableIndex = findTable(entry);
+    boolean hasDigests = (getCountField(entry) & DIGEST_FLAG) != 0;
     int row = tableIndex;
     for (int start = EntryHeader.BYTES; start < tableIndex; start += RecordBatches.getSize(frame, start)) {
       long sessionId = frame.getLong(row);
@@ -64,12 +76,12 @@ public final class DataEntries {
       long lastNumber = frame.getLong(row + 2 * Long.BYTES);
       long baseOffset = RecordBatches.getBaseOffset(frame, start);
       if (hasNumbers(sessionId, lastNumber, formatVersion)) {
-        sessions.recordNumbers(sessionId, lastNumber, baseOffset,
-            (sequence & SPARSE_FLAG) != 0 ? 0 : RecordBatches.getRecordCount(frame, start));
+        sessions.recordNumbers(sessionId, lastNumber, baseOffset, RecordBatches.getRecordCount(frame, start),
+            (sequence & SPARSE_FLAG) != 0, hasDigests ? frame.getLong(row + ROW_BYTES) : 0);
         sequence &= ~SPARSE_FLAG;
       }
       sessions.recordBatch(sessionId, sequence, lastNumber, baseOffset, ProducerHeader.readHeader(frame, start));
-      row += ROW_BYTES;
+      row += getRowBytes(hasDigests);
     }
   }
 
@@ -78,7 +90,15 @@ public final class DataEntries {
   }
 
   private static int findTable(Entry entry) {
-    int countIndex = entry.getSize() - Integer.BYTES;
-    return countIndex - entry.frame().getInt(countIndex) * ROW_BYTES;
+    int countField = getCountField(entry);
+    return entry.getSize() - Integer.BYTES - (countField & ~DIGEST_FLAG) * getRowBytes((countField & DIGEST_FLAG) != 0);
+  }
+
+  private static int getCountField(Entry entry) {
+    return entry.frame().getInt(entry.getSize() - Integer.BYTES);
+  }
+
+  private static int getRowBytes(boolean hasDigests) {
+    return hasDigests ? ROW_BYTES + Long.BYTES : ROW_BYTES;
   }
 }

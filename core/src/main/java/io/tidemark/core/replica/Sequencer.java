@@ -68,6 +68,7 @@ final class Sequencer {
   private long queuedBytes;
   private int openBatchBytes;
   private int openRecordCount;
+  private boolean hasOpenDigest;
   private int proposedFormatVersion;
 
   Sequencer(Leader leader, RaftReplica raft, LogState state) {
@@ -195,6 +196,7 @@ final class Sequencer {
     long baseOffset = leader.getTail().getEndOffset() + openRecordCount;
     sessions.recordBatch(append.sessionId(), append.sequence(), append.lastNumber(), baseOffset, header);
     openBatches.add(batch);
+    hasOpenDigest |= DataEntries.hasDigest(batch, state.getRetention().getFormatVersion());
     openBatchBytes += batch.getSize();
     openRecordCount += batch.getRecordCount();
     heldAnswers.add(
@@ -216,7 +218,8 @@ final class Sequencer {
       return Failure.of(ErrorCode.UNKNOWN_LOG, "log " + batch.append().logId() + " was deleted");
     }
     long endPosition = leader.getTail().bytePosition() + EntryHeader.BYTES
-        + DataEntries.computePayloadBytes(openBatches.size() + 1, openBatchBytes + batch.getSize());
+        + DataEntries.computePayloadBytes(openBatches.size() + 1, openBatchBytes + batch.getSize(),
+            hasOpenDigest || DataEntries.hasDigest(batch, retention.getFormatVersion()));
     Optional<Failure> failure = retention.checkAppend(raft.getSegments(), endPosition);
     if (failure.isEmpty() && raft.mustReclaimBefore(endPosition)) {
       return Failure.of(ErrorCode.OVERLOADED, "the leader is deleting segments to make room; retry the append");
@@ -228,14 +231,16 @@ final class Sequencer {
     if (openBatches.isEmpty()) {
       return;
     }
-    ByteBuf frame = leader.allocateFrame(DataEntries.computePayloadBytes(openBatches.size(), openBatchBytes));
+    ByteBuf frame =
+        leader.allocateFrame(DataEntries.computePayloadBytes(openBatches.size(), openBatchBytes, hasOpenDigest));
     DataEntries.writePayload(frame, leader.getTail().getEndOffset(), openBatches,
-        state.getRetention().getFormatVersion());
+        state.getRetention().getFormatVersion(), hasOpenDigest);
     appendEntry(EntryType.DATA, openRecordCount, frame);
     openBatches.forEach(batch -> batch.bytes().release());
     openBatches.clear();
     openBatchBytes = 0;
     openRecordCount = 0;
+    hasOpenDigest = false;
   }
 
   private boolean hasDiverged(Command command) {

@@ -71,17 +71,19 @@ final class Session {
     return numbers;
   }
 
-  /** Passes the numbers on to the session that replaces this one, which then vouches for none. */
+  /** Passes the numbers on to the session that replaces this one. */
   NumberHistory takeNumbers() {
     NumberHistory taken = numbers;
-    numbers = new NumberHistory(List.of(), Long.MAX_VALUE);
+    numbers = NumberHistory.EMPTY;
     return taken;
   }
 
   /** Call it before {@link #recordBatch}. */
-  void recordNumbers(long batchLastNumber, long baseOffset, int recordCount) {
+  void recordNumbers(long batchLastNumber, long baseOffset, int recordCount, boolean isSparse, long digest) {
     if (!name.isEmpty() && batchLastNumber > lastNumber) {
-      numbers = numbers.withBatch(lastNumber, batchLastNumber, baseOffset, recordCount);
+      long firstNumber = isSparse ? lastNumber + 1 : batchLastNumber - recordCount + 1;
+      numbers = numbers.withBatch(lastNumber, new NumberHistory.Run(firstNumber, batchLastNumber, baseOffset,
+          baseOffset + recordCount - 1, digest, isSparse, nextSequence == 0));
     }
   }
 

@@ -89,10 +89,11 @@ public final class SessionTable {
   }
 
   /** Passes a committed batch to {@link NumberHistory#withBatch}. Call it before {@link #recordBatch}. */
-  public void recordNumbers(long sessionId, long lastNumber, long baseOffset, int recordCount) {
+  public void recordNumbers(long sessionId, long lastNumber, long baseOffset, int recordCount, boolean isSparse,
+      long digest) {
     Session session = sessionsById.get(sessionId);
     if (session != null) {
-      session.recordNumbers(lastNumber, baseOffset, recordCount);
+      session.recordNumbers(lastNumber, baseOffset, recordCount, isSparse, digest);
     }
   }
 

@@ -11,6 +11,7 @@ import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NumberHistory;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -118,16 +119,18 @@ class SessionTableTest {
     assertThat(checkBatch(openSession("name-0", 0).sessionId(), 0)).isNull();
   }
 
-  /** A known issue: format 1 recorded only the last number, without {@code recordNumbers}. */
   @Test
-  void expectedToFailNumberSkippedInFormat1IsNotReportedAsStored() {
+  void doesNotTrackTheNumbersOfFormat1() {
     long sessionId = openSession("import", 7).sessionId();
     table.recordBatch(sessionId, 0, 9, 0);
     table.recordBatch(sessionId, 1, 29, 10);
+    table.recordNumbers(sessionId, 30, 20, 1, false, 5);
+    table.recordBatch(sessionId, 2, 30, 20);
 
-    boolean isStored = openSession("import", 8).numbers().isStored(10);
+    NumberHistory numbers = openSession("import", 8).numbers();
 
-    assertThatThrownBy(() -> assertThat(isStored).isFalse()).isInstanceOf(AssertionError.class);
+    assertThat(numbers.isTracked(10)).isFalse();
+    assertThat(numbers.isTracked(30)).isTrue();
   }
 
   /** A known issue: nothing removes a name that has stored a number. */

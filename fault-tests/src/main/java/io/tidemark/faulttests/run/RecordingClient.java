@@ -1,5 +1,6 @@
 package io.tidemark.faulttests.run;
 
+import io.tidemark.client.AppendException;
 import io.tidemark.client.BelowFloorException;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.ConsumerRegistration;
@@ -178,7 +179,11 @@ final class RecordingClient implements AutoCloseable {
 
   @Override
   public void close() {
-    client.close();
+    try {
+      client.close();
+    } catch (AppendException _) {
+      // The history has the outcome of each record.
+    }
   }
 
   private static Event.Snapshot describeSnapshot(SnapshotInfo snapshot) {

@@ -26,11 +26,12 @@ public final class AppendRoute {
   private final IdlePool<PooledSession.Key, PooledSession> sessions;
 
   /** {@code connectNodeClient} creates a client that has the node's own rights. */
-  public AppendRoute(MemoryBudget memory, Supplier<TidemarkClient> connectNodeClient) {
+  public AppendRoute(MemoryBudget memory, RecordMemory recordMemory, Supplier<TidemarkClient> connectNodeClient) {
     this.memory = memory;
     var nodeClients =
         new IdlePool<String, TidemarkClient>(_ -> connectNodeClient.get(), TidemarkClient::close, SESSION_IDLE_TIMEOUT);
-    sessions = new IdlePool<>(key -> new PooledSession(key, nodeClients), PooledSession::discardSession,
+    var duplicates = new RepeatedRecords(nodeClients, recordMemory);
+    sessions = new IdlePool<>(key -> new PooledSession(key, duplicates), PooledSession::discardSession,
         SESSION_IDLE_TIMEOUT);
   }
 
@@ -58,7 +59,7 @@ public final class AppendRoute {
       List<NewRecord> records = RecordParser.parseRecords(call.getExchange().getRequestBody(), reservation,
           arguments.isSet("base64"));
       AppendAttempt attempt = lease.getValue().appendRecords(records, firstNumber.orElse(AppendSession.NO_NUMBER),
-          arguments.isSet("allow_gaps"));
+          arguments.isSet("allow_gaps"), call.getExchange());
       if (!attempt.awaitAnswers()) {
         throw attempt.createFailure();
       }

@@ -1,13 +1,12 @@
 package io.tidemark.http.operations;
 
-import io.tidemark.api.DuplicateCheck;
 import io.tidemark.api.OperationFailure;
 import io.tidemark.client.AppendSession;
 import io.tidemark.client.NewRecord;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
+import io.tidemark.http.exchange.Exchange;
 import io.tidemark.http.routing.FailureResponses;
-import io.tidemark.http.routing.IdlePool;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.record.RecordBatchBuilder;
 import java.util.List;
@@ -32,15 +31,14 @@ final class PooledSession {
   record Key(TidemarkClient client, String logName, String sessionName) {}
 
   private final Key key;
-  /** Has the node's own rights, because a producer need not have the right to read. */
-  private final IdlePool<String, TidemarkClient> nodeClients;
+  private final RepeatedRecords duplicates;
   private final Set<AppendSession> failedSessions = ConcurrentHashMap.newKeySet();
   private @Nullable AppendSession session;
   /** The last failure that showed an outage. Requests that waited for it end with it, and do not each wait again. */
   private volatile @Nullable RuntimeException lastOutage;
 
-  PooledSession(Key key, IdlePool<String, TidemarkClient> nodeClients) {
-    this.nodeClients = nodeClients;
+  PooledSession(Key key, RepeatedRecords duplicates) {
+    this.duplicates = duplicates;
     this.key = key;
   }
 
@@ -50,9 +48,9 @@ final class PooledSession {
    * @param firstNumber the number of the first record, or {@link AppendSession#NO_NUMBER}
    * @param allowGaps whether {@code firstNumber} may be above the session's next number
    */
-  AppendAttempt appendRecords(List<NewRecord> records, long firstNumber, boolean allowGaps) {
-    AppendAttempt attempt = runAttempt(records, firstNumber, allowGaps);
-    return attempt.isRepeatable() ? runAttempt(records, firstNumber, allowGaps) : attempt;
+  AppendAttempt appendRecords(List<NewRecord> records, long firstNumber, boolean allowGaps, Exchange exchange) {
+    AppendAttempt attempt = runAttempt(records, firstNumber, allowGaps, exchange);
+    return attempt.isRepeatable() ? runAttempt(records, firstNumber, allowGaps, exchange) : attempt;
   }
 
   /** Closes the session in the background, once its records are answered. */
@@ -70,14 +68,14 @@ final class PooledSession {
     }
   }
 
-  private AppendAttempt runAttempt(List<NewRecord> records, long firstNumber, boolean allowGaps) {
+  private AppendAttempt runAttempt(List<NewRecord> records, long firstNumber, boolean allowGaps, Exchange exchange) {
     RuntimeException earlierOutage = lastOutage;
     if (firstNumber == AppendSession.NO_NUMBER) {
-      return awaitAttempt(submitRecords(records, firstNumber, allowGaps, earlierOutage));
+      return awaitAttempt(submitRecords(records, firstNumber, allowGaps, exchange, earlierOutage));
     }
     // The next request of a named session needs the last committed number, so it waits for this one.
     synchronized (this) {
-      return awaitAttempt(submitRecords(records, firstNumber, allowGaps, earlierOutage));
+      return awaitAttempt(submitRecords(records, firstNumber, allowGaps, exchange, earlierOutage));
     }
   }
 
@@ -93,7 +91,7 @@ final class PooledSession {
   }
 
   private synchronized AppendAttempt submitRecords(List<NewRecord> records, long firstNumber, boolean allowGaps,
-      @Nullable RuntimeException earlierOutage) {
+      Exchange exchange, @Nullable RuntimeException earlierOutage) {
     RuntimeException outage = lastOutage;
     if (outage != null && !outage.equals(earlierOutage)) {
       throw new OperationFailure(
@@ -129,7 +127,8 @@ final class PooledSession {
               + ", the next number of session '" + key.sessionName() + "', so no record was stored; send the earlier "
               + "numbers first, or add allow_gaps if they do not exist");
     }
-    requireStored(opened, records.subList(0, AppendAttempt.countDuplicates(opened, records, firstNumber)), firstNumber);
+    duplicates.requireStored(key.logName(), opened,
+        records.subList(0, AppendAttempt.countDuplicates(opened, records, firstNumber)), firstNumber, exchange);
     return new AppendAttempt(opened, false, records, firstNumber);
   }
 
@@ -143,17 +142,6 @@ final class PooledSession {
         lastOutage = e;
       }
       throw e;
-    }
-  }
-
-  private void requireStored(AppendSession opened, List<NewRecord> duplicates, long firstNumber) {
-    if (!duplicates.isEmpty()) {
-      try (var lease = nodeClients.acquireLease("");
-          var check = new DuplicateCheck(lease.getValue(), key.logName(), opened.getNumberHistory())) {
-        for (int index = 0; index < duplicates.size(); index++) {
-          check.requireStored(firstNumber + index, duplicates.get(index), index + 1L);
-        }
-      }
     }
   }
 

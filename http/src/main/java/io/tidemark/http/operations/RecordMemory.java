@@ -10,6 +10,7 @@ import io.tidemark.server.NodeResources;
 import io.tidemark.transport.MemoryQuota;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 
 /** Makes reads take turns with the memory for their records, whose size is known only once they arrive. Thread-safe. */
 public final class RecordMemory {
@@ -25,7 +26,11 @@ public final class RecordMemory {
   }
 
   ReadMemory createReadMemory(Exchange exchange) {
-    return new ReadMemory(resources.getHttpReceiveQuota(), exchange::getWriteProgress, exchange::closeConnection);
+    return createReadMemory(exchange, exchange::getWriteProgress);
+  }
+
+  ReadMemory createReadMemory(Exchange exchange, LongSupplier getProgress) {
+    return new ReadMemory(resources.getHttpReceiveQuota(), getProgress, exchange::closeConnection);
   }
 
   /** Waits for the heap that iterating {@code batch} needs. */

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AttributeKey;
+import io.tidemark.client.AppendException;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.http.exchange.Exchange;
@@ -35,7 +36,7 @@ public final class Authenticator {
 
   public Authenticator(NodeSecurity security, Function<Identity, TidemarkClient> connectClient) {
     this.security = security;
-    clients = new IdlePool<>(connectClient, TidemarkClient::close, CLIENT_IDLE_TIMEOUT);
+    clients = new IdlePool<>(connectClient, Authenticator::closeClient, CLIENT_IDLE_TIMEOUT);
   }
 
   /** Adds TLS to an accepted channel, and subjects it to the node's connection limit and authentication timeout. */
@@ -77,5 +78,13 @@ public final class Authenticator {
 
   IdlePool<Identity, TidemarkClient>.Lease acquireClient(Identity identity) {
     return clients.acquireLease(identity);
+  }
+
+  private static void closeClient(TidemarkClient client) {
+    try {
+      client.close();
+    } catch (AppendException _) {
+      // The request of each record has reported its failure.
+    }
   }
 }

@@ -28,13 +28,14 @@ public sealed interface LogRequest extends Message {
    * @param firstNumber the lowest caller-supplied number in the batch; above every number that the session has stored
    * @param lastNumber the highest caller-supplied number in the batch
    * @param sessionToken that of {@link Response.SessionOpened}, or 0. After a restore, another session may have the id
+   * @param digest the sum of the numbered records' {@code RecordDigests}, or 0
    */
   @WireTag(20)
   record Append(long logId, long sessionId, long sequence, long firstNumber, long lastNumber,
-      long sessionToken) implements LogRequest {
+      long sessionToken, long digest) implements LogRequest {
     /** Names the session by its id alone. */
     public Append(long logId, long sessionId, long sequence, long firstNumber, long lastNumber) {
-      this(logId, sessionId, sequence, firstNumber, lastNumber, 0);
+      this(logId, sessionId, sequence, firstNumber, lastNumber, 0, 0);
     }
   }
 

@@ -1,62 +1,87 @@
 package io.tidemark.protocol.model;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
- * Where the newest numbered records of a session name are, so that a repeated number can be checked against the log.
+ * What a session name has stored under its numbers, so that a repeated record can be told from another one. Each batch
+ * adds a run, and older runs are merged, so the size is bounded and no number is forgotten.
  *
- * @param runs the last runs, ascending. The numbers between two of them were skipped
- * @param gapEndNumber every number from here to the first run was stored; those below it may have been skipped
+ * @param runs ascending. The numbers between two of them were skipped
+ * @param firstTrackedNumber the numbers below it, or all if there is no run, were passed in format 1
  */
-public record NumberHistory(List<Run> runs, long gapEndNumber) {
+public record NumberHistory(List<Run> runs, long firstTrackedNumber) {
   public static final NumberHistory EMPTY = new NumberHistory(List.of(), 0);
-  private static final int MAX_RUN_COUNT = 16;
+  private static final int MAX_RUN_COUNT = 20;
+  /** The newest batches are the likeliest to be repeated, so they are not merged. */
+  private static final int UNMERGED_RUN_COUNT = 6;
 
-  /** Consecutive numbers at consecutive offsets. */
-  public record Run(long firstNumber, long lastNumber, long firstOffset) {
-    /** Returns the offset of the record with {@code number}. */
-    public long getOffset(long number) {
+  /**
+   * Records with ascending numbers, between which the log may have those of other sessions.
+   *
+   * @param digest the sum of the records' digests, or 0 if their client sent none
+   * @param hasGaps whether it is unknown which of the numbers were stored
+   * @param startsSession whether the first record is the first since the name was opened, where an input may begin
+   */
+  public record Run(long firstNumber, long lastNumber, long firstOffset, long lastOffset, long digest, boolean hasGaps,
+      boolean startsSession) {
+    /** Returns the lowest offset that the record with {@code number} can have in a run without gaps. */
+    public long getMinOffset(long number) {
       return firstOffset + (number - firstNumber);
+    }
+
+    /** Returns the highest offset that the record with {@code number} can have in a run without gaps. */
+    public long getMaxOffset(long number) {
+      return lastOffset - (lastNumber - number);
+    }
+
+    private Run mergeWith(Run next) {
+      return new Run(firstNumber, next.lastNumber, firstOffset, next.lastOffset,
+          digest == 0 || next.digest == 0 ? 0 : digest + next.digest,
+          hasGaps || next.hasGaps || next.firstNumber != lastNumber + 1, startsSession);
+    }
+
+    /** Ranks what a merge would lose: numbers, then a digest, then the start of an input. */
+    private int rankMergeLoss(Run next) {
+      if (mergeWith(next).hasGaps) {
+        return hasGaps && next.hasGaps ? 0 : 3;
+      }
+      if ((digest == 0) != (next.digest == 0)) {
+        return 2;
+      }
+      return next.startsSession ? 1 : 0;
     }
   }
 
-  /**
-   * Adds a batch whose numbers follow {@code previousNumber} and end at {@code lastNumber}.
-   *
-   * @param recordCount the number of its records, or 0 if their numbers are not consecutive and so are unknown
-   */
-  public NumberHistory withBatch(long previousNumber, long lastNumber, long baseOffset, int recordCount) {
-    if (recordCount == 0) {
-      return new NumberHistory(List.of(), Math.max(lastNumber, lastNumber + 1));
-    }
-    Run added = new Run(lastNumber - recordCount + 1, lastNumber, baseOffset);
-    boolean isContiguous = added.firstNumber() == previousNumber + 1;
-    if (runs.isEmpty()) {
-      return new NumberHistory(List.of(added), isContiguous ? gapEndNumber : added.firstNumber());
-    }
+  /** Adds the run of a batch whose numbers follow {@code previousNumber}. */
+  public NumberHistory withBatch(long previousNumber, Run batch) {
     List<Run> newRuns = new ArrayList<>(runs);
-    Run last = runs.get(runs.size() - 1);
-    if (isContiguous && last.getOffset(added.firstNumber()) == added.firstOffset()) {
-      newRuns.set(runs.size() - 1, new Run(last.firstNumber(), lastNumber, last.firstOffset()));
-    } else {
-      newRuns.add(added);
+    newRuns.add(batch);
+    if (newRuns.size() > MAX_RUN_COUNT) {
+      int index = chooseMergeIndex(newRuns);
+      newRuns.set(index, newRuns.get(index).mergeWith(newRuns.remove(index + 1)));
     }
-    if (newRuns.size() <= MAX_RUN_COUNT) {
-      return new NumberHistory(List.copyOf(newRuns), gapEndNumber);
-    }
-    long removedNumber = newRuns.remove(0).lastNumber();
-    long firstNumber = newRuns.get(0).firstNumber();
-    return new NumberHistory(List.copyOf(newRuns), firstNumber == removedNumber + 1 ? gapEndNumber : firstNumber);
+    return new NumberHistory(List.copyOf(newRuns), runs.isEmpty() ? previousNumber + 1 : firstTrackedNumber);
   }
 
   public Optional<Run> findRun(long number) {
     return runs.stream().filter(run -> run.firstNumber() <= number && number <= run.lastNumber()).findFirst();
   }
 
-  /** Returns whether {@code number}, which is at most the session's last, is known not to have been skipped. */
-  public boolean isStored(long number) {
-    return runs.isEmpty() || number < runs.get(0).firstNumber() ? number >= gapEndNumber : findRun(number).isPresent();
+  /** Returns whether the runs say what became of {@code number}, which is at most the session's last. */
+  public boolean isTracked(long number) {
+    return !runs.isEmpty() && number >= firstTrackedNumber;
+  }
+
+  /** Gaps absorb the oldest runs. Otherwise the shortest pair is merged, which keeps searches within a run short. */
+  private static int chooseMergeIndex(List<Run> runs) {
+    Comparator<Integer> byLoss = Comparator.comparingInt(index -> runs.get(index).rankMergeLoss(runs.get(index + 1)));
+    return IntStream.range(0, runs.size() - UNMERGED_RUN_COUNT - 1).boxed().min(byLoss.thenComparingLong(index -> {
+      Run merged = runs.get(index).mergeWith(runs.get(index + 1));
+      return merged.hasGaps() ? index : merged.lastOffset() - merged.firstOffset();
+    }).thenComparingInt(index -> index)).orElseThrow();
   }
 }

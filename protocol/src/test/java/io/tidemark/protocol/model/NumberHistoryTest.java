@@ -11,31 +11,37 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NumberHistoryTest {
   @ParameterizedTest
   @ValueSource(doubles = {0, 0.02, 0.5})
-  void vouchesForNoSkippedNumberAndForEveryOneSinceTheLastGap(double gapProbability) {
+  void boundsEveryStoredNumberAndVouchesForNoSkippedOne(double gapProbability) {
     Random random = new Random(1);
     NumberHistory history = NumberHistory.EMPTY;
     Map<Long, Long> offsetsByNumber = new HashMap<>();
     long lastNumber = -1;
-    long gapEndNumber = 0;
     long offset = 0;
     for (int batchIndex = 0; batchIndex < 100; batchIndex++) {
       long firstNumber = lastNumber + (random.nextDouble() < gapProbability ? 3 : 1);
-      gapEndNumber = firstNumber == lastNumber + 1 ? gapEndNumber : firstNumber;
       int recordCount = 1 + random.nextInt(3);
       offset += random.nextInt(2);
-      history = history.withBatch(lastNumber, firstNumber + recordCount - 1, offset, recordCount);
+      history = history.withBatch(lastNumber, new NumberHistory.Run(firstNumber, firstNumber + recordCount - 1, offset,
+          offset + recordCount - 1, recordCount, false, batchIndex % 25 == 0));
       for (int index = 0; index < recordCount; index++) {
         lastNumber = firstNumber + index;
         offsetsByNumber.put(lastNumber, offset++);
       }
 
-      assertThat(history.findRun(lastNumber)).isPresent();
+      assertThat(history.runs()).hasSizeLessThanOrEqualTo(20);
+      assertThat(history.findRun(lastNumber)).hasValueSatisfying(run -> assertThat(run.hasGaps()).isFalse());
+      assertThat(history.runs().stream().mapToLong(NumberHistory.Run::digest).sum()).isEqualTo(offsetsByNumber.size());
       for (long number = 0; number <= lastNumber; number++) {
-        assertThat(history.isStored(number) ? offsetsByNumber.containsKey(number) : number < gapEndNumber).isTrue();
-        if (history.findRun(number).isPresent()) {
-          assertThat(history.findRun(number).get().getOffset(number)).isEqualTo(offsetsByNumber.get(number));
+        NumberHistory.Run run = history.findRun(number).filter(found -> !found.hasGaps()).orElse(null);
+        if (run != null) {
+          assertThat(offsetsByNumber.get(number)).isBetween(run.getMinOffset(number), run.getMaxOffset(number));
+        } else {
+          assertThat(gapProbability).isPositive();
         }
       }
+    }
+    if (gapProbability == 0) {
+      assertThat(history.runs()).filteredOn(NumberHistory.Run::startsSession).hasSize(4);
     }
   }
 }

@@ -216,6 +216,7 @@ class AccessControlTest {
     assertThatThrownBy(session.append(null, VALUE)::join).cause().isInstanceOfSatisfying(AppendException.class,
         exception -> assertThat(exception.getCode()).isEqualTo(ErrorCode.UNAUTHENTICATED));
     assertFailure(ErrorCode.UNAUTHENTICATED, () -> client.getAdmin().listLogs());
+    assertFailure(ErrorCode.UNAUTHENTICATED, client::close);
   }
 
   @Test
