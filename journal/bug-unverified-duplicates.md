@@ -15,6 +15,7 @@ takes its memory from the quotas for reads.
 Refusing all that the last runs lack was rejected: it breaks the repetition of an import in a log with other producers, or after a cut.
 
 **Cost.** Two checksums per numbered record in the client, 8 bytes per batch in an entry that has one, and 20 larger runs per name instead of 16.
+The remembered answers to openings no longer hold a copy of the runs.
 
 **Still open.** Within a merged run, input that covers only a part of it is matched by content, so a record that equals a nearby one passes. An
 exact answer needs the offset of every number, which is unbounded state; the entries have it, but no query reads them. 0.1.0 kept only the

@@ -15,6 +15,7 @@ import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NumberHistory;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -64,6 +65,14 @@ final class LogState implements StateMachine {
 
   /** Returns the answer to a request that must not be appended, because it has been or may have been. */
   Optional<Response> findAnswer(LogRequest.Control request) {
+    return findStoredAnswer(request)
+        .map(answer -> answer instanceof Response.SessionOpened opened
+            && request.command() instanceof Command.OpenSession(String name)
+                ? opened.withNumbers(sessions.getNumbers(name))
+                : answer);
+  }
+
+  private Optional<Response> findStoredAnswer(LogRequest.Control request) {
     long token = request.token();
     if (remembersToken(token)) {
       return (commands.containsToken(token) ? commands : trimsAndSessions).findAnswer(token, 0);
@@ -151,7 +160,10 @@ final class LogState implements StateMachine {
             sessions.applyCommand(header, request.token(), command, retention.getSettings().maxRecordBytes(),
                 retention.getFormatVersion());
         if (command instanceof Command.OpenSession open && !open.name().isEmpty()) {
-          trimsAndSessions.addAnswer(request.token(), response, header.index());
+          // A copy of the numbers in every answer would multiply the size of a state checkpoint.
+          trimsAndSessions.addAnswer(request.token(),
+              response instanceof Response.SessionOpened opened ? opened.withNumbers(NumberHistory.EMPTY) : response,
+              header.index());
         }
         yield response;
       }

@@ -97,6 +97,12 @@ public final class SessionTable {
     }
   }
 
+  /** Returns what the sessions with {@code name} have stored, up to the current one. */
+  public NumberHistory getNumbers(String name) {
+    Session session = sessionsByName.get(name);
+    return session == null ? NumberHistory.EMPTY : session.getNumbers();
+  }
+
   /** Returns whether the id belongs to another session than the one that was opened with a nonzero token. */
   public boolean isOtherSession(long sessionId, long sessionToken) {
     Session session = sessionsById.get(sessionId);
@@ -141,7 +147,7 @@ public final class SessionTable {
               && (formatVersion < FormatVersion.V2 || other.getName().isEmpty() == name.isEmpty()));
     }
     return new Response.SessionOpened(session.getSessionId(), session.getLastNumber(), maxRecordBytes,
-        session.getNumbers(), session.getToken());
+        getNumbers(name), session.getToken());
   }
 
   private Response closeSession(long sessionId) {

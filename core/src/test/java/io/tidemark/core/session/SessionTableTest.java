@@ -133,6 +133,17 @@ class SessionTableTest {
     assertThat(numbers.isTracked(30)).isTrue();
   }
 
+  @Test
+  void repeatedOpeningOfAReplacedSessionGetsTheNumbersOfItsName() {
+    long sessionId = openSession("import", 7).sessionId();
+    table.recordNumbers(sessionId, 9, 0, 10, false, 5);
+    table.recordBatch(sessionId, 0, 9, 0);
+    openSession("import", 8);
+    openSession("import", 9);
+
+    assertThat(openSession("import", 8).numbers().findRun(3)).isPresent();
+  }
+
   /** A known issue: nothing removes a name that has stored a number. */
   @Test
   void expectedToFailClosedNamesWithANumberLeaveRoomForANewOne() {

@@ -86,7 +86,11 @@ public sealed interface Response extends Message
    */
   @WireTag(106)
   record SessionOpened(long sessionId, long lastNumber, int maxRecordBytes,
-      NumberHistory numbers, long sessionToken) implements Response {}
+      NumberHistory numbers, long sessionToken) implements Response {
+    public SessionOpened withNumbers(NumberHistory newNumbers) {
+      return new SessionOpened(sessionId, lastNumber, maxRecordBytes, newNumbers, sessionToken);
+    }
+  }
 
   /**
    * The start of a subscription.

@@ -9,6 +9,7 @@ import io.tidemark.client.AppendException;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedNode;
@@ -55,6 +56,18 @@ class DeduplicationTest extends Scenario {
     stalled.forEach(SimulatedNode::resumeDisk);
     assertThat(cluster.awaitResult(retry)).isEqualTo(new Response.Appended(0));
     assertThat(producer.appendRecord()).isEqualTo(1);
+  }
+
+  @Test
+  void answersRepeatedOpeningWithTheNumbersOfItsName() {
+    var session = cluster.awaitResult(cluster.getClient().getAsyncClient().openSession(log, "import", ofSeconds(5)));
+    cluster.awaitResult(session.append(0, 0, null, new byte[1], List.of()));
+    var opening = new LogRequest.Control(logId, 77, "tester", new Command.OpenSession("import"));
+
+    Response first = callNode(nodeA, opening);
+
+    assertThat(((Response.SessionOpened) first).numbers().findRun(0)).isPresent();
+    assertThat(callNode(nodeA, opening)).isEqualTo(first);
   }
 
   @Test
