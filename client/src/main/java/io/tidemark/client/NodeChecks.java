@@ -45,6 +45,16 @@ final class NodeChecks {
           .max(Comparator.comparingLong(Membership::index));
     }
 
+    /** Like {@link #describeReplica}, but a voter counts only if its replies reach the leader of the newest term. */
+    String describeVoter(int nodeId, Commit required) {
+      String problem = describeReplica(nodeId, required);
+      long term = streamReports().mapToLong(ReplicaStatus::term).max().orElse(0);
+      return problem.isEmpty()
+          && streamReports().anyMatch(status -> status.term() == term && status.silentFollowerIds().contains(nodeId))
+              ? "the leader gets no reply from node " + nodeId
+              : problem;
+    }
+
     /** Returns why the node's replica cannot be relied on, or an empty string. */
     String describeReplica(int nodeId, Commit required) {
       Optional<LogStatus.Replica> replica = replicas.stream().filter(next -> next.node().nodeId() == nodeId).findAny();
@@ -127,7 +137,7 @@ final class NodeChecks {
     }
     for (List<Integer> voters : List.of(membership.voters(), membership.targetVoters())) {
       List<Integer> remaining = voters.stream().filter(nodeId -> !stoppingIds.contains(nodeId)).toList();
-      List<String> problems = remaining.stream().map(nodeId -> sample.describeReplica(nodeId, required))
+      List<String> problems = remaining.stream().map(nodeId -> sample.describeVoter(nodeId, required))
           .filter(problem -> !problem.isEmpty()).toList();
       int currentCount = remaining.size() - problems.size();
       if (remaining.size() < voters.size() && currentCount <= voters.size() / 2) {

@@ -36,9 +36,19 @@ class NodeChecksTest {
     assertThat(sample.describeReplica(3, sample.getCommit())).as("a node that reports no index").isEmpty();
   }
 
-  private static LogStatus.Replica createReplica(int nodeId, long index) {
+  @Test
+  void voterWhoseRepliesDoNotReachTheLeaderDoesNotCount() {
+    List<LogStatus.Replica> replicas = List.of(createReplica(1, 12, 3), createReplica(2, 12), createReplica(3, 12));
+    var sample = new NodeChecks.Sample(new Response.LogLocation(1, "orders", List.of(), 1), replicas);
+
+    assertThat(sample.describeVoter(2, sample.getCommit())).isEmpty();
+    assertThat(sample.describeVoter(3, sample.getCommit())).isEqualTo("the leader gets no reply from node 3");
+  }
+
+  private static LogStatus.Replica createReplica(int nodeId, long index, Integer... silentFollowerIds) {
     var status = new ReplicaStatus(nodeId, 1, ReplicaStatus.State.ACTIVE, 1, 1, 5, 5, 5, 0, 0, 0, "",
-        MembershipStatus.of(Membership.createInitial(List.of(1, 2, 3))), Optional.empty(), index, index);
+        MembershipStatus.of(Membership.createInitial(List.of(1, 2, 3))), Optional.empty(), index, index,
+        List.of(silentFollowerIds));
     return new LogStatus.Replica(new NodeInfo(nodeId, "rack", new Address("localhost", 7400)), Optional.of(status), "");
   }
 

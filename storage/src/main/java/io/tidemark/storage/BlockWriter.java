@@ -21,13 +21,30 @@ final class BlockWriter {
   private final byte[] partialBlock = new byte[BLOCK_BYTES];
   private long position;
 
+  /**
+   * Fails if the bytes before {@code position} in its block are unreadable, because the next write would erase them.
+   */
   BlockWriter(FileHandle file, ByteBufAllocator allocator, long position) throws IOException {
-    this.file = file;
-    this.allocator = allocator;
+    this(file, allocator);
     this.position = position;
     if (position % BLOCK_BYTES != 0) {
-      file.readOrZeroFill(ByteBuffer.wrap(partialBlock), Blocks.alignDown(position));
+      file.read(ByteBuffer.wrap(partialBlock), Blocks.alignDown(position));
     }
+  }
+
+  private BlockWriter(FileHandle file, ByteBufAllocator allocator) {
+    this.file = file;
+    this.allocator = allocator;
+  }
+
+  /** Returns a writer that replaces an unreadable block. The other frames in that block then need a repair too. */
+  static BlockWriter createForRepair(FileHandle file, ByteBufAllocator allocator, long position) throws IOException {
+    BlockWriter writer = new BlockWriter(file, allocator);
+    writer.position = position;
+    if (position % BLOCK_BYTES != 0) {
+      file.readOrZeroFill(ByteBuffer.wrap(writer.partialBlock), Blocks.alignDown(position));
+    }
+    return writer;
   }
 
   /** Writes the parts and fills the rest of the last block with zeros. */

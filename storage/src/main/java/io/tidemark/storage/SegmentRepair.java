@@ -52,7 +52,7 @@ record SegmentRepair(StorageContext context, LogDirectory directory, RandomGener
       List<ByteBuffer> parts = new ArrayList<>();
       entries.forEach(entry -> Segment.encodeFrame(entry, segment.getKnownSalt().orElseThrow(), parts));
       long position = segment.getFilePosition(entries.getFirst().header().getTailBefore());
-      new BlockWriter(file, context.allocator(), position).overwriteBytes(parts);
+      BlockWriter.createForRepair(file, context.allocator(), position).overwriteBytes(parts);
       file.flush();
     }
   }

@@ -26,6 +26,16 @@ public final class FailurePolicy {
     rackRepairDelayMillis = Math.max(repairDelayMillis, rackRepairDelay.toMillis());
   }
 
+  /** Returns when the rack was last seen in an outage, or 0. */
+  public long getOutageMillis(String rack) {
+    return outageMillisByRack.getOrDefault(rack, 0L);
+  }
+
+  /** Takes over what an earlier controller has seen. */
+  public void recordOutage(String rack, long outageMillis) {
+    outageMillisByRack.merge(rack, outageMillis, Math::max);
+  }
+
   /** Returns, for each node that is down, the time from which it counts as failed. */
   public Map<Integer, Long> computeFailureTimes(Collection<Liveness> nodes, long nowMillis) {
     Map<Integer, Long> failureMillisByNodeId = new TreeMap<>();
@@ -37,7 +47,7 @@ public final class FailurePolicy {
       }
       for (Liveness node : downNodes) {
         long latestMillis = node.downSinceMillis() + rackRepairDelayMillis;
-        long startMillis = Math.max(node.downSinceMillis(), outageMillisByRack.getOrDefault(rack, 0L));
+        long startMillis = Math.max(node.downSinceMillis(), getOutageMillis(rack));
         failureMillisByNodeId.put(node.nodeId(),
             isOutage ? latestMillis : Math.min(latestMillis, startMillis + repairDelayMillis));
       }

@@ -1,6 +1,7 @@
 package io.tidemark.core.replica;
 
 import io.tidemark.core.consensus.ConsensusConfig;
+import io.tidemark.core.consensus.FollowerStatus;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.consensus.ReplicaHost;
@@ -37,6 +38,7 @@ public final class Replica {
   private @Nullable Sequencer sequencer;
   private long announcedSegmentBytes;
   private String diskProblem = "";
+  private String blobProblem = "";
   /** The target of the transfer that ended this replica's last leadership, or 0, and the term in which that ended. */
   private int successorId;
   private long successorTerm;
@@ -131,17 +133,31 @@ public final class Replica {
     diskProblem = reason;
   }
 
+  /** Like {@link #setDiskProblem}, for a snapshot or archive that the replica cannot store. */
+  public void setBlobProblem(String reason) {
+    blobProblem = reason;
+  }
+
   public ReplicaStatus getStatus() {
+    String problem = diskProblem.isEmpty() ? blobProblem : diskProblem;
     Watermarks watermarks = raft.getWatermarks();
     LogTail first = raft.getSegments().getFirstStart();
     return new ReplicaStatus(config.nodeId(), config.nonce(),
-        diskProblem.isEmpty() ? raft.getReportedState() : ReplicaStatus.State.FAILED, raft.getTerm(),
+        problem.isEmpty() ? raft.getReportedState() : ReplicaStatus.State.FAILED, raft.getTerm(),
         raft.getLeaderId(),
         watermarks.getDurable().position().endOffset(), watermarks.getCommit().position().endOffset(),
         watermarks.getVisible().getOffset(), watermarks.getFloor().offset(), first.getEndOffset(),
-        raft.getTail().bytePosition() - first.bytePosition(), diskProblem.isEmpty() ? describeWait() : diskProblem,
+        raft.getTail().bytePosition() - first.bytePosition(), problem.isEmpty() ? describeWait() : problem,
         raft.getMembershipStatus(), Optional.of(raft.getTail().position()), watermarks.getDurable().getIndex(),
-        watermarks.getCommit().getIndex());
+        watermarks.getCommit().getIndex(), listSilentFollowers());
+  }
+
+  private List<Integer> listSilentFollowers() {
+    Leader leader = raft.getLeader();
+    return leader == null
+        ? List.of()
+        : leader.getFollowers().stream().filter(follower -> !follower.responsive()).map(FollowerStatus::nodeId)
+            .toList();
   }
 
   /** Releases all buffers and fails all open requests. */

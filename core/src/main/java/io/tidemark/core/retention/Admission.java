@@ -37,7 +37,12 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
     long pinnedBytes = data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition);
     if (command instanceof Command.BeginSnapshot begin) {
       SnapshotCatalog snapshots = data.snapshots;
-      long spareBytes = snapshots.getReservedBytes() - snapshots.getStoredBytes() - snapshots.getUploadBytes();
+      long spareBytes = data.getSnapshotBytes() - snapshots.getStoredBytes() - snapshots.getUploadBytes();
+      if (mustAwaitOpenUpload(begin, spareBytes)) {
+        return Optional.of(Failure.of(ErrorCode.OVERLOADED,
+            "log '" + data.getLogName()
+                + "' has room for this snapshot only once another upload of its kind has ended"));
+      }
       long availableBytes = data.budget.getPercentage(UPLOAD_LIMIT_PERCENT) - pinnedBytes + spareBytes
           + data.listExpendableSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum();
       return begin.sizeBytes() > Math.max(0, availableBytes)
@@ -45,7 +50,8 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
           : Optional.empty();
     }
     if (command instanceof Command.SetBudget change && change.budgetBytes() < data.budget.totalBytes()
-        && pinnedBytes >= new Budget(change.budgetBytes(), data.budget.settings()).getEvictionBytes()) {
+        && data.scaleFirstSnapshotRoom(pinnedBytes) >= new Budget(change.budgetBytes(), data.budget.settings())
+            .getEvictionBytes()) {
       return Optional.of(createDiskFull("cannot shrink to " + Units.formatSize(change.budgetBytes())));
     }
     long reserveBytes = Math.max(MIN_CONTROL_RESERVE_BYTES, data.budget.getPercentage(CONTROL_RESERVE_PERCENT));
@@ -58,6 +64,14 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
     return isReserveUsed && !canReleaseSpace(command)
         ? Optional.of(createDiskFull("accepts only commands that can free space"))
         : Optional.empty();
+  }
+
+  /** The open upload may be abandoned, and the room for both must not cause a cut, an eviction or a refusal. */
+  private boolean mustAwaitOpenUpload(Command.BeginSnapshot begin, long spareBytes) {
+    return !data.snapshots.listUploadsOf(begin.kind()).isEmpty() && begin.sizeBytes() > spareBytes
+        && (data.snapshots.getUploadBytes() + begin.sizeBytes() > data.budget.getSnapshotBytes()
+            || data.getUsedBytes(segments, data.floorOffset, endBytePosition) + begin.sizeBytes()
+                - spareBytes > data.budget.getMaxRetainBytes(0));
   }
 
   private boolean canReleaseSpace(Command command) {

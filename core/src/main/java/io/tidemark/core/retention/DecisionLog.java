@@ -16,6 +16,8 @@ public final class DecisionLog {
 
   private static final int MAX_ARCHIVE_COUNT = 16_384;
   private static final long MIN_ARCHIVE_LIMIT_BYTES = 4 << 20;
+  /** Uncounted bytes are reported in steps, because each change may move the budgets of a whole node. */
+  private static final long UNCOUNTED_STEP_BYTES = 512 << 10;
   private static final Codec<Archive> ARCHIVE_CODEC = Codec.of(Archive.class);
 
   private record Archive(List<Decision> decisions) {}
@@ -97,6 +99,13 @@ public final class DecisionLog {
 
   long getArchiveBytes() {
     return archiveBytes;
+  }
+
+  /** Returns the size of the archives beyond their part of the budget. The log's overhead covers the rounding. */
+  long computeUncountedBytes(Budget budget) {
+    return Math.max(0, Math.min(archiveBytes, MIN_ARCHIVE_LIMIT_BYTES) - budget.getArchiveBytes())
+        / UNCOUNTED_STEP_BYTES
+        * UNCOUNTED_STEP_BYTES;
   }
 
   void addDecision(Decision decision) {

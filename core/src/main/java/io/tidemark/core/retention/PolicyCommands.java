@@ -94,8 +94,12 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
         cause = "the floor is held by " + data.describeRefusalHolder();
       }
       long decisionId = addDecision(Decision.Type.REFUSAL_START, subject, command.reason() + "; " + cause);
+      long otherBytes = data.formatVersion < FormatVersion.V2
+          ? 0
+          : data.budget.getRefusalBytes() - Math.min(0, command.headroomBytes()) - data.snapshots.getReservedBytes();
       data.refusal = Optional.of(
-          new RetentionData.Refusal(decisionId, command.headroomBytes(), entry.bytePosition(), entry.firstOffset()));
+          new RetentionData.Refusal(decisionId, command.headroomBytes(), entry.bytePosition(), entry.firstOffset(),
+              otherBytes));
     }
     return Response.DONE;
   }

@@ -27,8 +27,15 @@ final class RetentionData {
   private static final int READ_EPOCH_BITS = 53;
   private static final Codec<Image> CODEC = Codec.of(Image.class);
 
-  /** A refusal of appends that is in force, with the facts at its start. */
-  record Refusal(long decisionId, long headroomBytes, long bytePosition, long endOffset) {}
+  /** The use of a refusing log up to which it keeps older snapshots. The rest is for uploads and commands. */
+  private static final int OLDER_SNAPSHOTS_PERCENT = 97;
+
+  /**
+   * A refusal of appends that is in force, with the facts at its start.
+   *
+   * @param otherBytes the use by everything but snapshots, if appends fill the log; 0 in format 1
+   */
+  record Refusal(long decisionId, long headroomBytes, long bytePosition, long endOffset, long otherBytes) {}
 
   private record Image(long floorOffset, LogSettings settings, long budgetBytes, long fencingToken, boolean canGrow,
       boolean deleted, long originTimeMillis, Optional<Refusal> refusal, List<ConsumerRecord> consumers,
@@ -53,6 +60,8 @@ final class RetentionData {
   /** The time of the first record; until there is one, that of the first retention entry, or 0. */
   long originTimeMillis;
   Optional<Refusal> refusal;
+  /** Not replicated: the size of the appends that have lately waited for room on this leader. */
+  long blockedBytes;
 
   // Caches for the append path; negative until computed.
   private long cachedSafeLimit = -1;
@@ -119,10 +128,16 @@ final class RetentionData {
 
   void removeObsoleteSnapshots() {
     snapshots.removeObsolete(floorOffset, budget, consumers.values(), formatVersion);
-    snapshots.removeSnapshots(listExpendableSnapshots());
+    long limitBytes = refusal.filter(current -> current.otherBytes() > 0)
+        .map(current -> budget.getPercentage(OLDER_SNAPSHOTS_PERCENT) - current.otherBytes()).orElse(0L);
+    for (SnapshotInfo snapshot : listExpendableSnapshots()) {
+      if (snapshots.getReservedBytes() > limitBytes) {
+        snapshots.removeSnapshots(List.of(snapshot));
+      }
+    }
   }
 
-  /** Returns the older snapshots of a log that refuses appends. Keeping them would leave no room for the next ones. */
+  /** Returns the older snapshots of a log that refuses appends. They give way if the next ones need their room. */
   List<SnapshotInfo> listExpendableSnapshots() {
     if (formatVersion < FormatVersion.V2 || refusal.isEmpty()) {
       return List.of();
@@ -162,9 +177,31 @@ final class RetentionData {
   /** Returns the part of the budget that snapshots, uploads and decision archives take. */
   long getBlobBytes() {
     if (cachedBlobBytes < 0) {
-      cachedBlobBytes = snapshots.getReservedBytes() + Math.min(decisions.getArchiveBytes(), budget.getArchiveBytes());
+      cachedBlobBytes = getSnapshotBytes() + Math.min(decisions.getArchiveBytes(), budget.getArchiveBytes());
     }
     return cachedBlobBytes;
+  }
+
+  /** Returns the part of the budget that snapshots, uploads and the room for the next upload take. */
+  long getSnapshotBytes() {
+    return Math.max(snapshots.getReservedBytes(), awaitsFirstSnapshot() ? budget.getSnapshotBytes() : 0);
+  }
+
+  /**
+   * Returns {@code usedBytes} with room for a first snapshot that is in proportion to the rest, as at the refusal
+   * threshold. The room itself follows the budget, so it must not keep a budget from shrinking.
+   */
+  long scaleFirstSnapshotRoom(long usedBytes) {
+    long roomBytes = getSnapshotBytes() - snapshots.getReservedBytes();
+    long otherBytes = usedBytes - roomBytes;
+    return otherBytes + Math.min(roomBytes, otherBytes / 70 * 25);
+  }
+
+  /** Returns whether a kind is declared, and nothing can be cut or evicted until the log has its first snapshot. */
+  private boolean awaitsFirstSnapshot() {
+    return formatVersion >= FormatVersion.V2 && snapshots.findNewest("").isEmpty()
+        && streamLimits(_ -> false).anyMatch(limit -> limit.isSnapshot() && !limit.name().isEmpty())
+        && streamLimits(ConsumerRecord::evictable).anyMatch(FloorLimit::isSnapshot);
   }
 
   /** Returns the use of the budget by a log that ends at {@code endBytePosition} and is cut at {@code offset}. */

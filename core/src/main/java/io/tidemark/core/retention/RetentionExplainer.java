@@ -52,8 +52,10 @@ public final class RetentionExplainer {
 
   public Response.Usage describeUsage() {
     return new Response.Usage(data.budget.totalBytes(), data.budget.settings().maxBytes(),
-        getUsedBytes(data.floorOffset), getUsedBytes(data.getSafeLimit()), appendBytesPerSecond, data.fencingToken,
-        data.canGrow, data.deleted);
+        data.scaleFirstSnapshotRoom(getUsedBytes(data.floorOffset)),
+        data.scaleFirstSnapshotRoom(getUsedBytes(data.getSafeLimit()) + data.blockedBytes), appendBytesPerSecond,
+        data.fencingToken,
+        data.canGrow, data.deleted, data.decisions.computeUncountedBytes(data.budget));
   }
 
   public RetentionExplanation explainRetention() {

@@ -281,6 +281,15 @@ public final class RetentionState {
     return position;
   }
 
+  /** Returns the size of the appends that have lately waited for a larger budget on this leader. */
+  public long getBlockedBytes() {
+    return data.blockedBytes;
+  }
+
+  public void setBlockedBytes(long sizeBytes) {
+    data.blockedBytes = sizeBytes;
+  }
+
   RetentionData getData() {
     return data;
   }

@@ -49,6 +49,12 @@ public final class SnapshotCatalog {
     return List.copyOf(uploads);
   }
 
+  /** Returns the open uploads of {@code kind}; an empty one stands for the default kind. */
+  public List<Upload> listUploadsOf(String kind) {
+    return uploads.stream().filter(upload -> upload.kind().equals(kind.isEmpty() ? SnapshotInfo.DEFAULT_KIND : kind))
+        .toList();
+  }
+
   public Optional<SnapshotInfo> findSnapshot(long snapshotId) {
     return snapshots.stream().filter(snapshot -> snapshot.snapshotId() == snapshotId).findAny();
   }

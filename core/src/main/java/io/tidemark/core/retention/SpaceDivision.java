@@ -64,6 +64,10 @@ public final class SpaceDivision {
       return budgetBytes == 0 && certainty != Certainty.UNAVAILABLE;
     }
 
+    long computeOverflowBytes() {
+      return isShared() ? 0 : Math.max(0, Math.min(pinnedBytes, occupiedBytes) - Math.max(budgetBytes, maxBytes));
+    }
+
     boolean isShared() {
       return maxBytes == 0 && certainty != Certainty.UNAVAILABLE;
     }
@@ -86,6 +90,8 @@ public final class SpaceDivision {
   /** For each claim, the indexes of its nodes in every array of values per node. */
   private final int[][] hosts;
   private final long[] capacities;
+  /** By node, what fixed logs pin beyond their budgets. No command releases it. */
+  private final long[] overflowBytes;
   private final long[] neededBytes;
   private final long[] targetBytes;
 
@@ -106,6 +112,7 @@ public final class SpaceDivision {
     long[] logCounts = sumByNode(_ -> 1);
     indexesByNodeId.forEach((nodeId, node) -> capacities[node] = Math.max(0,
         capacitiesByNodeId.getOrDefault(nodeId, 0L) - (logCounts[node] - 1) * LOG_OVERHEAD_BYTES));
+    overflowBytes = sumByNode(index -> claims.get(index).computeOverflowBytes());
     neededBytes = new long[claims.size()];
     targetBytes = new long[claims.size()];
   }
@@ -289,7 +296,8 @@ public final class SpaceDivision {
         : neededBytes[index] - claims.get(index).budgetBytes(), 0, growthBytes[index]);
     long[] urgentDemand = sumByNode(index -> claims.get(index).occupiedBytes() + getUrgentGrowth.applyAsLong(index));
     long[] demand = sumByNode(index -> claims.get(index).occupiedBytes() + growthBytes[index]);
-    long[] free = computeRoom(index -> claims.get(index).occupiedBytes());
+    long[] free = sumByNode(index -> claims.get(index).occupiedBytes());
+    Arrays.setAll(free, node -> Math.max(0, capacities[node] - free[node]));
     // Needs come first, or another log's surplus would take the space that was freed for them.
     long[] urgentGrants = new long[claims.size()];
     Arrays.setAll(urgentGrants, index -> takeRoom(free, index, getUrgentGrowth.applyAsLong(index)));
@@ -333,10 +341,10 @@ public final class SpaceDivision {
     return sums;
   }
 
-  /** Returns each node's capacity less the amounts of its logs, or 0. */
+  /** Returns each node's capacity less the amounts and the overflow of its logs, or 0. */
   private long[] computeRoom(IntToLongFunction getAmount) {
     long[] room = sumByNode(getAmount);
-    Arrays.setAll(room, node -> Math.max(0, capacities[node] - room[node]));
+    Arrays.setAll(room, node -> Math.max(0, capacities[node] - overflowBytes[node] - room[node]));
     return room;
   }
 

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ArchiveSpaceTest {
-  /** A known issue: remove {@code assertThatThrownBy} once the division of space counts these bytes. */
+  /** A known issue: no space is reserved ahead for these bytes, and logs with {@code max-bytes} release none. */
   @Test
   void expectedToFailUncountedArchivesOfSmallLogFitInItsOverhead() {
     RetentionFixture log = new RetentionFixture(Map.of());

@@ -130,17 +130,50 @@ class FullLogTest {
     assertThat(log.publishStored(0, "ledger", BUDGET_BYTES / 5)).isInstanceOf(Response.SnapshotPublished.class);
   }
 
-  /** A known issue: a full log has room only for a first snapshot of 4% of its budget. */
   @Test
-  void expectedToFailFullLogAcceptsAFirstSnapshotThatAnEmptyOneAccepts() {
-    long sizeBytes = BUDGET_BYTES / 10;
+  void fullLogAcceptsTheFirstSnapshotOfADeclaredKind() {
     log.registerConsumer("indexer", 0, false, "index");
+    assertThat(log.appendRecords(BUDGET_RECORD_COUNT)).isPresent();
+    long endOffset = log.tail.getEndOffset();
+
+    assertThat(checkCommand(0, new Command.BeginSnapshot(endOffset, "index", BUDGET_BYTES / 4))).isEmpty();
+    log.publishStored(endOffset, "index", BUDGET_BYTES / 4);
+    log.moveCheckpoint("indexer", endOffset);
+
+    assertThat(log.appendBatch(8)).isEmpty();
+  }
+
+  @Test
+  void roomForAFirstSnapshotDoesNotKeepAnEmptyLogFromShrinking() {
+    log.registerConsumer("indexer", 0, false, "index");
+
+    assertThat(log.createExplainer(0).describeUsage().pinnedBytes()).isLessThan(1024);
+    assertThat(checkCommand(0, new Command.SetBudget(BUDGET_BYTES / 4))).isEmpty();
+  }
+
+  /** A known issue: without a declared kind, a full log has room only for a first snapshot of 4% of its budget. */
+  @Test
+  void expectedToFailFullLogAcceptsAFirstSnapshotOfAnUndeclaredKind() {
+    long sizeBytes = BUDGET_BYTES / 10;
+    log.registerConsumer("indexer", 0, false, "");
     assertThat(checkCommand(0, new Command.BeginSnapshot(0, "index", sizeBytes))).isEmpty();
     assertThat(log.appendRecords(BUDGET_RECORD_COUNT)).isPresent();
 
     Optional<Failure> failure = checkCommand(0, new Command.BeginSnapshot(log.tail.getEndOffset(), "index", sizeBytes));
 
     assertThatThrownBy(() -> assertThat(failure).isEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void fullLogKeepsOlderSnapshotsThatLeaveRoomForTheUpload() {
+    log.registerConsumer("audit", 0, false, "");
+    log.appendRecords(8);
+    log.publishStored(8, "ledger", BUDGET_BYTES / 100);
+    log.appendRecords(BUDGET_RECORD_COUNT);
+
+    log.publishStored(16, "ledger", BUDGET_BYTES / 100);
+
+    assertThat(log.state.getSnapshots().listSnapshots()).hasSize(2);
   }
 
   private Optional<Failure> checkCommand(long laterBytes, Command command) {

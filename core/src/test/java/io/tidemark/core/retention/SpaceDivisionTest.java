@@ -100,6 +100,17 @@ class SpaceDivisionTest {
   }
 
   @Test
+  void noLogShrinksForSpaceThatAnotherPinsBeyondItsLoweredMaxBytes() {
+    List<Claim> claims = List.of(new Claim("audit", List.of(1), 10 * GIB, 10 * GIB, 40 * GIB, 40 * GIB, 40 * GIB, 0),
+        createClaim(0, 59 * GIB, GIB), createClaim(80 * GIB, 0, 0));
+
+    List<Allocation> allocations = SpaceDivision.divideSpace(claims, CAPACITIES);
+
+    assertThat(allocations).extracting(Allocation::nextBytes).containsExactly(10 * GIB, 59 * GIB, 0L);
+    assertThat(allocations.getLast().targetBytes()).isLessThan(80 * GIB);
+  }
+
+  @Test
   void logWithAnUnknownPeakGivesUpOnlyWhatACreationNeeds() {
     List<Integer> voters = List.of(1);
     List<SpaceDivision.Claim> claims = List.of(

@@ -66,13 +66,24 @@ public record CreateTopicsHandler(Cluster cluster, Caller caller) {
     }
     CompletableFuture<Response> created = validateOnly
         ? caller.resolveTopic(topic.name()).thenApply(CreateTopicsHandler::predictCreation)
-        : caller.getChannel().submitRequest(
-            new NodeRequest.CreateLog(topic.name(), topic.settings(), cluster.createToken(), caller.getActor()));
+        : createLog(topic);
     return created.thenApply(response -> new Result(topic.name(),
         response instanceof Failure failure && failure.code() == ErrorCode.LOG_EXISTS
             ? KafkaError.TOPIC_ALREADY_EXISTS
             : KafkaError.fromResponse(response, KafkaError.REQUEST_TIMED_OUT, KafkaError.POLICY_VIOLATION),
         KafkaError.getMessage(response)));
+  }
+
+  /**
+   * The catalog's index lets the controller refuse a late attempt. While it is read, the node also notices that the
+   * client of a request that waited in a paused node has closed its connection, and the channel then refuses the rest.
+   */
+  private CompletableFuture<Response> createLog(NewTopic topic) {
+    return caller.getChannel().submitRequest(NodeRequest.ListLogs.CATALOG_END)
+        .thenCompose(response -> response instanceof Response.LogList end
+            ? caller.getChannel().submitRequest(new NodeRequest.CreateLog(topic.name(), topic.settings(),
+                cluster.createToken(), caller.getActor(), end.nextLogId()))
+            : CompletableFuture.completedFuture(response));
   }
 
   private static Response predictCreation(Response resolved) {

@@ -1,5 +1,6 @@
 package io.tidemark.protocol.model;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -11,17 +12,18 @@ import java.util.Optional;
  * @param waitingFor what keeps the replica from serving, and what to do about it; empty if nothing does
  * @param lastPosition the end of the replica's log; absent if the replica is not running, and from release 1
  * @param durableIndex like {@code commitIndex}, it also counts entries without records; both are 0 from release 1
+ * @param silentFollowerIds if this replica leads, the followers whose replies it does not get
  */
 public record ReplicaStatus(int nodeId, long nonce, State state, long term, int leaderId, long durableOffset,
     long commitOffset, long visibleOffset, long floorOffset, long firstStoredOffset, long usedBytes,
     String waitingFor, MembershipStatus membership, Optional<LogPosition> lastPosition, long durableIndex,
-    long commitIndex) {
+    long commitIndex, List<Integer> silentFollowerIds) {
   /** Creates a status without a {@code lastPosition} and indexes. */
   public ReplicaStatus(int nodeId, long nonce, State state, long term, int leaderId, long durableOffset,
       long commitOffset, long visibleOffset, long floorOffset, long firstStoredOffset, long usedBytes,
       String waitingFor, MembershipStatus membership) {
     this(nodeId, nonce, state, term, leaderId, durableOffset, commitOffset, visibleOffset, floorOffset,
-        firstStoredOffset, usedBytes, waitingFor, membership, Optional.empty(), 0, 0);
+        firstStoredOffset, usedBytes, waitingFor, membership, Optional.empty(), 0, 0, List.of());
   }
 
   /** Whether a replica counts toward quorums. */

@@ -44,6 +44,8 @@ final class BudgetController {
   private final NodeRegistry nodes;
   private final TrackedLogs logs;
   private final SpaceReservations reservations;
+  /** The nodes that were undersized while creations waited. Making room for one must not let them limit it again. */
+  private final Set<Integer> omittedNodeIds = new HashSet<>();
   private long fencingToken;
   private long lastRoundNanos;
   private long previousRoundNanos;
@@ -113,7 +115,12 @@ final class BudgetController {
     logs.acceptEstimates();
     SpaceClaims claims = new SpaceClaims(context.layout, logs);
     nodes.setUndersizedNodes(claims.getUndersizedNodeIds());
-    List<SpaceDivision.Allocation> allocations = claims.divideSpace(tracked, requests, dividedInBurst, lastRoundNanos);
+    if (requests.isEmpty() && logs.getGrants().isEmpty()) {
+      omittedNodeIds.clear();
+    }
+    omittedNodeIds.addAll(claims.getUndersizedNodeIds());
+    List<SpaceDivision.Allocation> allocations =
+        claims.divideSpace(tracked, requests, omittedNodeIds, dividedInBurst, lastRoundNanos);
     Set<Integer> unconfirmedNodeIds = findUnconfirmedNodes(tracked, allocations, requests);
     boolean isComplete = tracked.stream().allMatch(TrackedLog::isAccountedFor);
     Predicate<List<Integer>> mayShrink = nodeIds -> isComplete && confirmUsage(nodeIds)

@@ -11,9 +11,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Finds the learners of one move whose nodes are up, but which store nothing more, as on a full disk. */
+/**
+ * Finds the learners of one move whose nodes are up, but which store nothing more or keep failing, as on a full disk.
+ */
 final class LearnerWatchdog {
   private static final long SAMPLE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** A learner that fails again within this time has not recovered, although a cut may let it advance in between. */
+  private static final long MIN_RECOVERY_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private record FailurePeriod(long startNanos, long endNanos) {}
 
   /** The highest durable offset of a learner, and when it last advanced or had nothing to copy. */
   private record Progress(long durableOffset, long nanoTime) {}
@@ -21,6 +28,7 @@ final class LearnerWatchdog {
   private final ControllerContext context;
   private final long timeoutNanos;
   private final Map<Integer, Progress> progressByNodeId = new HashMap<>();
+  private final Map<Integer, FailurePeriod> failuresByNodeId = new HashMap<>();
   private final Set<Integer> stalledNodeIds = new HashSet<>();
   private long lastSampleNanos;
 
@@ -54,6 +62,14 @@ final class LearnerWatchdog {
         stalledNodeIds.remove(nodeId);
       } else if (now - previous.nanoTime() >= timeoutNanos) {
         stalledNodeIds.add(nodeId);
+      }
+      if (replica.status().filter(status -> status.state() == ReplicaStatus.State.FAILED).isPresent()) {
+        FailurePeriod period = failuresByNodeId.merge(nodeId, new FailurePeriod(now, now),
+            (last, next) -> now - last.endNanos() < MIN_RECOVERY_NANOS ? new FailurePeriod(last.startNanos(), now)
+                : next);
+        if (now - period.startNanos() >= timeoutNanos) {
+          stalledNodeIds.add(nodeId);
+        }
       }
     }
   }

@@ -192,7 +192,7 @@ final class MoveDriver {
       listener.cancelMove(entry, membership.voters(), "nodes " + lostLearners + " are down or leaving");
     } else if (!stalledLearners.isEmpty()) {
       cancelAndAvoid(stalledLearners, membership.voters(),
-          "have stored nothing for " + Units.formatDuration(ROOM_TIMEOUT));
+          "have stored nothing or kept failing for " + Units.formatDuration(ROOM_TIMEOUT));
     } else {
       scheduleStep();
     }

@@ -68,6 +68,9 @@ final class NodeRegistry {
     ControllerConfig config = context.config.controller();
     failurePolicy = new FailurePolicy(config.repairDelay(), config.rackRepairDelay());
     context.catalog.getNodes().forEach(this::putEntry);
+    entries.values().forEach(entry -> failurePolicy.recordOutage(entry.node().rack(),
+        Math.min(startMillis, entry.rackOutageMillis())));
+    updateFailureTimes();
   }
 
   void setListener(Runnable listener) {
@@ -191,14 +194,7 @@ final class NodeRegistry {
 
   /** Lets nodes fail whose delay has passed, and removes those that have finished leaving. */
   void onTick() {
-    long nowMillis = getSteadyTimeMillis();
-    if (!downSinceMillisByNodeId.isEmpty()) {
-      downSinceMillisByNodeId.replaceAll((_, millis) -> Math.min(millis, nowMillis));
-      failureMillisByNodeId.putAll(failurePolicy.computeFailureTimes(entries.values().stream()
-          .filter(node -> node.state() != NodeState.REMOVED).map(node -> new FailurePolicy.Liveness(node.getNodeId(),
-              node.node().rack(), downSinceMillisByNodeId.getOrDefault(node.getNodeId(), 0L)))
-          .toList(), nowMillis));
-    }
+    updateFailureTimes();
     for (int nodeId : List.copyOf(irregularNodeIds)) {
       NodeEntry entry = Objects.requireNonNull(entries.get(nodeId));
       NodeLoad load = context.layout.getNode(nodeId);
@@ -217,6 +213,17 @@ final class NodeRegistry {
     }
   }
 
+  private void updateFailureTimes() {
+    long nowMillis = getSteadyTimeMillis();
+    if (!downSinceMillisByNodeId.isEmpty()) {
+      downSinceMillisByNodeId.replaceAll((_, millis) -> Math.min(millis, nowMillis));
+      failureMillisByNodeId.putAll(failurePolicy.computeFailureTimes(entries.values().stream()
+          .filter(node -> node.state() != NodeState.REMOVED).map(node -> new FailurePolicy.Liveness(node.getNodeId(),
+              node.node().rack(), downSinceMillisByNodeId.getOrDefault(node.getNodeId(), 0L)))
+          .toList(), nowMillis));
+    }
+  }
+
   private CompletableFuture<?> recordAnswer(Response.NodeDescription description) {
     NodeInfo node = description.node();
     NodeEntry known = entries.get(node.nodeId());
@@ -229,7 +236,7 @@ final class NodeRegistry {
     }
     probes.computeIfPresent(node.nodeId(), (_, probe) -> probe.answer().isDone() ? null : probe);
     return writeEntry(new NodeEntry(node, description.capacityBytes(), known == null ? NodeState.ACTIVE : known.state(),
-        0, description.bootNonce()), "", 0);
+        0, description.bootNonce(), failurePolicy.getOutageMillis(node.rack())), "", 0);
   }
 
   /** The node may have registered anew while the probe of {@code probed} was under way. */
@@ -238,7 +245,7 @@ final class NodeRegistry {
       LOGGER.warn("node {} at {} is down; unless it returns, its replicas are rebuilt elsewhere after repair-delay",
           probed.getNodeId(), probed.node().address());
       writeEntry(new NodeEntry(probed.node(), probed.capacityBytes(), probed.state(),
-          Math.max(1, getSteadyTimeMillis()), probed.bootNonce()), "", 0);
+          Math.max(1, getSteadyTimeMillis()), probed.bootNonce(), probed.rackOutageMillis()), "", 0);
     }
   }
 

@@ -60,9 +60,13 @@ final class SpaceClaims {
     return undersizedNodeIds;
   }
 
-  /** Divides the space. The allocations of {@code tracked} come first and those of {@code requests} last. */
+  /**
+   * Divides the space. The allocations of {@code tracked} come first and those of {@code requests} last.
+   *
+   * @param omittedNodeIds the nodes that limit no new log of whose voters they are a minority
+   */
   List<SpaceDivision.Allocation> divideSpace(List<TrackedLog> tracked, List<SpaceReservations.Request> requests,
-      boolean expectsCreations, long nanoTime) {
+      Set<Integer> omittedNodeIds, boolean expectsCreations, long nanoTime) {
     List<SpaceDivision.Claim> claims = new ArrayList<>();
     List<SpaceDivision.Claim> smallHostClaims = new ArrayList<>();
     for (TrackedLog log : tracked) {
@@ -80,11 +84,12 @@ final class SpaceClaims {
     }
     claims.addAll(smallHostClaims);
     // A grant cannot be changed until the log exists, so it counts as a fixed budget.
-    logs.getGrants().forEach(grant -> claims.add(createFixedClaim(grant.name(), grant.voters(), grant.budgetBytes())));
+    logs.getGrants().forEach(grant -> claims.add(createFixedClaim(grant.name(),
+        removeMinority(grant.voters(), grant.voters(), omittedNodeIds), grant.budgetBytes())));
     requests.forEach(request -> claims.add(new SpaceDivision.Claim(request.name(),
-        removeUndersizedMinority(request.voters(), request.voters(), List.of()), request.maxBytes(), 0, 0, 0, 0, 0)));
+        removeMinority(request.voters(), request.voters(), omittedNodeIds), request.maxBytes(), 0, 0, 0, 0, 0)));
     Map<Integer, Long> capacities = layout.getNodes().stream()
-        .collect(Collectors.toMap(NodeLoad::getNodeId, node -> node.getNode().capacityBytes()));
+        .collect(Collectors.toMap(NodeLoad::getNodeId, node -> logs.computeCapacityBytes(node.getNodeId())));
     return SpaceDivision.divideSpace(claims, capacities, expectsCreations);
   }
 
@@ -102,7 +107,9 @@ final class SpaceClaims {
     List<Integer> hosts = entry.move().isEmpty()
         ? members
         : entry.listHosts().stream().filter(nodeId -> members.contains(nodeId) || canMakeRoom(log, nodeId)).toList();
-    return removeUndersizedMinority(hosts, entry.descriptor().voters(), getSmallHosts(log));
+    List<Integer> smallHosts = getSmallHosts(log);
+    return removeMinority(smallHosts.isEmpty() ? hosts : hosts.stream().filter(id -> !smallHosts.contains(id)).toList(),
+        entry.descriptor().voters(), undersizedNodeIds);
   }
 
   private boolean canMakeRoom(TrackedLog log, int destinationId) {
@@ -114,15 +121,11 @@ final class SpaceClaims {
     return space.occupiedBytes() <= space.capacityBytes() || !log.isUnavailable() && !destination.isOvercommitted();
   }
 
-  private List<Integer> removeUndersizedMinority(List<Integer> hosts, List<Integer> voters, List<Integer> smallHosts) {
-    if (undersizedNodeIds.isEmpty() && smallHosts.isEmpty()) {
-      return hosts;
-    }
-    boolean omitsUndersized =
-        Membership.isMajority(voters, nodeId -> !undersizedNodeIds.contains(nodeId) && !smallHosts.contains(nodeId));
-    return hosts.stream()
-        .filter(nodeId -> !smallHosts.contains(nodeId) && !(omitsUndersized && undersizedNodeIds.contains(nodeId)))
-        .toList();
+  private static List<Integer> removeMinority(List<Integer> hosts, List<Integer> voters, Set<Integer> nodeIds) {
+    return nodeIds.isEmpty()
+        || !Membership.isMajority(voters, nodeId -> hosts.contains(nodeId) && !nodeIds.contains(nodeId))
+            ? hosts
+            : hosts.stream().filter(nodeId -> !nodeIds.contains(nodeId)).toList();
   }
 
   private static List<Integer> listMembers(LogEntry entry) {

@@ -148,6 +148,15 @@ final class TrackedLogs {
     return nodeIds.stream().mapToLong(nodeId -> context.layout.getNode(nodeId).getNode().capacityBytes());
   }
 
+  /** Returns the node's usable bytes less the files that its logs hold outside their budgets. */
+  long computeCapacityBytes(int nodeId) {
+    long capacityBytes = context.layout.getNode(nodeId).getNode().capacityBytes();
+    for (TrackedLog log : getLogsOn(nodeId)) {
+      capacityBytes -= log.getUsage().uncountedBytes();
+    }
+    return capacityBytes;
+  }
+
   /** Sums the budgets on a node, as if it had {@code additionalCount} more logs. */
   NodeSpace computeSpace(int nodeId, int additionalCount) {
     long occupiedBytes = 0;
@@ -168,7 +177,7 @@ final class TrackedLogs {
     }
     long overheadBytes = Math.max(0, getLogsOn(nodeId).size() + grants.size() + additionalCount - 1)
         * SpaceDivision.LOG_OVERHEAD_BYTES;
-    return new NodeSpace(context.layout.getNode(nodeId).getNode().capacityBytes() - overheadBytes, occupiedBytes,
+    return new NodeSpace(computeCapacityBytes(nodeId) - overheadBytes, occupiedBytes,
         fixedBytes, sharedCount, fenced);
   }
 

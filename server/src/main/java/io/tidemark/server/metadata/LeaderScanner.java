@@ -83,8 +83,12 @@ final class LeaderScanner {
       successorIds.filter(_ -> leader.getTransfer().isIdle())
           .ifPresent(nodeIds -> handOver(logId, logReplica, leader, log, nodeIds));
       if (logId != LogDescriptor.METADATA_LOG_ID) {
+        // An append that waits for room applies nothing. The flag also causes one scan after the wait has ended.
+        boolean isBlocked = replica.getRetention().getBlockedBytes() > 0;
+        log.hasRate |= isBlocked;
         sampleUsage(logReplica, replica.getRaft().getWatermarks().getVisible().getIndex(), log)
             .ifPresent(usage -> reports.add(new ControllerRequest.LogReport(logId, term, usage)));
+        log.hasRate |= isBlocked;
       }
     });
     hasRates = logsById.values().stream().anyMatch(log -> log.hasRate);
@@ -114,6 +118,7 @@ final class LeaderScanner {
         || previous.fencingToken() != next.fencingToken() || previous.deleted() != next.deleted()
         || Math.abs(previous.pinnedBytes() - next.pinnedBytes()) > stepBytes
         || Math.abs(previous.usedBytes() - next.usedBytes()) > 4 * stepBytes
+        || previous.uncountedBytes() != next.uncountedBytes()
         || previous.usedBytes() > previous.budgetBytes() && next.usedBytes() < previous.usedBytes()
         || Math.abs(previous.appendBytesPerSecond() - next.appendBytesPerSecond()) > Math
             .max(MIN_RATE_STEP_BYTES_PER_SECOND, higherRate / 4);

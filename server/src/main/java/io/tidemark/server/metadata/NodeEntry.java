@@ -9,10 +9,16 @@ import io.tidemark.protocol.model.NodeState;
  * @param capacityBytes the disk space that its logs may use together, or 0 for a founder that has never answered
  * @param downSinceMillis when the controller found it unreachable, or 0 if it is up
  * @param bootNonce identifies the node's witnesses when it last answered, or 0
+ * @param rackOutageMillis when its rack had last been in an outage at the time of this entry, or 0
  */
-public record NodeEntry(NodeInfo node, long capacityBytes, NodeState state, long downSinceMillis, long bootNonce) {
+public record NodeEntry(NodeInfo node, long capacityBytes, NodeState state, long downSinceMillis, long bootNonce,
+    long rackOutageMillis) {
   /** A capacity that is taken from the file system differs a little after every restart. */
   private static final int CAPACITY_TOLERANCE_DIVISOR = 128;
+
+  public NodeEntry(NodeInfo node, long capacityBytes, NodeState state, long downSinceMillis, long bootNonce) {
+    this(node, capacityBytes, state, downSinceMillis, bootNonce, 0);
+  }
 
   public int getNodeId() {
     return node.nodeId();
@@ -34,6 +40,6 @@ public record NodeEntry(NodeInfo node, long capacityBytes, NodeState state, long
   }
 
   public NodeEntry withState(NodeState newState) {
-    return new NodeEntry(node, capacityBytes, newState, downSinceMillis, bootNonce);
+    return new NodeEntry(node, capacityBytes, newState, downSinceMillis, bootNonce, rackOutageMillis);
   }
 }

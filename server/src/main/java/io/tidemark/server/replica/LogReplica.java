@@ -26,6 +26,7 @@ import io.tidemark.server.shard.Shard;
 import io.tidemark.storage.DataDirectory;
 import io.tidemark.storage.ReplicaStore;
 import io.tidemark.storage.fs.DiskFullException;
+import io.tidemark.storage.fs.UnreadableBlockException;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.MemoryQuota;
 import java.io.IOException;
@@ -244,13 +245,16 @@ public final class LogReplica {
   }
 
   /**
-   * Only a full disk is retried: after any other failed write or flush, the kernel's view of the files is unreliable.
+   * Only a full disk and a failed read are retried: after any other failed write or flush, the kernel's view of the
+   * files is unreliable.
    */
   void onStorageFailure(IOException cause) {
     if (cause instanceof DiskFullException) {
       fullDisk.recordFailure(describeFullDisk(cause),
           run == null ? 0 : run.getReplica().getRaft().getTail().getIndex());
       restart(describeFullDisk(cause));
+    } else if (cause instanceof UnreadableBlockException) {
+      restart("a block is unreadable; check the disk (" + cause.getMessage() + ")");
     } else {
       environment.onFatalError().accept(cause);
     }

@@ -33,6 +33,7 @@ final class BlobFetch {
   private final String name;
   private final Optional<SnapshotInfo> manifest;
   private final List<NodeInfo> peers;
+  private final Runnable onDiskFull;
   private final Consumer<OptionalInt> onDone;
   private final BlobStore.Writer writer;
   /** An archive has no digest in the state. It is verified against the hash chain whenever it is read. */
@@ -43,9 +44,11 @@ final class BlobFetch {
 
   /**
    * Begins at {@code preferredPeerId}, if that is a peer. Once the blob is durable here, {@code onDone} gets the peer
-   * that supplied its end; after a failure it gets nothing.
+   * that supplied its end; after a failure it gets nothing. If the disk had no room, {@code onDiskFull} runs first.
    */
-  BlobFetch(ReplicaAccess replica, String name, int preferredPeerId, Consumer<OptionalInt> onDone) {
+  BlobFetch(ReplicaAccess replica, String name, int preferredPeerId, Runnable onDiskFull,
+      Consumer<OptionalInt> onDone) {
+    this.onDiskFull = onDiskFull;
     this.replica = replica;
     this.name = name;
     this.onDone = onDone;
@@ -92,7 +95,12 @@ final class BlobFetch {
   private void commitBlob() {
     byte[] sha256 = manifest.map(snapshot -> HexFormat.of().parseHex(snapshot.sha256()))
         .orElseGet(archiveDigest::digest);
-    writer.commit(sha256, result -> onDone.accept(result == BlobStore.CommitResult.COMMITTED
-        ? OptionalInt.of(peers.get(peerIndex).nodeId()) : OptionalInt.empty()));
+    writer.commit(sha256, result -> {
+      if (result == BlobStore.CommitResult.DISK_FULL) {
+        onDiskFull.run();
+      }
+      onDone.accept(result == BlobStore.CommitResult.COMMITTED
+          ? OptionalInt.of(peers.get(peerIndex).nodeId()) : OptionalInt.empty());
+    });
   }
 }

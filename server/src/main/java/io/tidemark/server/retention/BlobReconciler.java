@@ -23,6 +23,9 @@ final class BlobReconciler {
   private static final long RECONCILE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Each attempt fills the disk, which the node's other replicas need too. */
+  private static final long DISK_FULL_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** The parts of the state that decide which blobs are required. */
   private record Requirements(List<SnapshotInfo> snapshots, long firstArchiveIndex, long nextArchiveIndex) {}
 
@@ -32,6 +35,8 @@ final class BlobReconciler {
   /** Required blobs that are absent or damaged, in the order in which they will be fetched. */
   private final Set<String> fetchQueue = new LinkedHashSet<>();
   private final Set<String> damagedNames = new TreeSet<>();
+  /** The blobs of {@code fetchQueue} for which the disk had no room. */
+  private final Set<String> oversizedNames = new TreeSet<>();
   private final Set<String> writingArchives = new TreeSet<>();
   private @Nullable Requirements reconciledRequirements;
   private long nextReconcileNanos;
@@ -122,13 +127,16 @@ final class BlobReconciler {
 
   private void startFetch() {
     fetchQueue.removeIf(name -> replica.getBlobStore().containsBlob(name) && !damagedNames.contains(name));
+    if (oversizedNames.retainAll(fetchQueue) && oversizedNames.isEmpty()) {
+      replica.context().replica().setBlobProblem("");
+    }
     if (fetching || fetchQueue.isEmpty() || replica.getNanoTime() - nextFetchNanos < 0
         || space.mustDelayFetch()) {
       return;
     }
     fetchQueue.stream().filter(name -> !isArriving(name)).findFirst().ifPresent(name -> {
       fetching = true;
-      new BlobFetch(replica, name, sourceNodeId, source -> {
+      new BlobFetch(replica, name, sourceNodeId, () -> reportFullDisk(name), source -> {
         fetching = false;
         sourceNodeId = source.orElse(0);
         if (source.isPresent()) {
@@ -136,11 +144,21 @@ final class BlobReconciler {
         } else if (fetchQueue.remove(name)) {
           // A blob that no peer can supply goes to the end, so that it does not block the others.
           fetchQueue.add(name);
-          nextFetchNanos = replica.getNanoTime() + RETRY_DELAY_NANOS;
+          nextFetchNanos = replica.getNanoTime()
+              + (oversizedNames.contains(name) ? DISK_FULL_RETRY_DELAY_NANOS : RETRY_DELAY_NANOS);
         }
         maintainBlobs();
       }).requestChunk();
     });
+  }
+
+  private void reportFullDisk(String name) {
+    if (oversizedNames.add(name)) {
+      String problem = "the disk has no room for blob " + name + "; free space on the file system of "
+          + replica.context().config().dataDirectory();
+      LOGGER.error("log {}: {}", replica.context().descriptor().name(), problem);
+      replica.context().replica().setBlobProblem(problem);
+    }
   }
 
   private boolean isArriving(String name) {

@@ -27,16 +27,19 @@ final class PlannerDriver {
   private static final long BUDGET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final ReplicaAccess replica;
+  private final UploadCoordinator uploads;
   private boolean planScheduled;
   private boolean commandPending;
   private boolean sealPending;
   private @Nullable Pressure pressure;
   private long pendingUploadBytes;
+  private long blockedNanos;
 
   /** When the log reached the eviction threshold, with the budget that it had; and its end when last seen there. */
   private record Pressure(long startNanos, long budgetBytes, long endOffset) {}
 
-  PlannerDriver(ReplicaAccess replica) {
+  PlannerDriver(ReplicaAccess replica, UploadCoordinator uploads) {
+    this.uploads = uploads;
     this.replica = replica;
   }
 
@@ -56,10 +59,13 @@ final class PlannerDriver {
     RetentionState state = replica.getState();
     if (leader == null || state.isDeleted()) {
       pressure = null;
+      state.setBlockedBytes(0);
       return;
     }
     if (!commandPending) {
-      RetentionPlanner planner = createPlanner(leader, state.takeBlockedBytePosition());
+      long blockedBytePosition = state.takeBlockedBytePosition();
+      trackBlockedBytes(blockedBytePosition - leader.getTail().bytePosition());
+      RetentionPlanner planner = createPlanner(leader, blockedBytePosition);
       trackPressure(planner.isUnderPressure());
       planner.planNextCommand().ifPresent(this::proposeCommand);
     }
@@ -72,7 +78,8 @@ final class PlannerDriver {
 
   /** Returns whether the planner waits for a larger budget, which it does only for a limited time. */
   boolean hasPendingWork() {
-    return pressure != null && replica.getNanoTime() - pressure.startNanos() < 2 * BUDGET_TIMEOUT_NANOS;
+    return replica.getState().getBlockedBytes() > 0
+        || pressure != null && replica.getNanoTime() - pressure.startNanos() < 2 * BUDGET_TIMEOUT_NANOS;
   }
 
   /** Refuses a command that the budget has no room for, and adds the leader's facts to a trim. */
@@ -84,6 +91,9 @@ final class PlannerDriver {
     Optional<Failure> refusal = replica.getState().checkCommand(replica.getRaft().getSegments(),
         leader.getTail().bytePosition() + pendingUploadBytes, request.command());
     if (refusal.isPresent()) {
+      if (request.command() instanceof Command.BeginSnapshot begin) {
+        uploads.markCompetingUploads(begin.kind());
+      }
       responder.respond(refusal.get());
     } else if (request.command() instanceof Command.Trim trim) {
       LeaderCommand cut = createPlanner(leader, 0).planTrim(request.actor(), trim.toOffset(), request.token());
@@ -106,6 +116,16 @@ final class PlannerDriver {
     LOGGER.atLevel(level).log("Log {} proposes {}", replica.context().descriptor().name(), command);
     commandPending = true;
     replica.proposeCommand(command, _ -> commandPending = false);
+  }
+
+  /** Keeps a rejected append in the log's reports until its client has had time to retry with a larger budget. */
+  private void trackBlockedBytes(long sizeBytes) {
+    if (sizeBytes > 0) {
+      blockedNanos = replica.getNanoTime();
+      replica.getState().setBlockedBytes(Math.max(sizeBytes, replica.getState().getBlockedBytes()));
+    } else if (replica.getNanoTime() - blockedNanos > BUDGET_TIMEOUT_NANOS) {
+      replica.getState().setBlockedBytes(0);
+    }
   }
 
   /** A rejected batch is reported only when it is retried, so pressure ends only with progress or a new budget. */

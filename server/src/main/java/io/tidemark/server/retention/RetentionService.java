@@ -35,9 +35,9 @@ public final class RetentionService implements ReplicaService {
     replica = new ReplicaAccess(context);
     TransferPacer pacer = new TransferPacer(replica, appendRate);
     appendTimeLoader = new AppendTimeLoader(replica, appendTimes);
-    planner = new PlannerDriver(replica);
     receiver = new SnapshotReceiver(replica);
     uploads = new UploadCoordinator(replica, receiver, pacer);
+    planner = new PlannerDriver(replica, uploads);
     reconciler = new BlobReconciler(replica, receiver, space);
     scrubber = new BlobScrubber(replica, reconciler);
     blobReads = new BlobReads(replica, reconciler, pacer);

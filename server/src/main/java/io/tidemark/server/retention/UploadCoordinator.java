@@ -49,6 +49,13 @@ final class UploadCoordinator {
     }
   }
 
+  /** Shortens the timeout of the open uploads of {@code kind}, for which a later one is waiting. */
+  void markCompetingUploads(String kind) {
+    updateReplications();
+    replica.getState().getSnapshots().listUploadsOf(kind).stream().map(upload -> replications.get(upload.snapshotId()))
+        .filter(Objects::nonNull).forEach(UploadReplication::markCompeting);
+  }
+
   void checkUploads() {
     updateReplications();
     if (leader == null || replica.getState().isDeleted()) {

@@ -38,6 +38,7 @@ final class UploadReplication {
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(60);
   private static final long SLOW_REPLICA_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long COMPETING_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MAX_PENDING_CHUNK_COUNT = 16;
 
   private record PendingChunk(int byteCount, long sentNanos, Set<Integer> awaitedNodeIds, Responder responder) {}
@@ -54,6 +55,7 @@ final class UploadReplication {
   private final List<Responder> finishResponders = new ArrayList<>();
   private long nextPosition;
   private long activityNanos;
+  private long idleTimeoutNanos = IDLE_TIMEOUT_NANOS;
   private String sha256 = "";
   private boolean manifestProposed;
   private @Nullable Response outcome;
@@ -72,7 +74,11 @@ final class UploadReplication {
   /** Returns whether the upload has failed, or its client has been silent for too long. */
   boolean isAbandoned() {
     return outcome instanceof Failure || pendingChunks.isEmpty() && finishResponders.isEmpty()
-        && replica.getNanoTime() - activityNanos > IDLE_TIMEOUT_NANOS;
+        && replica.getNanoTime() - activityNanos > idleTimeoutNanos;
+  }
+
+  void markCompeting() {
+    idleTimeoutNanos = COMPETING_IDLE_TIMEOUT_NANOS;
   }
 
   void writeChunk(long position, ByteBuf chunk, Responder responder) {

@@ -147,6 +147,49 @@ class BudgetDivisionTest extends ControllerScenario {
   }
 
   @Test
+  void creationThatHasShrunkALogIsNotRefusedForASmallDisk() {
+    startCluster(4, Map.of("disk-capacity", "64MiB"));
+    SimulatedNode voter = addNode("rack-2", "64MiB");
+    cluster.awaitMoves(cluster.getClient());
+    cluster.createLog("orders", POSITION_POLICY);
+    voter.kill();
+    cluster.changeSetting(voter, "disk-capacity", "24MiB");
+    voter.start();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(getBudget(cluster.createLog("payments", Map.of("max-bytes", "48MiB")))).isEqualTo(48 << 20);
+  }
+
+  @Test
+  void sharingLogGrowsForARecordThatExceedsItsBudget() {
+    startCluster(3, SMALL_DISKS);
+    Response.LogLocation log = cluster.createLog("orders", Map.of("max-record-bytes", "8MiB"));
+    IntStream.range(0, 4).forEach(index -> cluster.createLog("idle-" + index, POSITION_POLICY));
+    int recordBytes = (int) observeBudget(log) + 1;
+    CheckedSession session = cluster.awaitResult(cluster.getClient().openSession(log, ""));
+
+    cluster.awaitResult(session.append("x".repeat(recordBytes)));
+
+    assertThat(getBudget(log)).isGreaterThan(recordBytes);
+  }
+
+  @Test
+  void sharingLogLeavesRoomForTheArchivesOfASmallLog() {
+    startCluster(3, SMALL_DISKS);
+    Response.LogLocation small = cluster.createLog("audit", Map.of("max-bytes", "1MiB", "snapshot-policy", "position"));
+    Response.LogLocation sharing = cluster.createLog("orders", POSITION_POLICY);
+    long budgetBytes = observeBudget(sharing);
+
+    for (int index = 0; index < 800; index++) {
+      commitCommand(small, new Command.RegisterConsumer("reader", 0, false, "", ""));
+      commitCommand(small, new Command.EvictConsumer("reader", "x".repeat(500)));
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(getBudget(sharing)).isLessThan(budgetBytes - (400 << 10));
+  }
+
+  @Test
   void smallSpareReplacesDeadVoterWithoutShrinkingTheBudget() {
     startCluster(5, Map.of("disk-capacity", "64MiB", "repair-delay", "1s"));
     Response.LogLocation log = cluster.createLog("payments", POSITION_POLICY);

@@ -123,6 +123,23 @@ class LateCommandTest extends ControllerScenario {
     assertThat(listLogs()).isEmpty();
   }
 
+  @Test
+  void creationsThatAreRepeatedThroughoutADeletionRestoreNoLog() {
+    Response.LogLocation log = cluster.createLog("orders", Map.of());
+    Message creation = getLastRequest(NodeRequest.CreateLog.class);
+    CompletableFuture<?> deletion = cluster.getClient().getAsyncClient().deleteLog(log, TIMEOUT);
+
+    while (!deletion.isDone()) {
+      cluster.getNodes()
+          .forEach(node -> cluster.getClient().getAsyncClient().callNode(node.getInfo(), creation, TIMEOUT));
+      cluster.runFor(Duration.ofNanos(200_000));
+    }
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(deletion).isCompleted();
+    assertThat(listLogs()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1100})
   void lateDrainUndoesNoUndrain(int interveningCount) {

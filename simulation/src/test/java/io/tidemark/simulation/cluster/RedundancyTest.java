@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A log regains its five voters wherever a node can hold it, and no accepted command leaves it with fewer. */
@@ -105,6 +106,37 @@ class RedundancyTest extends ControllerScenario {
     cluster.runFor(Duration.ofMinutes(2));
 
     waitUntil("the voter is replaced", () -> getVoters(log).equals(List.of(1, 2, 3, 4, 7)));
+  }
+
+  @Test
+  void repairOntoDiskWithoutRoomForASnapshotIsPlannedAgainElsewhere() {
+    startCluster(5, SETTINGS);
+    Response.LogLocation log = cluster.createLog("orders", Map.of());
+    cluster.awaitResult(cluster.getClient().uploadSnapshot(log, 0, "state", new byte[5 << 19]));
+    addNode("rack-2", "16MiB").getFileSystem().setCapacityBytes(2 << 20);
+    cluster.getNode(5).kill();
+    waitUntil("the copy has begun", () -> cluster.getCommittedLog(log.logId()).getMembership().isChanging());
+
+    addNode("rack-2", "16MiB");
+    cluster.runFor(Duration.ofMinutes(2));
+
+    waitUntil("the voter is replaced", () -> getVoters(log).equals(List.of(1, 2, 3, 4, 7)));
+  }
+
+  @Test
+  void newControllerGivesTheLastNodeOfAReturningRackItsRepairDelay() {
+    startCluster(9, Map.of("repair-delay", "10s"));
+    waitUntil("the cluster is founded", () -> listNodes().nodes().size() == 9);
+    Stream.of(1, 4, 7).forEach(nodeId -> cluster.getNode(nodeId).kill());
+    cluster.runFor(Duration.ofSeconds(20));
+    Stream.of(1, 4).forEach(nodeId -> cluster.getNode(nodeId).start());
+    cluster.runFor(Duration.ofSeconds(3));
+    long repairAtMillis = getSummary(cluster.getNode(7)).repairAtMillis();
+
+    replaceController();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(getSummary(cluster.getNode(7)).repairAtMillis()).isBetween(repairAtMillis - 500, repairAtMillis + 500);
   }
 
   @Test

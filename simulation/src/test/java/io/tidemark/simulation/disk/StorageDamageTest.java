@@ -88,6 +88,21 @@ class StorageDamageTest {
   }
 
   @Test
+  void appendDoesNotOverwriteEntriesInABlockThatIsBrieflyUnreadable() throws IOException {
+    LogTail tail = fixture.restartProcess().tail();
+    fixture.disk.markUnreadable(fixture.listFiles(".segment").getLast(), 10 * FRAME_BYTES, 2);
+
+    fixture.store.appendEntry(StorageFixture.createEntry(tail, 1, false, 100));
+    fixture.store.flush(() -> {});
+    while (fixture.runTask()) {
+      assertThat(fixture.damagedEntries).isEmpty();
+    }
+    fixture.failures.clear();
+
+    assertThat(fixture.restartProcess().tail().getIndex()).isGreaterThanOrEqualTo(ENTRY_COUNT);
+  }
+
+  @Test
   void scrubFindsCheckpointThatIsIntactOnlyInPageCache() {
     fixture.disk.flipBitOnDevice(fixture.listFiles(".checkpoint").getFirst(), 20);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.SnapshotInfo;
@@ -53,6 +54,18 @@ class SnapshotContentionTest {
     cluster.runUntil("the copy of all snapshots", () -> emptied.holdsBlobs(cluster.getCommittedLog(log.logId())),
         Duration.ofSeconds(60));
     assertThat(unanswered.getMatchCount()).isOne();
+  }
+
+  @Test
+  void abandonedUploadsNeitherAccumulateNorRefuseTheNextOfTheirKind() {
+    Response.LogLocation small = cluster.createLog("payments", Map.of("max-bytes", "4MiB"));
+    for (int count = 0; count < 2; count++) {
+      cluster.awaitResult(cluster.getClient().commitCommand(small, new Command.BeginSnapshot(0, "state", 1 << 20)));
+    }
+
+    assertThat(
+        cluster.awaitResult(cluster.getClient().uploadSnapshot(small, 0, "state", new byte[1 << 20])).sizeBytes())
+        .isEqualTo(1 << 20);
   }
 
   private SnapshotInfo uploadSnapshot(String kind, int sizeBytes) {
