@@ -31,7 +31,7 @@ final class PeerReceiver implements ConnectionListener {
   PeerReceiver(PeerMessage.Hello hello, ReplicaManager replicas) {
     this.hello = hello;
     this.replicas = replicas;
-    replicas.getClock().recordPeerTime(hello.senderId(), hello.timeMillis());
+    replicas.getClock().recordPeerTime(hello.senderId(), hello.timeMillis(), hello.agreedTimeMillis());
   }
 
   PeerMessage.Hello getHello() {
@@ -64,7 +64,7 @@ final class PeerReceiver implements ConnectionListener {
       connection.moveTo(replicas.getShard(0).eventLoop(), () -> true);
     }
     carriesHeartbeats = true;
-    replicas.getClock().recordPeerTime(hello.senderId(), heartbeat.timeMillis());
+    replicas.getClock().recordPeerTime(hello.senderId(), heartbeat.timeMillis(), heartbeat.agreedTimeMillis());
     replicas.getPeerMonitor().submitHeartbeat(hello.senderId(), heartbeat);
   }
 

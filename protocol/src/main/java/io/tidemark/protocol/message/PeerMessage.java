@@ -20,20 +20,21 @@ public sealed interface PeerMessage extends Message {
    * @param clusterUuid empty if the sender has none yet
    * @param sender what the sender advertises, by which a receiver finds it at a new address
    * @param timeMillis the sender's wall clock, or 0
+   * @param agreedTimeMillis the time according to the clocks that last had a majority at the sender, or 0
    */
   @WireTag(200)
   record Hello(String clusterId, int senderId, int receiverId, int lane, String clusterUuid, Optional<NodeInfo> sender,
-      long timeMillis)
+      long timeMillis, long agreedTimeMillis)
       implements
         PeerMessage {
     /** Creates the message of a sender that states neither a UUID nor an address. */
     public Hello(String clusterId, int senderId, int receiverId, int lane) {
-      this(clusterId, senderId, receiverId, lane, "", Optional.empty(), 0);
+      this(clusterId, senderId, receiverId, lane, "", Optional.empty(), 0, 0);
     }
 
     /** Returns this message from a sender that has the UUID and the time now. */
-    public Hello withSenderState(String uuid, long nowMillis) {
-      return new Hello(clusterId, senderId, receiverId, lane, uuid, sender, nowMillis);
+    public Hello withSenderState(String uuid, long nowMillis, long agreedNowMillis) {
+      return new Hello(clusterId, senderId, receiverId, lane, uuid, sender, nowMillis, agreedNowMillis);
     }
   }
 
@@ -74,10 +75,11 @@ public sealed interface PeerMessage extends Message {
    * @param sleepTerms unacknowledged changes by log id: the term in which the sender leads the log and sends no
    *        heartbeats for it, or 0 if that has ended
    * @param timeMillis the sender's wall clock, or 0
+   * @param agreedTimeMillis as in {@link Hello}
    */
   @WireTag(90)
   record NodeHeartbeat(long nonce, long sequence, long heardNonce, long heardSequence, boolean replyRequired,
-      boolean probe, Map<Long, Long> sleepTerms, long timeMillis) implements PeerMessage {
+      boolean probe, Map<Long, Long> sleepTerms, long timeMillis, long agreedTimeMillis) implements PeerMessage {
     /** The receiver's own heartbeats confirm the others. */
     @Override
     public boolean requiresReceipt() {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +21,17 @@ public final class ClusterClock {
   /** A peer's wall clock, as an offset from this node's monotonic clock, which the other times are on. */
   private record Sample(long offsetMillis, long receivedMillis, OptionalLong lowerSinceMillis) {}
 
-  /** A majority has offsets of at least {@code minOffsetMillis}, and one has at most {@code maxOffsetMillis}. */
-  private record Bounds(long minOffsetMillis, long maxOffsetMillis, long expiryMillis) {}
+  /**
+   * A majority has offsets of at least {@code minOffsetMillis}, and one has at most {@code maxOffsetMillis}. After
+   * {@code expiryMillis}, that applies only while this node's wall clock keeps {@code localOffsetMillis}.
+   */
+  private record Bounds(long minOffsetMillis, long maxOffsetMillis, long expiryMillis, long localOffsetMillis) {}
 
   private final LongSupplier getNanoTime;
   private final LongSupplier getLocalTimeMillis;
   private final Map<Integer, Sample> samplesByNodeId = new HashMap<>();
   private volatile @Nullable Bounds bounds;
+  private volatile OptionalLong agreedOffsetMillis = OptionalLong.empty();
 
   ClusterClock(LongSupplier getNanoTime, LongSupplier getLocalTimeMillis) {
     this.getNanoTime = getNanoTime;
@@ -37,16 +42,28 @@ public final class ClusterClock {
     long localMillis = getLocalTimeMillis.getAsLong();
     long uptimeMillis = getUptimeMillis();
     Bounds current = bounds;
-    if (current == null || uptimeMillis > current.expiryMillis()) {
+    // After a suspension of the host, only its wall clock has advanced, so expired bounds would set it back.
+    if (current == null || (uptimeMillis > current.expiryMillis()
+        && !isWithinTolerance(localMillis - uptimeMillis, current.localOffsetMillis()))) {
       return localMillis;
     }
     long agreedMillis =
         Math.clamp(localMillis, uptimeMillis + current.minOffsetMillis(), uptimeMillis + current.maxOffsetMillis());
-    return Math.abs(agreedMillis - localMillis) > TOLERANCE_MILLIS ? agreedMillis : localMillis;
+    return isWithinTolerance(agreedMillis, localMillis) ? localMillis : agreedMillis;
   }
 
-  /** Records the uncorrected wall clock that a peer has sent; 0 is from a release that sends none. */
-  public synchronized void recordPeerTime(int nodeId, long timeMillis) {
+  /** Returns the present time according to the clocks that last had a majority, or 0 if none has had one. */
+  public long getAgreedTimeMillis() {
+    OptionalLong offsetMillis = agreedOffsetMillis;
+    return offsetMillis.isPresent() ? getUptimeMillis() + offsetMillis.getAsLong() : 0;
+  }
+
+  /**
+   * Records the uncorrected wall clock that a peer has sent; 0 is from a release that sends none.
+   *
+   * @param agreedTimeMillis the peer's {@link #getAgreedTimeMillis}, which a node that has just started takes over
+   */
+  public synchronized void recordPeerTime(int nodeId, long timeMillis, long agreedTimeMillis) {
     if (timeMillis <= 0) {
       return;
     }
@@ -60,14 +77,34 @@ public final class ClusterClock {
       }
     }
     samplesByNodeId.put(nodeId, sample);
-    long[] offsets = samplesByNodeId.values().stream()
+    if (agreedOffsetMillis.isEmpty() && agreedTimeMillis > 0) {
+      agreedOffsetMillis = OptionalLong.of(agreedTimeMillis - nowMillis);
+    }
+    updateBounds(nowMillis);
+  }
+
+  private void updateBounds(long nowMillis) {
+    long[] peerOffsets = samplesByNodeId.values().stream()
         .filter(peer -> nowMillis - peer.receivedMillis() < SAMPLE_LIFETIME_MILLIS).mapToLong(Sample::offsetMillis)
-        .sorted().toArray();
+        .toArray();
+    // With this node, an odd number of peers can tie. The last agreed time is then one more vote.
+    long[] offsets = LongStream.concat(LongStream.of(peerOffsets),
+        peerOffsets.length % 2 == 1 ? agreedOffsetMillis.stream() : LongStream.empty()).sorted().toArray();
     int majorityCount = (offsets.length + 1) / 2 + 1;
+    long localOffsetMillis = getLocalTimeMillis.getAsLong() - nowMillis;
     bounds = majorityCount > offsets.length
         ? null
         : new Bounds(offsets[offsets.length - majorityCount], offsets[majorityCount - 1],
-            nowMillis + SAMPLE_LIFETIME_MILLIS);
+            nowMillis + SAMPLE_LIFETIME_MILLIS, localOffsetMillis);
+    long chosenOffsetMillis = getTimeMillis() - nowMillis;
+    if (LongStream.concat(LongStream.of(offsets), LongStream.of(localOffsetMillis))
+        .filter(offsetMillis -> isWithinTolerance(offsetMillis, chosenOffsetMillis)).count() >= majorityCount) {
+      agreedOffsetMillis = OptionalLong.of(chosenOffsetMillis);
+    }
+  }
+
+  private static boolean isWithinTolerance(long firstMillis, long secondMillis) {
+    return Math.abs(firstMillis - secondMillis) <= TOLERANCE_MILLIS;
   }
 
   private long getUptimeMillis() {

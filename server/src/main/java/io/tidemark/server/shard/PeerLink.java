@@ -43,6 +43,7 @@ public final class PeerLink implements ConnectionListener {
   private final Supplier<Optional<Address>> addressLookup;
   private final PeerMessage.Hello hello;
   private final ClusterIdentity identity;
+  private final ClusterClock clock;
 
   private @Nullable Connection connection;
   private boolean closed;
@@ -54,7 +55,8 @@ public final class PeerLink implements ConnectionListener {
   private long bytesSinceReceipt;
 
   PeerLink(Network network, EventLoop eventLoop, Supplier<Optional<Address>> addressLookup, PeerMessage.Hello hello,
-      ClusterIdentity identity) {
+      ClusterIdentity identity, ClusterClock clock) {
+    this.clock = clock;
     this.identity = identity;
     this.network = network;
     this.eventLoop = eventLoop;
@@ -73,7 +75,8 @@ public final class PeerLink implements ConnectionListener {
     if (connection == null && !closed && now - nextConnectNanos >= 0) {
       addressLookup.get().ifPresent(address -> {
         connection = network.connect(address, eventLoop, this);
-        connection.send(0, hello.withSenderState(identity.getUuid(), eventLoop.getTimeMillis()));
+        connection.send(0,
+            hello.withSenderState(identity.getUuid(), eventLoop.getTimeMillis(), clock.getAgreedTimeMillis()));
       });
       awaitingReceipt = false;
       lastReceiptNanos = now - RECEIPT_INTERVAL_NANOS;

@@ -234,7 +234,8 @@ public final class PeerMonitor {
 
   private void sendHeartbeat(int nodeId) {
     if (!closed) {
-      shard.sendToPeer(nodeId, getPeer(nodeId).createHeartbeat(processNonce, eventLoop.getTimeMillis()), List.of());
+      shard.sendToPeer(nodeId, getPeer(nodeId).createHeartbeat(processNonce, eventLoop.getTimeMillis(),
+          shard.clock().getAgreedTimeMillis()), List.of());
     }
   }
 

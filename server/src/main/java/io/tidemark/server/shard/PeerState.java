@@ -70,7 +70,7 @@ final class PeerState {
     unacknowledged.put(logId, new Announcement(term, sentSequence + 1));
   }
 
-  PeerMessage.NodeHeartbeat createHeartbeat(long ownNonce, long timeMillis) {
+  PeerMessage.NodeHeartbeat createHeartbeat(long ownNonce, long timeMillis, long agreedTimeMillis) {
     Map<Long, Long> sleepTerms = new TreeMap<>();
     if (heard) {
       unacknowledged.replaceAll((logId, announcement) -> {
@@ -82,7 +82,7 @@ final class PeerState {
       });
     }
     return new PeerMessage.NodeHeartbeat(ownNonce, ++sentSequence, heard ? nonce : 0, receivedSequence,
-        !watchers.isEmpty(), !up || probeCount > 0, sleepTerms, timeMillis);
+        !watchers.isEmpty(), !up || probeCount > 0, sleepTerms, timeMillis, agreedTimeMillis);
   }
 
   /** Returns whether {@code heartbeat} is newer than all before it, and records it if so. */

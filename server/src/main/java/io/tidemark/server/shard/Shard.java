@@ -141,8 +141,8 @@ public final class Shard {
     if (link == null && !closed && nodeDirectory.findNode(nodeId).isPresent()) {
       link = new PeerLink(network, eventLoop, () -> nodeDirectory.findDialedNode(nodeId).map(NodeInfo::address),
           new PeerMessage.Hello(config.clusterId(), config.nodeId(), nodeId, lane, "",
-              Optional.of(config.getOwnNode()), 0),
-          nodeDirectory.getIdentity());
+              Optional.of(config.getOwnNode()), 0, 0),
+          nodeDirectory.getIdentity(), clock);
       links.put(nodeId, link);
     }
     return link;

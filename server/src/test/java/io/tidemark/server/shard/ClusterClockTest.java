@@ -1,6 +1,7 @@
 package io.tidemark.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 
@@ -8,16 +9,18 @@ class ClusterClockTest {
   private static final long NOW_MILLIS = 1_800_000_000_000L;
 
   private long uptimeMillis;
-  private final ClusterClock clock = new ClusterClock(() -> uptimeMillis * 1_000_000, () -> NOW_MILLIS + uptimeMillis);
+  private long clockErrorMillis;
+  private final ClusterClock clock =
+      new ClusterClock(() -> uptimeMillis * 1_000_000, () -> NOW_MILLIS + uptimeMillis + clockErrorMillis);
 
   @Test
   void keepsItsOwnTimeAgainstHalfOfTheNodes() {
-    clock.recordPeerTime(2, NOW_MILLIS + 60_000);
+    clock.recordPeerTime(2, NOW_MILLIS + 60_000, 0);
     assertThat(clock.getTimeMillis()).isEqualTo(NOW_MILLIS);
 
-    clock.recordPeerTime(3, NOW_MILLIS);
-    clock.recordPeerTime(4, NOW_MILLIS + 60_000);
-    clock.recordPeerTime(5, 0);
+    clock.recordPeerTime(3, NOW_MILLIS, 0);
+    clock.recordPeerTime(4, NOW_MILLIS + 60_000, 0);
+    clock.recordPeerTime(5, 0, 0);
     assertThat(clock.getTimeMillis()).isEqualTo(NOW_MILLIS);
   }
 
@@ -33,8 +36,54 @@ class ClusterClockTest {
     assertThat(clock.getTimeMillis()).isEqualTo(NOW_MILLIS + 4_800);
   }
 
+  @Test
+  void keepsItsCorrectionWhenOnePeerAndThenBothAreSilent() {
+    clockErrorMillis = 600_000;
+    recordTimeOfBothPeers(NOW_MILLIS);
+
+    uptimeMillis = 60_000;
+    clock.recordPeerTime(2, NOW_MILLIS + uptimeMillis, 0);
+    assertThat(clock.getTimeMillis()).isEqualTo(NOW_MILLIS + uptimeMillis);
+
+    uptimeMillis = 120_000;
+    assertThat(clock.getTimeMillis()).isEqualTo(NOW_MILLIS + uptimeMillis);
+  }
+
+  @Test
+  void breaksATieAfterItsStartByThePeersAgreedTime() {
+    clock.recordPeerTime(2, NOW_MILLIS - 600_000, NOW_MILLIS);
+    assertThat(clock.getTimeMillis()).isEqualTo(NOW_MILLIS);
+
+    clockErrorMillis = 600_000;
+    uptimeMillis = 60_000;
+    clock.recordPeerTime(3, NOW_MILLIS + uptimeMillis, 0);
+    assertThat(clock.getTimeMillis()).isEqualTo(NOW_MILLIS + uptimeMillis);
+  }
+
+  @Test
+  void followsAStepThatItSharesWithItsOnlyPeerOrThatFollowsALongSilence() {
+    recordTimeOfBothPeers(NOW_MILLIS);
+    uptimeMillis = 60_000;
+    clockErrorMillis = 600_000;
+    assertThat(clock.getTimeMillis()).isEqualTo(NOW_MILLIS + 660_000);
+
+    clock.recordPeerTime(2, NOW_MILLIS + 660_000, NOW_MILLIS + 60_000);
+    assertThat(clock.getTimeMillis()).isEqualTo(NOW_MILLIS + 660_000);
+    assertThat(clock.getAgreedTimeMillis()).isEqualTo(NOW_MILLIS + 660_000);
+  }
+
+  /** A known issue: after the start of both nodes, nothing shows which of two clocks is right. */
+  @Test
+  void expectedToFailCorrectsItsClockInATieWithoutAnEarlierMajority() {
+    clockErrorMillis = 600_000;
+    clock.recordPeerTime(2, NOW_MILLIS, 0);
+    long timeMillis = clock.getTimeMillis();
+
+    assertThatThrownBy(() -> assertThat(timeMillis).isEqualTo(NOW_MILLIS)).isInstanceOf(AssertionError.class);
+  }
+
   private void recordTimeOfBothPeers(long timeMillis) {
-    clock.recordPeerTime(2, timeMillis);
-    clock.recordPeerTime(3, timeMillis);
+    clock.recordPeerTime(2, timeMillis, 0);
+    clock.recordPeerTime(3, timeMillis, 0);
   }
 }

@@ -104,7 +104,8 @@ final class SimulatedConnection implements Connection {
   boolean hasReceived(PeerMessage.Hello hello) {
     // Each connection of a link has its own time.
     return receivedHello != null
-        && hello.withSenderState(hello.clusterUuid(), receivedHello.timeMillis()).equals(receivedHello);
+        && hello.withSenderState(hello.clusterUuid(), receivedHello.timeMillis(), receivedHello.agreedTimeMillis())
+            .equals(receivedHello);
   }
 
   void startConnecting(ConnectionListener newListener) {

@@ -43,6 +43,18 @@ class WrongClockTest extends Scenario {
     assertLastEntryIsCurrent(nodeE);
   }
 
+  @Test
+  void datesEntriesByTheLastMajorityWhenTwoOfFourRunningNodesAreAhead() {
+    nodeE.kill();
+    nodeA.shiftWallClock(Duration.ofDays(365));
+    nodeB.shiftWallClock(Duration.ofDays(365));
+    cluster.runFor(Duration.ofSeconds(35));
+
+    producer.appendRecord();
+
+    assertLastEntryIsCurrent(cluster.awaitLeader(logId));
+  }
+
   private void assertLastEntryIsCurrent(SimulatedNode leader) {
     assertThat(getRaft(leader).getTail().timeMillis())
         .isCloseTo(client.getAsyncClient().getEventLoop().getTimeMillis(), within(10_000L));
