@@ -99,7 +99,10 @@ public final class Call {
   void runHandler(Route.Handler handler) throws IOException {
     try {
       handler.handleCall(this);
-      findLines().ifPresent(JsonResponse::close);
+      // A close that fails has still released the generator's buffers, so no error line may follow it.
+      Optional<JsonResponse> completedLines = findLines();
+      lines = null;
+      completedLines.ifPresent(JsonResponse::close);
     } finally {
       if (client != null) {
         client.close();
