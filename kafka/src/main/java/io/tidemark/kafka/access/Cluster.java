@@ -38,6 +38,7 @@ public final class Cluster {
   /** Below the request timeouts of clients, so that they get a retriable error and keep their connection. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(300);
+  private static final Duration ISOLATION_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeConfig config;
@@ -45,7 +46,8 @@ public final class Cluster {
   private final AsyncClient client;
   private final SecureRandom random = new SecureRandom();
   private final Brokers brokers;
-  private final Isolation isolation = new Isolation();
+  private final Isolation isolation = new Isolation(this::scheduleIsolationCheck);
+  private final AtomicBoolean isIsolationCheckScheduled = new AtomicBoolean();
   private final AtomicBoolean isResolvingMetadataLog = new AtomicBoolean();
   private volatile List<NodeInfo> metadataReplicas = List.of();
 
@@ -205,6 +207,15 @@ public final class Cluster {
 
   CompletableFuture<Response> queryLog(Response.LogLocation location, Query query) {
     return catchFailure(client.queryLog(toDialed(location), query, CALL_TIMEOUT));
+  }
+
+  private void scheduleIsolationCheck() {
+    if (!isIsolationCheckScheduled.getAndSet(true)) {
+      getEventLoop().schedule(ISOLATION_CHECK_INTERVAL.toNanos(), () -> {
+        isIsolationCheckScheduled.set(false);
+        checkIsolation(false);
+      });
+    }
   }
 
   private int getLocalLeaderId(long logId) {

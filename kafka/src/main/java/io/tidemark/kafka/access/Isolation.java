@@ -21,8 +21,17 @@ public final class Isolation {
     static final Probe WITH_LEADER = new Probe(true, Set.of(), false);
   }
 
+  private final Runnable scheduleProbe;
   private boolean isLeaderless;
   private long leaderlessSinceNanos;
+
+  /**
+   * {@code scheduleProbe} must lead to another {@link #recordProbe} soon. Clients may not ask again until the next
+   * election, and the two would then count as one long outage.
+   */
+  Isolation(Runnable scheduleProbe) {
+    this.scheduleProbe = scheduleProbe;
+  }
 
   /** Returns {@code probe} if it shows, with the earlier ones, that the node is isolated. */
   synchronized Optional<Probe> recordProbe(Probe probe, long nowNanos) {
@@ -30,6 +39,9 @@ public final class Isolation {
       leaderlessSinceNanos = nowNanos;
     }
     isLeaderless = !probe.hasLeader();
+    if (isLeaderless) {
+      scheduleProbe.run();
+    }
     return isLeaderless && nowNanos - leaderlessSinceNanos >= MIN_DURATION_NANOS
         ? Optional.of(probe)
         : Optional.empty();

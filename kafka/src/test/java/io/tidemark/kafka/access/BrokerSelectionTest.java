@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,7 +51,7 @@ class BrokerSelectionTest {
 
   @Test
   void reportsIsolationOnlyAfterThreeSecondsWithoutALeader() {
-    Isolation isolation = new Isolation();
+    Isolation isolation = new Isolation(() -> {});
     var leaderless = new Isolation.Probe(false, Set.of(4), true);
     long secondNanos = Duration.ofSeconds(1).toNanos();
 
@@ -59,5 +60,20 @@ class BrokerSelectionTest {
     assertThat(isolation.recordProbe(leaderless, 6 * secondNanos)).isEmpty();
     assertThat(isolation.recordProbe(leaderless, 8 * secondNanos)).isEmpty();
     assertThat(isolation.recordProbe(leaderless, 9 * secondNanos)).contains(leaderless);
+  }
+
+  @Test
+  void doesNotJoinTwoElectionsBetweenWhichNoClientAsked() {
+    AtomicBoolean isProbeScheduled = new AtomicBoolean();
+    Isolation isolation = new Isolation(() -> isProbeScheduled.set(true));
+    var leaderless = new Isolation.Probe(false, Set.of(4), true);
+
+    isolation.recordProbe(leaderless, 0);
+    if (isProbeScheduled.getAndSet(false)) {
+      isolation.recordProbe(Isolation.Probe.WITH_LEADER, Duration.ofSeconds(1).toNanos());
+    }
+
+    assertThat(isProbeScheduled).isFalse();
+    assertThat(isolation.recordProbe(leaderless, Duration.ofHours(1).toNanos())).isEmpty();
   }
 }
