@@ -8,6 +8,6 @@
 send buffer of 4 MiB one completes only after about 1.3 MB have been read.
 
 **Fix.** HTTP connections ask for a send buffer of 128 KiB. That limits one stream to about 256 KiB per round trip. A reader far below
-the tested rate can still look stalled. The native and Kafka listeners use a similar signal, and were not tested.
+the tested rate can still look stalled. The native and Kafka listeners had [the same fault](bug-steady-readers-disconnected.md).
 
 **Test.** The script that showed it, which now keeps 120 of 120. The build has no test, because the case depends on the kernel's timing.

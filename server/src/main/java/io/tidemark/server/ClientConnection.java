@@ -125,7 +125,7 @@ final class ClientConnection implements ConnectionListener {
     }
     replica.submitRequest(request, Unpooled.EMPTY_BUFFER, (response, payload) -> {
       if (payload.size() == 1) {
-        reservation.watchProgress(() -> -connection.getQueuedBytes(), connection::close);
+        reservation.watchProgress(connection::getSendProgress, connection::close);
         responder.respond(response, List.of(reservation.attachTo(payload.getFirst(), () -> {})));
       } else {
         reservation.close();

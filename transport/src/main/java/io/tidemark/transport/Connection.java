@@ -37,6 +37,14 @@ public interface Connection {
   /** Returns the bytes passed to {@link #send} that the operating system has not yet accepted. */
   long getQueuedBytes();
 
+  /**
+   * Returns a number that increases from one call to the next, a second later, if the other side has taken data. The
+   * default is right only while nothing more is sent.
+   */
+  default long getSendProgress() {
+    return -getQueuedBytes();
+  }
+
   /** Stops or resumes reading from the socket. Frames that were already read are still delivered. */
   void setReading(boolean reading);
 

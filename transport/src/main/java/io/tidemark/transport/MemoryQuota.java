@@ -143,7 +143,8 @@ public final class MemoryQuota {
         if (!closed) {
           getProgress = progress;
           onStalled = stallAction;
-          lastProgress = progress.getAsLong();
+          // The first check takes the first sample, which can cost a system call.
+          lastProgress = Long.MAX_VALUE;
           idleCheckCount = 0;
           sizeClass.watchedHolders.add(this);
         }

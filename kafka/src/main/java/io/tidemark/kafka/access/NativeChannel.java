@@ -125,6 +125,11 @@ public final class NativeChannel implements Connection, Executor {
   }
 
   @Override
+  public long getSendProgress() {
+    return socket.getSendProgress();
+  }
+
+  @Override
   public void setReading(boolean reading) {
     socket.setReading(reading);
   }

@@ -166,7 +166,7 @@ public final class Subscription {
       return;
     }
     unsentCount.incrementAndGet();
-    reservation.watchProgress(() -> -connection.getQueuedBytes(), connection::close);
+    reservation.watchProgress(connection::getSendProgress, connection::close);
     List<ByteBuf> payload = new ArrayList<>(chunks.size());
     long messageBytes = 0;
     for (RecordChunk chunk : chunks) {

@@ -44,6 +44,7 @@ final class NettyConnection implements Connection {
   private final OutboundQueue outboundQueue;
   private final FrameDecoder decoder;
   private final FrameProgress frameProgress = new FrameProgress();
+  private final SendProgress sendProgress = new SendProgress();
   private final FrameAdmission admission = new FrameAdmission(this::getFrameQuota, this::onWaitingChanged,
       () -> closeLater("the rest of a frame did not arrive while other clients waited for its memory"));
   private final Runnable flushTask = this::flushFrames;
@@ -103,6 +104,11 @@ final class NettyConnection implements Connection {
   }
 
   @Override
+  public long getSendProgress() {
+    return outboundQueue.getWrittenBytes() + sendProgress.countActiveSamples();
+  }
+
+  @Override
   public void setReading(boolean reading) {
     this.reading = reading;
     runOnLoop(this::applyReading);
@@ -153,6 +159,7 @@ final class NettyConnection implements Connection {
         return;
       }
       channel = newChannel;
+      sendProgress.attachChannel(newChannel);
       try {
         config.setTcpNoDelay(true).setKeepAlive(true);
         onRegistered.run();

@@ -27,6 +27,7 @@ final class OutboundQueue {
 
   private final ByteBufAllocator allocator;
   private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicLong writtenBytes = new AtomicLong();
   private List<ByteBuf> buffers = new ArrayList<>();
   /** The last of the buffers if it may take another frame. Frames without payload share one buffer. */
   private @Nullable ByteBuf headerBuffer;
@@ -115,6 +116,11 @@ final class OutboundQueue {
     return queuedBytes.get();
   }
 
+  /** Returns the total size of the completed writes. */
+  long getWrittenBytes() {
+    return writtenBytes.get();
+  }
+
   private synchronized List<ByteBuf> drainBuffers() {
     List<ByteBuf> drainedBuffers = buffers;
     buffers = new ArrayList<>();
@@ -125,6 +131,7 @@ final class OutboundQueue {
   private void writeWithProgress(Channel channel, ByteBuf buffer, long completedBytes, Consumer<Throwable> onFailure) {
     channel.write(buffer).addListener(result -> {
       queuedBytes.addAndGet(-completedBytes);
+      writtenBytes.addAndGet(completedBytes);
       if (!result.isSuccess()) {
         onFailure.accept(result.cause());
       }

@@ -178,6 +178,20 @@ class FrameDeliveryTest extends LoopbackTest {
   }
 
   @Test
+  void reportsSendProgressAlthoughTheQueueIsEmptyAtEachSample() throws Exception {
+    Connection client = fixture.connect(fixture.listen()).connection();
+    Endpoint server = fixture.acceptedEndpoints.take();
+    long initialProgress = client.getSendProgress();
+
+    fixture.sendFrame(client, 1, 1_000);
+    server.listener().expectFrame(1, 1_000);
+    CompletableFuture.runAsync(() -> {}, client.getEventLoop()).get();
+
+    assertThat(client.getQueuedBytes()).isZero();
+    assertThat(client.getSendProgress()).isGreaterThan(initialProgress + 1_000);
+  }
+
+  @Test
   void refusesToSendAnOversizedFrameAndStaysUsable() throws Exception {
     Connection connection = fixture.connect(fixture.listen()).connection();
     ByteBuf oversizedPayload = Unpooled.wrappedBuffer(new byte[Limits.MAX_FRAME_BYTES]);

@@ -1,0 +1,20 @@
+# Native readers that read slowly but steadily were disconnected
+
+**Found by** a model that followed up the same fault of [HTTP readers](bug-steady-http-readers-disconnected.md).
+
+**How it showed.** 60 native and 60 Kafka connections read records of 900 KB at 50 KB/s from one small node. Within 25 s it closed 32
+of the native ones. It closed no Kafka connection, although they use the same signal.
+
+**Cause.** Progress was a shorter send queue. The kernel accepts more only after a third of its buffer has drained, and a queue
+that is refilled or always empty never gets shorter.
+
+**Fix.** Progress is the total of written bytes, or, with epoll, a recent transmission of new data according to `TCP_INFO`. A
+smaller send buffer, as for HTTP, was rejected because it limits the throughput of every reader.
+
+**Limit.** TCP shows a reader's progress only when its window opens. One that takes less than a sixteenth of its receive buffer in
+10 s still looks stalled.
+
+**Cost.** One system call per second and reservation, only while others wait for memory.
+
+**Test.** `FrameDeliveryTest.reportsSendProgressAlthoughTheQueueIsEmptyAtEachSample`. The kernel's part depends on timing, and was
+checked only on real processes.
