@@ -15,6 +15,7 @@ import io.tidemark.protocol.model.Identity;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.MemoryQuota;
 import io.tidemark.transport.RawFrameListener;
+import io.tidemark.transport.ResponseBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,11 @@ final class KafkaConnection implements RawFrameListener {
   @Override
   public MemoryQuota getFrameQuota() {
     return listener.cluster().getResources().getRequestQuota();
+  }
+
+  @Override
+  public ResponseBudget getResponseBudget() {
+    return listener.cluster().getResources().getResponseBudget();
   }
 
   @Override

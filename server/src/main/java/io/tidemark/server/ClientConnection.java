@@ -38,11 +38,13 @@ final class ClientConnection implements ConnectionListener {
   private final ReplicaManager replicas;
   private final MetadataService metadata;
   private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
+  private final OpenRequestLimit.Account openRequests;
   private boolean moveRequested;
 
   ClientConnection(ReplicaManager replicas, MetadataService metadata) {
     this.replicas = replicas;
     this.metadata = metadata;
+    openRequests = replicas.getResources().getOpenRequestLimit().openAccount();
   }
 
   @Override
@@ -51,7 +53,12 @@ final class ClientConnection implements ConnectionListener {
       connection.close();
       return;
     }
-    Responder responder = (response, responsePayload) -> connection.send(requestId, response, responsePayload);
+    Responder sender = (response, responsePayload) -> connection.send(requestId, response, responsePayload);
+    Responder responder = isLimitedByCount(message) ? openRequests.admitRequest(sender) : sender;
+    if (responder == null) {
+      sender.respond(Failure.of(ErrorCode.OVERLOADED, "the node has too many unanswered requests; retry later"));
+      return;
+    }
     switch (message) {
       case NodeRequest.Ping _ -> responder.respond(Response.DONE);
       case NodeRequest request -> metadata.submitRequest(request, responder);
@@ -83,6 +90,14 @@ final class ClientConnection implements ConnectionListener {
   @Override
   public void onClosed(Connection connection, String reason) {
     List.copyOf(subscriptions.values()).forEach(Subscription::close);
+    openRequests.close();
+  }
+
+  /** Batches and subscriptions have limits of their own, and a ping is answered at once. */
+  private static boolean isLimitedByCount(Message message) {
+    return !(message instanceof LogRequest.Append || message instanceof LogRequest.Produce
+        || message instanceof LogRequest.Subscribe || message instanceof StreamControl
+        || message instanceof NodeRequest.Ping);
   }
 
   /** A subscription belongs to the loop on which it was opened, so a connection that has one stays there. */

@@ -2,14 +2,19 @@ package io.tidemark.server;
 
 import io.tidemark.core.consensus.ReplicationMemory;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.Limits;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.MemoryQuota;
+import io.tidemark.transport.ResponseBudget;
 
 /**
  * Divides a node's memory and descriptors among their uses, for all listeners and logs together. What is not assigned
  * here is the reserve for consensus, the catalog, files and the allocator's overhead.
  */
 public final class NodeResources {
+  /** An estimate of the heap for one unanswered request: its message, tasks, futures and answer. */
+  private static final int OPEN_REQUEST_BYTES = 1 << 10;
+
   private final ResourceLimits limits;
   private final ReplicationMemory replicationMemory;
   private final MemoryQuota requestQuota;
@@ -17,6 +22,8 @@ public final class NodeResources {
   private final MemoryQuota catalogReadQuota;
   private final MemoryQuota httpReceiveQuota;
   private final MemoryQuota httpRecordQuota;
+  private final ResponseBudget responseBudget;
+  private final OpenRequestLimit openRequestLimit;
 
   public NodeResources(ResourceLimits limits, EventLoop timerLoop) {
     this.limits = limits;
@@ -26,6 +33,9 @@ public final class NodeResources {
     catalogReadQuota = new MemoryQuota(Long.MAX_VALUE, timerLoop);
     httpReceiveQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop);
     httpRecordQuota = new MemoryQuota(limits.heapBytes() / 4, timerLoop);
+    openRequestLimit = new OpenRequestLimit(limits.heapBytes() / 16 / OPEN_REQUEST_BYTES);
+    responseBudget = new ResponseBudget(Math.max(limits.directBytes() / 16, Limits.MAX_FRAME_BYTES / 2),
+        () -> readQuota.getUsedBytes() + catalogReadQuota.getUsedBytes());
   }
 
   public ReplicationMemory getReplicationMemory() {
@@ -40,6 +50,15 @@ public final class NodeResources {
   /** Returns the direct memory for the records of a log that its native and Kafka readers have yet to take. */
   public MemoryQuota getReadQuota(long logId) {
     return logId == LogDescriptor.METADATA_LOG_ID ? catalogReadQuota : readQuota;
+  }
+
+  /** Returns the direct memory for the other responses that native and Kafka clients have yet to take. */
+  public ResponseBudget getResponseBudget() {
+    return responseBudget;
+  }
+
+  OpenRequestLimit getOpenRequestLimit() {
+    return openRequestLimit;
   }
 
   /** Returns the direct memory for the batches that HTTP reads have received from a replica. */

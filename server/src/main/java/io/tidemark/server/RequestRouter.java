@@ -10,6 +10,7 @@ import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.MemoryQuota;
+import io.tidemark.transport.ResponseBudget;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,6 +59,11 @@ final class RequestRouter {
       @Override
       public @Nullable MemoryQuota getFrameQuota() {
         return delegate instanceof PeerReceiver ? null : replicas.getResources().getRequestQuota();
+      }
+
+      @Override
+      public ResponseBudget getResponseBudget() {
+        return replicas.getResources().getResponseBudget();
       }
 
       @Override

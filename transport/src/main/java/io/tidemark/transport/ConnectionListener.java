@@ -26,6 +26,11 @@ public interface ConnectionListener {
     return null;
   }
 
+  /** Returns the budget for unsent frames, or null if there is none. Asked once, when the connection opens. */
+  default @Nullable ResponseBudget getResponseBudget() {
+    return null;
+  }
+
   /** Called once, before any message, when an outgoing connection is established. */
   default void onConnected(Connection connection) {}
 

@@ -13,6 +13,7 @@ import io.tidemark.protocol.model.Identity;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.MemoryQuota;
+import io.tidemark.transport.ResponseBudget;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -47,6 +48,11 @@ final class HandshakeListener implements ConnectionListener {
   @Override
   public @Nullable MemoryQuota getFrameQuota() {
     return target.getFrameQuota();
+  }
+
+  @Override
+  public @Nullable ResponseBudget getResponseBudget() {
+    return target.getResponseBudget();
   }
 
   @Override

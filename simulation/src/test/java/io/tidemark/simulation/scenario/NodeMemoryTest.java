@@ -11,6 +11,7 @@ import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.transport.MemoryQuota;
 import io.tidemark.transport.MemoryQuota.Reservation;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class NodeMemoryTest extends Scenario {
@@ -67,6 +68,23 @@ class NodeMemoryTest extends Scenario {
     reservations.forEach(Reservation::close);
     producer.appendRecord();
     assertThat(nodeA.getResources().getRequestQuota().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void refusesRequestsBeyondTheNodesLimitOfUnansweredOnes() {
+    // The heap allows 20 unanswered requests.
+    nodeE.setResourceLimits(new ResourceLimits(320 << 10, Long.MAX_VALUE, Long.MAX_VALUE));
+    restartNode(nodeE);
+    cluster.awaitConvergence(logId);
+    var longPoll = new LogRequest.DescribeReplica(logId, getStatus(nodeE).term(), 1_000, 0);
+
+    for (int round = 0; round < 2; round++) {
+      var responses = Stream.generate(() -> sendRequest(nodeE, longPoll)).limit(50).toList();
+
+      assertThat(responses.stream().map(cluster::awaitResult))
+          .filteredOn(response -> response instanceof Failure failure && failure.code() == ErrorCode.OVERLOADED)
+          .hasSizeBetween(30, 35);
+    }
   }
 
   /** Takes more than twice the capacity for small reservations, and all for large ones. */

@@ -19,6 +19,7 @@ import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.MemoryQuota;
 import io.tidemark.transport.RawFrameListener;
+import io.tidemark.transport.ResponseBudget;
 import io.tidemark.transport.tls.TlsContext;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
@@ -38,6 +39,8 @@ final class NettyConnection implements Connection {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
   private static final long KEEP_ALIVE_INTERVAL_NANOS = 100_000_000;
+  /** Less than this is reported to the budget only if a flush leaves it unsent, which saves a lock per frame. */
+  private static final long MAX_UNREPORTED_BYTES = 256 << 10;
 
   private final ByteBufAllocator allocator;
   private final String peerName;
@@ -55,6 +58,7 @@ final class NettyConnection implements Connection {
 
   private @Nullable ConnectionListener listener;
   private @Nullable Channel channel;
+  private ResponseBudget.@Nullable Account responseAccount;
   /** Whether this process opened the connection. Only then can large responses arrive. */
   private boolean outgoing;
   private boolean flushScheduled;
@@ -66,7 +70,7 @@ final class NettyConnection implements Connection {
     this.eventLoop = eventLoop;
     this.allocator = allocator;
     this.peerName = peerName;
-    outboundQueue = new OutboundQueue(allocator);
+    outboundQueue = new OutboundQueue(allocator, this::reportReleasedMemory);
     decoder = new FrameDecoder(allocator, this::deliverFrame, admission);
   }
 
@@ -88,6 +92,10 @@ final class NettyConnection implements Connection {
   private void onFrameQueued(boolean isFirstFrame) {
     if (eventLoop.inEventLoop()) {
       scheduleFlush();
+      if (responseAccount != null
+          && outboundQueue.estimateHeldBytes() - responseAccount.getHeldBytes() > MAX_UNREPORTED_BYTES) {
+        reportHeldMemory();
+      }
     } else if (isFirstFrame) {
       executeOnLoop(this::scheduleFlush);
     }
@@ -137,6 +145,10 @@ final class NettyConnection implements Connection {
     try {
       listener = listenerFactory.apply(this);
       decoder.configureFraming(listener);
+      ResponseBudget budget = listener.getResponseBudget();
+      responseAccount = budget == null
+          ? null
+          : budget.openAccount(() -> closeLater("it left responses unread while the node had no memory for more"));
     } catch (RuntimeException e) {
       handleException(e);
     }
@@ -206,6 +218,9 @@ final class NettyConnection implements Connection {
     closed = true;
     closeReason.compareAndSet(null, reason);
     eventLoop.removeConnection(this);
+    if (responseAccount != null) {
+      responseAccount.close();
+    }
     if (channel != null) {
       flushFrames();
       channel.close();
@@ -316,6 +331,19 @@ final class NettyConnection implements Connection {
     flushScheduled = false;
     if (channel != null && channel.isActive()) {
       outboundQueue.flushTo(channel, this::handleException);
+      reportHeldMemory();
+    }
+  }
+
+  private void reportHeldMemory() {
+    if (responseAccount != null) {
+      responseAccount.updateUsage(outboundQueue.estimateHeldBytes(), outboundQueue.getWrittenBytes());
+    }
+  }
+
+  private void reportReleasedMemory() {
+    if (responseAccount != null && responseAccount.getHeldBytes() > 0) {
+      reportHeldMemory();
     }
   }
 

@@ -24,16 +24,22 @@ final class OutboundQueue {
   /** A larger buffer is written in parts, so that a slow reader shows progress. */
   private static final int MAX_UNSPLIT_BYTES = 1 << 20;
   private static final int SPLIT_BYTES = 256 << 10;
+  /** What a queued buffer retains besides its bytes: its spare capacity, its objects and its queue entry. */
+  private static final int BUFFER_OVERHEAD_BYTES = 512;
 
   private final ByteBufAllocator allocator;
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong writtenBytes = new AtomicLong();
+  private final Runnable onWriteCompleted;
+  /** The buffers that have been passed to the channel and not written. Used only on the channel's loop. */
+  private int pendingBufferCount;
   private List<ByteBuf> buffers = new ArrayList<>();
   /** The last of the buffers if it may take another frame. Frames without payload share one buffer. */
   private @Nullable ByteBuf headerBuffer;
   private boolean closed;
 
-  OutboundQueue(ByteBufAllocator allocator) {
+  OutboundQueue(ByteBufAllocator allocator, Runnable onWriteCompleted) {
+    this.onWriteCompleted = onWriteCompleted;
     this.allocator = allocator;
   }
 
@@ -80,18 +86,22 @@ final class OutboundQueue {
   /** Writes all frames, which count as queued until the socket has accepted them. Call it on the channel's loop. */
   void flushTo(Channel channel, Consumer<Throwable> onFailure) {
     List<ByteBuf> drainedBuffers = drainBuffers();
+    pendingBufferCount += drainedBuffers.size();
     long untrackedBytes = 0;
+    int untrackedCount = 0;
     for (int index = 0; index < drainedBuffers.size(); index++) {
       ByteBuf buffer = drainedBuffers.get(index);
       while (buffer.readableBytes() > MAX_UNSPLIT_BYTES) {
-        writeWithProgress(channel, buffer.readRetainedSlice(SPLIT_BYTES), untrackedBytes + SPLIT_BYTES, onFailure);
+        writeWithProgress(channel, buffer.readRetainedSlice(SPLIT_BYTES), untrackedBytes + SPLIT_BYTES, 0, onFailure);
         untrackedBytes = 0;
       }
       untrackedBytes += buffer.readableBytes();
+      untrackedCount++;
       if (untrackedBytes < WRITE_PROGRESS_BYTES && index < drainedBuffers.size() - 1) {
         channel.write(buffer, channel.voidPromise());
       } else {
-        writeWithProgress(channel, buffer, untrackedBytes, onFailure);
+        writeWithProgress(channel, buffer, untrackedBytes, untrackedCount, onFailure);
+        untrackedCount = 0;
         untrackedBytes = 0;
       }
     }
@@ -116,6 +126,11 @@ final class OutboundQueue {
     return queuedBytes.get();
   }
 
+  /** Estimates the memory that the queued frames retain. Call it on the channel's loop. */
+  synchronized long estimateHeldBytes() {
+    return queuedBytes.get() + (long) (buffers.size() + pendingBufferCount) * BUFFER_OVERHEAD_BYTES;
+  }
+
   /** Returns the total size of the completed writes. */
   long getWrittenBytes() {
     return writtenBytes.get();
@@ -128,13 +143,16 @@ final class OutboundQueue {
     return drainedBuffers;
   }
 
-  private void writeWithProgress(Channel channel, ByteBuf buffer, long completedBytes, Consumer<Throwable> onFailure) {
+  private void writeWithProgress(Channel channel, ByteBuf buffer, long completedBytes, int completedCount,
+      Consumer<Throwable> onFailure) {
     channel.write(buffer).addListener(result -> {
+      pendingBufferCount -= completedCount;
       queuedBytes.addAndGet(-completedBytes);
       writtenBytes.addAndGet(completedBytes);
       if (!result.isSuccess()) {
         onFailure.accept(result.cause());
       }
+      onWriteCompleted.run();
     });
   }
 
