@@ -14,6 +14,6 @@ to its newest heartbeats.
 Failed attempt: leaving sleeping followers out. The large entry is often what wakes the log.
 
 **Cost.** Under a constant stream of slow frames, a leader whose replica has stopped on a live node is replaced up to 15
-s later. A leader still steps down if a majority needs over 4.6 s for one entry.
+s later. Frames that take longer than 4.6 s needed [another fix](bug-slow-entry-deposes-leader.md).
 
 **Test.** `ReachableMajorityTest.keepsLeaderWhileItsMessagesWaitBehindLargeFrame`, `FrameProgressTest`.

@@ -26,6 +26,8 @@ final class PeerReceiver implements ConnectionListener {
   private final ReplicaManager replicas;
   private final Set<Long> logIds = new LinkedHashSet<>();
   private @Nullable Long lastReceiptNanos;
+  /** The first report of progress for the frame that is arriving. */
+  private @Nullable Long frameStartNanos;
   private boolean carriesHeartbeats;
 
   PeerReceiver(PeerMessage.Hello hello, ReplicaManager replicas) {
@@ -41,6 +43,7 @@ final class PeerReceiver implements ConnectionListener {
   @Override
   public void onMessage(Connection connection, long requestId, Message message, ByteBuf payload) {
     long now = connection.getEventLoop().getNanoTime();
+    frameStartNanos = null;
     if (lastReceiptNanos == null || (now - lastReceiptNanos >= PeerLink.RECEIPT_INTERVAL_NANOS
         && message instanceof PeerMessage peerMessage && peerMessage.requiresReceipt())) {
       lastReceiptNanos = now;
@@ -98,13 +101,16 @@ final class PeerReceiver implements ConnectionListener {
 
   @Override
   public void onFrameProgress(Connection connection) {
+    long now = connection.getEventLoop().getNanoTime();
+    frameStartNanos = frameStartNanos == null ? now : frameStartNanos;
+    long frameAgeNanos = now - frameStartNanos;
     if (carriesHeartbeats) {
       replicas.getPeerMonitor().submitFrameProgress(hello.senderId());
     }
     for (long logId : logIds) {
       LogReplica replica = replicas.findReplica(logId);
       if (replica != null) {
-        replica.submitFrameProgress(hello.senderId());
+        replica.submitFrameProgress(hello.senderId(), frameAgeNanos);
       }
     }
   }

@@ -7,7 +7,10 @@ import java.time.Duration;
 /** The parts of a replica that all of its roles share. */
 record ConsensusContext(ConsensusConfig config, ReplicaHost host, ReplicaLog log, ActivationTable activations,
     RestartGuard guard, Outbox outbox) {
-  /** How long the bytes of other frames stand in for a peer's messages. Its replica of this log may have stopped. */
+  /**
+   * How long after a peer's last message a frame may begin and still stand in for its messages. Its replica of this log
+   * may have stopped. Nothing overtakes a frame, so the time that this one takes does not count.
+   */
   static final long MAX_FRAME_WAIT_NANOS = Duration.ofSeconds(15).toNanos();
 
   long getNanoTime() {

@@ -88,6 +88,20 @@ public final class Leader {
     return replicators.values().stream().map(Replicator::getStatus).toList();
   }
 
+  /**
+   * Returns whether a follower answers so much later than a majority does that it would be a slow leader. If so, a new
+   * round repeats the measurement, since a sleeping leader sends none.
+   */
+  public boolean checkSlowFollower(int nodeId) {
+    long majorityNanos = -Quorums.findReachedValue(log.getMembership(), voter -> -getRoundTripNanos(voter));
+    boolean isSlow = RoundTrips.isMuchSlower(getRoundTripNanos(nodeId), majorityNanos);
+    if (isSlow) {
+      rounds.requestRound();
+      context.host().requestDrain();
+    }
+    return isSlow;
+  }
+
   /** Returns a buffer for {@link #appendEntry}, positioned at the payload. */
   public ByteBuf allocateFrame(int payloadBytes) {
     int frameBytes = EntryHeader.BYTES + payloadBytes;
@@ -176,7 +190,7 @@ public final class Leader {
 
   /** Returns whether a hung disk keeps this leader from committing or from deleting segments. */
   boolean isBlocked() {
-    return watchdog.isBlocked(replicators);
+    return watchdog.isBlocked(replicators, rounds.getRound());
   }
 
   /** Records that an append was refused because this replica has yet to delete segments. */
@@ -240,8 +254,8 @@ public final class Leader {
     context.host().requestDrain();
   }
 
-  void onFrameProgress(int nodeId) {
-    Optional.ofNullable(replicators.get(nodeId)).ifPresent(Replicator::onFrameProgress);
+  void onFrameProgress(int nodeId, long frameAgeNanos) {
+    Optional.ofNullable(replicators.get(nodeId)).ifPresent(replicator -> replicator.onFrameProgress(frameAgeNanos));
   }
 
   void addReadRequest(int nodeId, long nonce, long requestId) {
@@ -300,6 +314,11 @@ public final class Leader {
     return log.getMembership().isQuorum(
         voter -> voter != config.nodeId()
             && Objects.requireNonNull(replicators.get(voter)).wasResponsiveSince(nanoTime));
+  }
+
+  private long getRoundTripNanos(int nodeId) {
+    Replicator replicator = replicators.get(nodeId);
+    return replicator == null ? 0 : replicator.getRoundTripNanos();
   }
 
   private boolean isVoter(int nodeId) {

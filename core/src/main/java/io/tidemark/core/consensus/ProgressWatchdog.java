@@ -17,6 +17,8 @@ final class ProgressWatchdog {
   /** A sum of indexes that grows whenever the leader gets closer to applying its entries. */
   private long progress;
   private long lastProgressNanos;
+  /** The round of heartbeats at the first check without progress. */
+  private long stallRound = Long.MAX_VALUE;
   /** The start of the undeleted segments when an append last had to wait for their deletion, and since when. */
   private long awaitedBytePosition = -1;
   private long deletionWaitNanos;
@@ -29,7 +31,7 @@ final class ProgressWatchdog {
     lastProgressNanos = context.getNanoTime();
   }
 
-  boolean isBlocked(Map<Integer, Replicator> replicators) {
+  boolean isBlocked(Map<Integer, Replicator> replicators, long round) {
     if (context.getNanoTime() - lastProgressNanos < config.heartbeatNanos()) {
       return deletionHung;
     }
@@ -45,6 +47,12 @@ final class ProgressWatchdog {
     if (newProgress != progress || visibleIndex == log.getTail().getIndex() || isWaitingOnlyForFlushes(replicators)) {
       progress = newProgress;
       lastProgressNanos = context.getNanoTime();
+      stallRound = Long.MAX_VALUE;
+    } else {
+      stallRound = Math.min(stallRound, round);
+      if (isEntryInTransit(replicators)) {
+        lastProgressNanos = context.getNanoTime();
+      }
     }
     return deletionHung || isLongAgo(lastProgressNanos);
   }
@@ -65,6 +73,17 @@ final class ProgressWatchdog {
     return log.getWatermarks().getVisible().getIndex() == commitIndex && replicators.entrySet().stream()
         .filter(follower -> isVoter(follower.getKey())).map(Map.Entry::getValue)
         .allMatch(voter -> voter.isActive() && voter.getStatus().responsive() && voter.hasReceived(commitIndex + 1));
+  }
+
+  /**
+   * Returns whether bytes still arrive at a voter that lacks the next entry to commit. Heartbeats follow entries on one
+   * connection, so this ends once the voter has seen a round from after the stall began.
+   */
+  private boolean isEntryInTransit(Map<Integer, Replicator> replicators) {
+    long commitIndex = log.getWatermarks().getCommit().getIndex();
+    return replicators.entrySet().stream().filter(follower -> isVoter(follower.getKey())).map(Map.Entry::getValue)
+        .anyMatch(voter -> voter.isActive() && !voter.hasReceived(commitIndex + 1)
+            && voter.getReadRound() <= stallRound && voter.hasReportedWithin(2 * config.electionTimeoutNanos()));
   }
 
   private boolean isVoter(int nodeId) {

@@ -301,11 +301,11 @@ public final class RaftReplica {
   }
 
   /** Counts the arriving bytes of a large frame, of any log, as contact with the peer whose messages wait behind it. */
-  public void onFrameProgress(int nodeId) {
+  public void onFrameProgress(int nodeId, long frameAgeNanos) {
     if (leader != null) {
-      leader.onFrameProgress(nodeId);
+      leader.onFrameProgress(nodeId, frameAgeNanos);
     } else if (follower != null && getLeaderId() == nodeId
-        && context.getNanoTime() - leaderMessageNanos < ConsensusContext.MAX_FRAME_WAIT_NANOS) {
+        && context.getNanoTime() - frameAgeNanos - leaderMessageNanos < ConsensusContext.MAX_FRAME_WAIT_NANOS) {
       leaderContactNanos = context.getNanoTime();
       election.onLeaderMessage();
       follower.requireReport();

@@ -51,6 +51,10 @@ final class Replicator {
   private long lastAdvanceNanos;
   private long flushWaitNanos;
   private long lastProgressNanos;
+  /** The round whose answer is being timed, or 0, and when it was sent, on the clock that never stops. */
+  private long timedRound;
+  private long timedRoundNanos;
+  private long roundTripNanos;
 
   Replicator(ConsensusContext context, int nodeId, boolean probing) {
     this.context = context;
@@ -78,8 +82,13 @@ final class Replicator {
     return nonce != 0 && context.getNanoTime() - lastContactNanos < durationNanos;
   }
 
-  void onFrameProgress() {
-    if (context.getNanoTime() - lastReplyNanos < ConsensusContext.MAX_FRAME_WAIT_NANOS) {
+  /** A follower reports for each heartbeat, and while the bytes of a large frame arrive. */
+  boolean hasReportedWithin(long durationNanos) {
+    return nonce != 0 && context.getNanoTime() - lastProgressNanos < durationNanos;
+  }
+
+  void onFrameProgress(long frameAgeNanos) {
+    if (context.getNanoTime() - frameAgeNanos - lastReplyNanos < ConsensusContext.MAX_FRAME_WAIT_NANOS) {
       lastContactNanos = context.getNanoTime();
     }
   }
@@ -98,6 +107,11 @@ final class Replicator {
 
   boolean hasReceived(long index) {
     return receivedIndex >= index;
+  }
+
+  /** Returns the time that the last timed heartbeat took to be answered, or 0. */
+  long getRoundTripNanos() {
+    return roundTripNanos;
   }
 
   long getReadRound() {
@@ -145,6 +159,10 @@ final class Replicator {
     }
     commitNoticeOptional = progress.commitNoticeOptional();
     readRound = Math.max(readRound, progress.readRound());
+    if (timedRound != 0 && readRound >= timedRound) {
+      timedRound = 0;
+      roundTripNanos = context.host().getUptimeNanos() - timedRoundNanos;
+    }
     boolean isWaitingForFlush = receivedIndex > durable.getIndex() && progress.durable().index() <= durable.getIndex();
     flushWaitNanos = isWaitingForFlush ? flushWaitNanos + lastReplyNanos - lastProgressNanos : 0;
     lastProgressNanos = lastReplyNanos;
@@ -200,6 +218,10 @@ final class Replicator {
 
   /** Sends a heartbeat, unless no reply is required and the follower needs no new commit point. */
   void sendHeartbeat(long round, boolean replyRequired) {
+    if (replyRequired && timedRound == 0) {
+      timedRound = round;
+      timedRoundNanos = context.host().getUptimeNanos();
+    }
     CommitPoint commit = log.getWatermarks().getCommit();
     if (replyRequired || (!commitNoticeOptional && commit.getIndex() > sentCommitIndex && getStatus().responsive())) {
       sentCommitIndex = commit.getIndex();

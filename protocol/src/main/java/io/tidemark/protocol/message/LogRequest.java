@@ -126,9 +126,15 @@ public sealed interface LogRequest extends Message {
    * {@link Response.Done} once the handover has started.
    *
    * @param term the only term in which the request applies, or 0 for any
+   * @param balancing whether the transfer only spreads load, so that a voter with slow links is refused
    */
   @WireTag(26)
-  record TransferLeadership(long logId, int nodeId, long term) implements LogRequest {
+  record TransferLeadership(long logId, int nodeId, long term, boolean balancing) implements LogRequest {
+    /** Creates a request that is not for balancing. */
+    public TransferLeadership(long logId, int nodeId, long term) {
+      this(logId, nodeId, term, false);
+    }
+
     /** Creates a request without {@code term}. */
     public TransferLeadership(long logId, int nodeId) {
       this(logId, nodeId, 0);

@@ -49,7 +49,7 @@ final class LeaderBalancer {
   /** A transfer that fails is planned again, because the new leader's report is what changes the input. */
   private void requestTransfer(LeaderPlanner.Transfer transfer) {
     logs.findLog(transfer.logId()).ifPresent(log -> context.client.callLeader(logs.locateLog(log.getEntry()),
-        new LogRequest.TransferLeadership(transfer.logId(), transfer.nodeId(), log.getTerm()),
+        new LogRequest.TransferLeadership(transfer.logId(), transfer.nodeId(), log.getTerm(), true),
         ControllerContext.CALL_TIMEOUT));
   }
 

@@ -181,8 +181,8 @@ public final class LogReplica {
   }
 
   /** Reports that the peer's messages wait behind a frame that is still arriving. */
-  public void submitFrameProgress(int nodeId) {
-    submit(current -> current.handleFrameProgress(nodeId), () -> {});
+  public void submitFrameProgress(int nodeId, long frameAgeNanos) {
+    submit(current -> current.handleFrameProgress(nodeId, frameAgeNanos), () -> {});
   }
 
   public void submitPeerDisconnection(int nodeId) {

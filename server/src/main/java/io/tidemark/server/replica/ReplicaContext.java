@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.replica.Replica;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
@@ -11,6 +12,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.shard.NodeDirectory;
 import io.tidemark.storage.ReplicaStore;
 import io.tidemark.transport.EventLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -24,6 +26,8 @@ import java.util.concurrent.Executor;
 public record ReplicaContext(NodeConfig config, LogDescriptor descriptor, NodeDirectory nodeDirectory,
     Replica replica, ReplicaStore store, EventLoop eventLoop, Executor guardedExecutor, ByteBufAllocator allocator,
     AsyncClient client) {
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
+
   /** Makes sure that {@link ReplicaService#onTick} follows, for work that arises in a callback of the storage. */
   public void requestTick() {
     guardedExecutor.execute(() -> {});
@@ -38,5 +42,12 @@ public record ReplicaContext(NodeConfig config, LogDescriptor descriptor, NodeDi
   /** Returns the current voters and learners other than this node. */
   public List<NodeInfo> listPeers() {
     return locateLog().replicas().stream().filter(node -> node.nodeId() != config.nodeId()).toList();
+  }
+
+  /** Asks the leader of the current term, once, to hand over to this node. */
+  void requestLeadership() {
+    var transfer = new LogRequest.TransferLeadership(descriptor.logId(), config.nodeId(), replica.getRaft().getTerm());
+    listPeers().stream().filter(peer -> peer.nodeId() == replica.getRaft().getLeaderId())
+        .forEach(leader -> client.callNode(leader, transfer, TRANSFER_TIMEOUT));
   }
 }

@@ -74,7 +74,7 @@ final class ReplicaRequests {
     switch (request) {
       case LogRequest.Control control -> handleControl(control, responder);
       case LogRequest.TransferLeadership transfer ->
-          responder.respond(transferLeadership(transfer.nodeId(), transfer.term()));
+          responder.respond(transferLeadership(transfer.nodeId(), transfer.term(), transfer.balancing()));
       case LogRequest.ChangeMembership change -> responder.respond(replica.changeMembership(change));
       case LogRequest.Inspect inspect -> raft.addReadBarrier(passed -> {
         if (passed) {
@@ -119,7 +119,7 @@ final class ReplicaRequests {
     }
   }
 
-  private Response transferLeadership(int nodeId, long term) {
+  private Response transferLeadership(int nodeId, long term, boolean isBalancing) {
     Leader leader = raft.getLeader();
     if (leader == null) {
       return replica.createNotLeaderFailure();
@@ -130,6 +130,10 @@ final class ReplicaRequests {
     if (leader.getTransfer().isCatchingUp(nodeId)) {
       return Failure.of(ErrorCode.OVERLOADED, "node " + nodeId + " is still catching up with log "
           + context.descriptor().name() + "; retry after 'tidemark node wait-ready " + nodeId + "'");
+    }
+    if (isBalancing && leader.checkSlowFollower(nodeId)) {
+      return Failure.of(ErrorCode.INVALID_ARGUMENT,
+          "node " + nodeId + " answers much later than most voters of log " + context.descriptor().name());
     }
     if (nodeId == context.config().nodeId() || leader.getTransfer().startTransfer(nodeId, "an operator asked for it")) {
       return Response.DONE;

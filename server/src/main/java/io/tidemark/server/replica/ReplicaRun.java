@@ -93,7 +93,8 @@ final class ReplicaRun implements ReplicaHost {
     RetentionService retention = new RetentionService(context, space);
     sampler = new LeaderSampler(descriptor.logId(), replica.getRaft(), retention, setup.shard().peerMonitor());
     services = List.of(space, retention, repairService, new GapService(context, owner::discardFiles),
-        new TrustService(context), new UnreachableLeaderService(context), new StatusService(context),
+        new TrustService(context), new UnreachableLeaderService(context),
+        new SlowLeaderService(context, setup.shard().getPeerLatencies()), new StatusService(context),
         new OutageReporter(context));
     fanOut = new FanOut(context, setup.shard().catchUpBudget());
     requests = new ReplicaRequests(context, services);
@@ -142,11 +143,11 @@ final class ReplicaRun implements ReplicaHost {
   }
 
   /** A sleeping follower answers too, because the frame may be what wakes it, but less often: there can be many. */
-  void handleFrameProgress(int senderId) {
+  void handleFrameProgress(int senderId, long frameAgeNanos) {
     long now = eventLoop.getNanoTime();
     if (!sleep.isAsleep() || now - lastFrameProgressNanos >= setup.config().electionTimeout().toNanos()) {
       lastFrameProgressNanos = now;
-      replica.getRaft().onFrameProgress(senderId);
+      replica.getRaft().onFrameProgress(senderId, frameAgeNanos);
     }
   }
 

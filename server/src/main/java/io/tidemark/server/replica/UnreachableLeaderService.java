@@ -19,7 +19,6 @@ final class UnreachableLeaderService implements ReplicaService {
   private static final long RANK_DELAY_NANOS = Duration.ofMillis(500).toNanos();
   /** A client that keeps trying repeats its report within this time. */
   private static final long MAX_REPORT_GAP_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
 
   private final ReplicaContext context;
   private final RaftReplica raft;
@@ -64,9 +63,7 @@ final class UnreachableLeaderService implements ReplicaService {
       firstReportNanos = nowNanos;
       LOGGER.warn("log {}: clients cannot reach node {}, which leads; asking it for the leadership",
           context.descriptor().name(), raft.getLeaderId());
-      var transfer = new LogRequest.TransferLeadership(context.descriptor().logId(), context.config().nodeId());
-      context.listPeers().stream().filter(peer -> peer.nodeId() == raft.getLeaderId())
-          .forEach(leader -> context.client().callNode(leader, transfer, TRANSFER_TIMEOUT));
+      context.requestLeadership();
     }
   }
 }

@@ -40,6 +40,7 @@ public final class Shard {
   private final CatchUpBudget catchUpBudget;
   private final NodeResources resources;
   private final ClusterClock clock;
+  private final PeerLatencies peerLatencies;
   private final ScrubScheduler scrubScheduler;
   private final CoalescingPolicy coalescing;
   private final Meters meters = new Meters();
@@ -61,6 +62,7 @@ public final class Shard {
         .actor(NODE_ACTOR_PREFIX + config.nodeId()).build();
     client = new AsyncClient(network, eventLoop, List.of(config.getOwnNode().address()), options, random.split(),
         config::getDialAddress, new ClusterPin(config.clusterId(), nodeDirectory.getIdentity()::getUuid));
+    peerLatencies = new PeerLatencies(client);
     peerMonitor = lane == 0 ? new PeerMonitor(this, config.electionTimeout()) : earlierShards.getFirst().peerMonitor;
     resources = lane == 0 ? new NodeResources(environment.limits(), eventLoop) : earlierShards.getFirst().resources;
     clock =
@@ -108,6 +110,10 @@ public final class Shard {
 
   public PeerMonitor peerMonitor() {
     return peerMonitor;
+  }
+
+  public PeerLatencies getPeerLatencies() {
+    return peerLatencies;
   }
 
   public ScrubScheduler scrubScheduler() {

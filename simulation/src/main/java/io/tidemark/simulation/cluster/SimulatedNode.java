@@ -280,8 +280,9 @@ public final class SimulatedNode implements NodeDisk {
   }
 
   /** Tells the log's replica that a large frame from {@code senderId} is arriving, as the real transport does. */
-  public void reportFrameProgress(long logId, int senderId) {
-    Objects.requireNonNull(node).getReplica(logId).ifPresent(replica -> replica.submitFrameProgress(senderId));
+  public void reportFrameProgress(long logId, int senderId, Duration age) {
+    Objects.requireNonNull(node).getReplica(logId)
+        .ifPresent(replica -> replica.submitFrameProgress(senderId, age.toNanos()));
   }
 
   /** Blocks all disk work except reads. */

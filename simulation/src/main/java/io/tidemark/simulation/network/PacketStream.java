@@ -26,7 +26,8 @@ final class PacketStream {
 
   /** Sends a packet; one of size 0 opens or closes the connection, and needs no room at the receiver. */
   void sendPacket(int sizeBytes, Runnable onArrival) {
-    packets.add(new Packet(network.getScheduler().getNowNanos() + network.drawLatencyNanos(), sizeBytes, onArrival));
+    long latencyNanos = network.drawLatencyNanos() + network.getOutputDelayNanos(senderId);
+    packets.add(new Packet(network.getScheduler().getNowNanos() + latencyNanos, sizeBytes, onArrival));
     undeliveredBytes += sizeBytes;
     scheduleDelivery();
   }

@@ -101,6 +101,10 @@ final class SimulatedConnection implements Connection {
     return peerHostId;
   }
 
+  boolean hasReceivedHello() {
+    return receivedHello != null;
+  }
+
   boolean hasReceived(PeerMessage.Hello hello) {
     // Each connection of a link has its own time.
     return receivedHello != null

@@ -1,18 +1,21 @@
 package io.tidemark.simulation.network;
 
 import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.simulation.runtime.Scheduler;
 import io.tidemark.simulation.runtime.SeededRandom;
 import io.tidemark.simulation.runtime.SimulatedEventLoop;
 import io.tidemark.simulation.runtime.SimulatedProcess;
 import io.tidemark.simulation.runtime.Trace;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -30,6 +33,7 @@ public final class SimulatedNetwork {
   private final Map<Integer, ProcessNetwork> processes = new TreeMap<>();
   private final Set<Integer> poweredOffHostIds = new HashSet<>();
   private final Set<Link> cutLinks = new HashSet<>();
+  private final Map<Integer, Long> delayNanosBySenderId = new HashMap<>();
   private final List<Runnable> retransmissions = new ArrayList<>();
   private final List<MessageRule> rules = new ArrayList<>();
   private final List<Consumer<Envelope>> observers = new ArrayList<>();
@@ -87,8 +91,14 @@ public final class SimulatedNetwork {
     retransmit();
   }
 
+  /** Adds {@code delay} to everything that the host sends from now on, until {@link #restoreAllLinks}. */
+  public void delayOutput(int senderId, Duration delay) {
+    delayNanosBySenderId.put(senderId, delay.toNanos());
+  }
+
   public void restoreAllLinks() {
     cutLinks.clear();
+    delayNanosBySenderId.clear();
     retransmit();
   }
 
@@ -96,6 +106,13 @@ public final class SimulatedNetwork {
   public void resetConnections(int firstHostId, int secondHostId) {
     resetLocalEnds(firstHostId, secondHostId);
     resetLocalEnds(secondHostId, firstHostId);
+  }
+
+  /** Confirms on the peer connections from {@code senderId} that bytes arrive, as the transport does in a frame. */
+  public void confirmFrameProgress(int senderId, int receiverId) {
+    Objects.requireNonNull(processes.get(receiverId)).getConnections().stream()
+        .filter(connection -> connection.getPeerHostId() == senderId && connection.hasReceivedHello())
+        .forEach(connection -> connection.send(0, Response.DONE));
   }
 
   /** Intercepts the frames that are sent from now on and match. */
@@ -145,6 +162,10 @@ public final class SimulatedNetwork {
 
   void awaitRetransmission(Runnable retry) {
     retransmissions.add(retry);
+  }
+
+  long getOutputDelayNanos(int senderId) {
+    return delayNanosBySenderId.getOrDefault(senderId, 0L);
   }
 
   long drawLatencyNanos() {

@@ -5,14 +5,20 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.ClientOptions;
 import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.network.MessageRule;
-import java.util.ArrayDeque;
+import java.time.Duration;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log whose majority is reachable keeps its leader, or gets one that its clients reach. */
 class ReachableMajorityTest extends Scenario {
@@ -25,10 +31,7 @@ class ReachableMajorityTest extends Scenario {
     MessageRule messages = filter.holdMessagesFrom(nodeA, ConsensusMessage.FromLeader.class);
     CompletableFuture<Long> append = producer.startAppend();
 
-    for (int step = 0; step < 40; step++) {
-      followers.forEach(node -> node.reportFrameProgress(logId, nodeA.getNodeId()));
-      cluster.runFor(ofMillis(50));
-    }
+    transmitFrame(ofSeconds(2));
     messages.remove();
 
     assertThat(cluster.awaitResult(append)).isEqualTo(1);
@@ -59,41 +62,88 @@ class ReachableMajorityTest extends Scenario {
     assertThat(cluster.awaitResult(producer.startAppend())).isEqualTo(1);
   }
 
-  /** A known issue: arriving bytes do not extend the time that a leader allows for a commit. */
-  @Test
-  void expectedToFailKeepsLeaderWhileOneFrameTakesSixSeconds() {
+  @ParameterizedTest
+  @ValueSource(ints = {6, 25})
+  void keepsLeaderWhileOneFrameArrivesForLong(int frameSeconds) {
     producer.appendRecord();
+    long term = getStatus(nodeA).term();
     filter.holdMessagesFrom(nodeA, ConsensusMessage.FromLeader.class);
     producer.startAppend();
 
-    for (int step = 0; step < 120; step++) {
-      followers.forEach(node -> node.reportFrameProgress(logId, nodeA.getNodeId()));
-      cluster.runFor(ofMillis(50));
-    }
-    boolean isStillLeader = isLeader(nodeA);
+    transmitFrame(ofSeconds(frameSeconds));
 
-    assertThatThrownBy(() -> assertThat(isStillLeader).isTrue()).isInstanceOf(AssertionError.class);
+    assertThat(isLeader(nodeA)).isTrue();
+    assertThat(getStatus(nodeA).term()).isEqualTo(term);
   }
 
-  /** A known issue: no follower replaces a leader whose messages are late but regular. */
   @Test
-  void expectedToFailReplacesLeaderWhoseMessagesAreDelayed() {
+  void replacesLeaderWhoseMessagesAreMissingBetweenLargeFrames() {
     producer.appendRecord();
-    Queue<MessageRule> delayedMessages = new ArrayDeque<>();
+    long term = getStatus(nodeA).term();
+    filter.holdMessagesFrom(nodeA, ConsensusMessage.FromLeader.class);
+    producer.startAppend();
 
-    // The delay grows to 250 ms in steps of 50 ms, and then lasts for about 20 s.
-    for (int step = 0; step < 400; step++) {
-      MessageRule messages = filter.holdMessagesFrom(nodeA, ConsensusMessage.FromLeader.class);
-      producer.startAppend();
-      cluster.runFor(ofMillis(50));
-      messages.remove();
-      delayedMessages.add(messages);
-      if (delayedMessages.size() > Math.min(5, step / 4)) {
-        delayedMessages.remove().deliverMessages();
-      }
+    for (int frameIndex = 0; frameIndex < 18; frameIndex++) {
+      transmitFrame(ofSeconds(1));
     }
-    boolean isStillLeader = isLeader(nodeA);
 
-    assertThatThrownBy(() -> assertThat(isStillLeader).isFalse()).isInstanceOf(AssertionError.class);
+    assertThat(getStatus(nodeB).term()).isGreaterThan(term);
+  }
+
+  @Test
+  void replacesLeaderWhoseOutputIsDelayedAndDoesNotBalanceBackToIt() {
+    cluster.getNetwork().delayOutput(nodeA.getNodeId(), ofMillis(250));
+
+    appendFor(ofSeconds(20));
+
+    assertThat(isLeader(nodeA)).isFalse();
+    SimulatedNode leader = cluster.awaitLeader(logId);
+    assertThat(callNode(leader, new LogRequest.TransferLeadership(logId, nodeA.getNodeId(), 0, true)))
+        .isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.message()).contains("much later"));
+    SimulatedNode fast = leader == nodeB ? nodeC : nodeB;
+    assertThat(callNode(leader, new LogRequest.TransferLeadership(logId, fast.getNodeId(), 0, true)))
+        .isEqualTo(Response.DONE);
+  }
+
+  @Test
+  void keepsLeaderWhenAllLinksAreSlow() {
+    long term = getStatus(nodeA).term();
+    cluster.getNodes().forEach(node -> cluster.getNetwork().delayOutput(node.getNodeId(), ofMillis(100)));
+
+    appendFor(ofSeconds(20));
+
+    assertThat(getStatus(nodeA).term()).isEqualTo(term);
+  }
+
+  /** A known issue: a leader that serves one producer stays, and no follower forwards the appends of another. */
+  @Test
+  void expectedToFailServesProducerThatReachesOnlyFollowersWhileAnotherAppends() {
+    SimulatedClient remote = cluster.createClient(ClientOptions.builder());
+    Producer remoteProducer = new Producer(cluster, remote, log);
+    remoteProducer.appendRecord();
+    cluster.getNetwork().cutLink(remote.getHostId(), nodeA.getNodeId());
+    CompletableFuture<Long> append = remoteProducer.startAppend();
+
+    appendFor(ofSeconds(8));
+    boolean isAnswered = append.isDone();
+
+    assertThatThrownBy(() -> assertThat(isAnswered).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
+  private void transmitFrame(Duration duration) {
+    for (long ageMillis = 0; ageMillis < duration.toMillis(); ageMillis += 50) {
+      for (SimulatedNode node : followers) {
+        node.reportFrameProgress(logId, nodeA.getNodeId(), ofMillis(ageMillis));
+        cluster.getNetwork().confirmFrameProgress(nodeA.getNodeId(), node.getNodeId());
+      }
+      cluster.runFor(ofMillis(50));
+    }
+  }
+
+  private void appendFor(Duration duration) {
+    for (long elapsedMillis = 0; elapsedMillis < duration.toMillis(); elapsedMillis += 100) {
+      producer.startAppend();
+      cluster.runFor(ofMillis(100));
+    }
   }
 }

@@ -1,0 +1,21 @@
+# A leader with slow links kept leading
+
+**Found by** an independent model-run check of the promises with 250 ms of delay on the leader's output.
+
+**Cause.** Its heartbeats were late but regular, so no follower missed them.
+
+**Fix.** After a slow commit, a follower compares pings of the leader with those of the other voters, and asks for the leadership if a
+majority would be much faster (`SlowLeaderService`). The leader refuses a balancing transfer to a voter that answers that late. Letting a
+leader resign on its own measurement was rejected: it cannot tell its own links from a slow network or an overload.
+
+**Cost.** While commits are slow, up to two pings per second for each peer and event loop. A log that saturates its leader's link can
+cause a few needless handovers, at growing intervals.
+
+**Still open.**
+
+- Little bandwidth need not delay a ping, and above about 600 ms a handover of a busy log can time out.
+- If only some producers cannot reach the leader, another leader may be unreachable for the others. Only forwarding of appends would serve both.
+- A Kafka client that cannot reach the leader only repeats its Metadata request. So do tools that poll, which must not move leaders.
+
+**Test.** `ReachableMajorityTest.replacesLeaderWhoseOutputIsDelayedAndDoesNotBalanceBackToIt`, which delays all of the node's output where the
+former test delayed only consensus messages, and `keepsLeaderWhenAllLinksAreSlow`.
