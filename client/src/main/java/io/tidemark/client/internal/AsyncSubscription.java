@@ -278,6 +278,11 @@ public final class AsyncSubscription {
     nextOffset = Math.min(endOffset, stopOffset);
     historyId = records.historyId();
     lastVisibleOffset = records.visibleOffset();
+    if (nextOffset >= lastVisibleOffset && exchange != null) {
+      // A limit that was raised for the backlog would otherwise delay every later failover.
+      silenceLimitNanos = NodeConnection.FAILOVER_SILENCE_NANOS;
+      exchange.setSilenceLimit(silenceLimitNanos);
+    }
     restartIdleAlarm();
     listener.onHistory(historyId);
     listener.onRecords(payload, fromOffset, nextOffset, records.visibleOffset());

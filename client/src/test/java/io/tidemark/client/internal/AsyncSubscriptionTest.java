@@ -103,6 +103,19 @@ class AsyncSubscriptionTest implements SubscriptionListener {
   }
 
   @Test
+  void movesAfter750MillisAgainOnceTheBacklogThatRaisedItsSilenceLimitIsRead() {
+    Request first = subscribe(SubscriptionSpec.followFrom(0), 0, 5);
+    cluster.pauseNode(first.getNodeId());
+    Request second = takeResubscription(750, 0);
+    second.answer(new Response.Records(5, false), encodeBatch(0, 5));
+    cluster.takeRequests(0);
+
+    cluster.pauseNode(second.getNodeId());
+
+    assertThat(takeResubscription(800, 5).getNodeId()).isNotEqualTo(second.getNodeId());
+  }
+
+  @Test
   void leavesAReplicaThatBecomesTheLeader() {
     Request first = subscribe(SubscriptionSpec.followFrom(0), 0, 0);
     first.answer(LEADER_RECORDS, encodeBatch(0, 5));
