@@ -8,6 +8,8 @@
 majority would be much faster (`SlowLeaderService`). The leader refuses a balancing transfer to a voter that answers that late. Letting a
 leader resign on its own measurement was rejected: it cannot tell its own links from a slow network or an overload.
 
+On five real nodes the median append took 263 ms, and 10 ms after the handover, about 10 s later.
+
 **Cost.** While commits are slow, up to two pings per second for each peer and event loop. A log that saturates its leader's link can
 cause a few needless handovers, at growing intervals.
 

@@ -11,8 +11,9 @@ that is refilled or always empty never gets shorter.
 **Fix.** Progress is the total of written bytes, or, with epoll, a recent transmission of new data according to `TCP_INFO`. A
 smaller send buffer, as for HTTP, was rejected because it limits the throughput of every reader.
 
-**Limit.** TCP shows a reader's progress only when its window opens. One that takes less than a sixteenth of its receive buffer in
-10 s still looks stalled.
+**Result.** Five runs with 120 or 160 readers closed 2 in all, both in the first run. Their cause was not established. TCP shows a reader's
+progress only when its window opens, so one that drains a large receive buffer very slowly can still look stalled. The Java client always
+drains its socket.
 
 **Cost.** One system call per second and reservation, only while others wait for memory.
 

@@ -279,10 +279,9 @@ public final class SimulatedNode implements NodeDisk {
     eventLoops.get(loopIndex).setIterationTime(iterationTime);
   }
 
-  /** Tells the log's replica that a large frame from {@code senderId} is arriving, as the real transport does. */
-  public void reportFrameProgress(long logId, int senderId, Duration age) {
-    Objects.requireNonNull(node).getReplica(logId)
-        .ifPresent(replica -> replica.submitFrameProgress(senderId, age.toNanos()));
+  /** Tells the log's replica that a large frame from {@code peerId} is arriving, as the real transport does. */
+  public void reportFrameProgress(long logId, int peerId, long ageNanos) {
+    Objects.requireNonNull(node).getReplica(logId).ifPresent(replica -> replica.submitFrameProgress(peerId, ageNanos));
   }
 
   /** Blocks all disk work except reads. */

@@ -133,7 +133,7 @@ class ReachableMajorityTest extends Scenario {
   private void transmitFrame(Duration duration) {
     for (long ageMillis = 0; ageMillis < duration.toMillis(); ageMillis += 50) {
       for (SimulatedNode node : followers) {
-        node.reportFrameProgress(logId, nodeA.getNodeId(), ofMillis(ageMillis));
+        node.reportFrameProgress(logId, nodeA.getNodeId(), ofMillis(ageMillis).toNanos());
         cluster.getNetwork().confirmFrameProgress(nodeA.getNodeId(), node.getNodeId());
       }
       cluster.runFor(ofMillis(50));
