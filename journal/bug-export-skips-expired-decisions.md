@@ -1,8 +1,8 @@
 # An export could skip decisions that expired meanwhile
 
-**Found by** a model-run reading of the code; not shown on real processes.
+**Found by** a model-run reading of the code, and shown by an independent model-run test of the tools.
 
-**How it showed.** `retention export` would exit with 0, and write a chain with a hole.
+**How it showed.** `retention export` exited with 0, and wrote a chain with a hole.
 
 **Cause.** A page begins at the oldest decision that is left, and the client did not compare that with the id that it had asked for.
 
