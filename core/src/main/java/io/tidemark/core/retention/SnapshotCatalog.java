@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The retained snapshots and the open uploads of a log. Invariant: no retained snapshot is below the floor. */
@@ -122,10 +123,13 @@ public final class SnapshotCatalog {
     Set<String> seenKinds = new HashSet<>();
     List<SnapshotInfo> essential = new ArrayList<>();
     Map<String, SnapshotInfo> successorsByKind = new HashMap<>();
+    Map<Long, List<ConsumerRecord>> consumersByOffset =
+        consumers.stream().collect(Collectors.groupingBy(ConsumerRecord::getCheckpointOffset));
     for (SnapshotInfo snapshot : snapshots.reversed()) {
       Optional<SnapshotInfo> newerCopy = Optional.ofNullable(successorsByKind.put(snapshot.kind(), snapshot))
           .filter(successor -> formatVersion >= FormatVersion.V2 && successor.offset() == snapshot.offset());
-      if (seenKinds.add(snapshot.kind()) || consumers.stream().anyMatch(consumer -> isRestoring(consumer, snapshot)
+      List<ConsumerRecord> readers = consumersByOffset.getOrDefault(snapshot.offset(), List.of());
+      if (seenKinds.add(snapshot.kind()) || readers.stream().anyMatch(consumer -> isRestoring(consumer, snapshot)
           && newerCopy.filter(copy -> copy.snapshotId() < consumer.epoch() || snapshot.snapshotId() > consumer.epoch())
               .isEmpty())) {
         essential.add(snapshot);
@@ -137,7 +141,7 @@ public final class SnapshotCatalog {
   /** Removes snapshots below the floor, and then older ones that exceed the count per kind or the byte budget. */
   void removeObsolete(long floorOffset, Budget budget, Collection<ConsumerRecord> consumers, int formatVersion) {
     snapshots.removeIf(snapshot -> snapshot.offset() < floorOffset);
-    List<SnapshotInfo> essential = listEssential(consumers, formatVersion);
+    Set<SnapshotInfo> essential = new HashSet<>(listEssential(consumers, formatVersion));
     Map<String, Integer> countsByKind = new HashMap<>();
     for (SnapshotInfo snapshot : listSnapshots().reversed()) {
       if (countsByKind.merge(snapshot.kind(), 1, Integer::sum) > budget.settings().snapshotsPerKind()
@@ -146,8 +150,10 @@ public final class SnapshotCatalog {
       }
     }
     for (SnapshotInfo snapshot : listSnapshots()) {
-      if (getStoredSize(snapshot) > 0 && !essential.contains(snapshot)
-          && getReservedBytes() > budget.getSnapshotBytes()) {
+      if (getStoredSize(snapshot) > 0 && !essential.contains(snapshot)) {
+        if (getReservedBytes() <= budget.getSnapshotBytes()) {
+          return;
+        }
         snapshots.remove(snapshot);
       }
     }
