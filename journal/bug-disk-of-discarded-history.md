@@ -16,8 +16,7 @@ Failed attempt: waiting with the copy until the leader commits beyond the witnes
 Campaign seed 263 then showed an intact read replica that was discarded, because it was killed between its hard state
 and its witness. The hash is now cleared before the table changes.
 
-**Open.** A rebooted host has no witness, and so no evidence. Nor does an election by all voters
-exclude such a disk.
+A rebooted host has no witness; [terms that do not repeat](bug-terms-repeat-after-restore.md) cover that.
 
 **Cost.** A voter that is restored from before its last rejoin copies the whole log, and three of them
 can need `log trust-disks`. So does a read replica that is

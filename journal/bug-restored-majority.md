@@ -20,3 +20,11 @@ cluster then no longer had the terms of its copy.
 
 **Test.** `LostMajorityTest.electsNoLeaderWhenWitnessesShowThatMajorityWasRolledBack`, `BallotTest`, `FormerVotersTest`;
 the model case `rules-witnessed-rollbacks`.
+
+**What no rule can do.** Take two executions with a backup of voters 1 to 3 while 4 and 5 are down. In the first, nothing
+more happens until all five hosts lose power. In the second, voters 1 to 3 commit records, are restored, and their hosts
+reboot. Every disk and witness is the same in both, and the first must resume by itself, so the second does too. The
+election needs all five votes, so a voter that does hold more always wins or blocks it.
+
+Likewise, three or four witnessed rollbacks beside voters without evidence arise both from a restore of all nodes and from
+a restore of only those disks. Only the operator knows whether the loss is intended, so that log waits.

@@ -13,6 +13,6 @@ and restarts. A leader gives a run that replaces another its rejoin entry only a
 that a delayed message supersedes nobody.
 
 **Cost.** 30 bytes per message, one hard state write per replica for each rejoin, and one more round trip before it. A
-replacement that a unanimous election activated is known only once most other voters hold that entry.
+replacement that a unanimous election activates is [named in the vote requests](bug-replaced-host-after-unanimous-election.md).
 
 **Test.** `SupersededRunTest`; the model cases `rules-superseded-run` and `superseded-run-counted`.

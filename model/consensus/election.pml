@@ -72,7 +72,7 @@ inline begin_campaign() {
 
 #define can_grant_vote(candidate) \
   (candidate < VOTERS && permits_log(replicas[candidate].memory.log) \
-   && replicas[candidate].role == CANDIDATE && is_target(candidate) \
+   && replicas[candidate].role == CANDIDATE && is_target(candidate) && !is_superseded(_pid, candidate) \
    && !has_bit(replicas[candidate].votes | replicas[candidate].pending_votes, _pid) \
    && (replicas[candidate].memory.term > self.memory.term \
        || (replicas[candidate].memory.term == self.memory.term && (!self.memory.voted || may_vote_again(candidate)))) \
@@ -96,7 +96,7 @@ inline grant_vote(candidate) {
 #define is_vote_active is_counted(peer, voter)
 #endif
 
-/* The restore of all voters, which drops entries on purpose, is left out. */
+/* The restore of all voters, which drops entries on purpose, is in the restore model. */
 #ifdef ROLLBACK_EVIDENCE
 #define is_vote_lost \
   (replicas[voter].memory.lost || replicas[voter].rollback_rank > get_log_rank(replicas[peer].memory.log) + 1)
@@ -169,7 +169,15 @@ inline become_leader() {
   for (peer : 0 .. VOTERS - 1) {
     if
     :: has_fallback_quorum && has_bit(self.votes & self.targets, peer) && !replicas[peer].is_active ->
-       replicas[peer].unanimous_terms = replicas[peer].unanimous_terms | get_bit(self.memory.term)
+       replicas[peer].unanimous_terms = replicas[peer].unanimous_terms | get_bit(self.memory.term);
+#ifdef SUPERSEDED_RUNS
+#ifdef VOTE_OMITS_ACTIVATIONS
+       replicas[peer].naming_entries =
+         replicas[peer].naming_entries | get_entry_bit(self.memory.term, get_length(self.memory.log) + 1)
+#else
+       replicas[peer].informed_voters = self.votes & ~get_bit(peer)
+#endif
+#endif
     :: else
     fi
   }

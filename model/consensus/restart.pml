@@ -97,6 +97,9 @@ inline restart_process(fault) {
     evidence_holders[_pid] = evidence_holders[_pid] |
       (get_common_length(self.memory.log, replicas[peer].disk.log) > get_length(self.disk.log)) << peer;
 #endif
+#ifdef SUPERSEDED_RUNS
+    replicas[peer].informed_voters = replicas[peer].informed_voters & ~((fault >= ROLLBACK) << _pid);
+#endif
     replicas[peer].targets = replicas[peer].targets & ~get_bit(_pid)
   }
   drop_pending_votes();
@@ -180,12 +183,11 @@ inline activate_on_proof() {
        if
        :: has_bit(replicas[voter].unanimous_terms, scratch_term) ->
           check_property(REACH_UNANIMOUS_ACTIVATION, !has_bit(faulty_voters, voter))
-       :: else ->
-#ifdef SUPERSEDED_RUNS
-          replicas[voter].has_rejoined = true;
-#endif
-          check_property(REACH_REJOIN, !has_bit(faulty_voters, voter))
+       :: else -> check_property(REACH_REJOIN, !has_bit(faulty_voters, voter))
        fi;
+#ifdef SUPERSEDED_RUNS
+       replicas[voter].has_rejoined = true;
+#endif
        activate_replica(replicas[voter]);
        faulty_voters = faulty_voters & ~get_bit(voter);
        has_changed = true

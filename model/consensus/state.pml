@@ -106,7 +106,8 @@ typedef Replica {
 #ifdef SUPERSEDED_RUNS
   unsigned naming_entries : 25; /* Entries that name any later run than the founding one, by get_entry_bit. */
   bit is_founding_run; /* Active since the creation, directly or by witnesses. */
-  bit has_rejoined; /* A later run has become ACTIVE by a committed rejoin entry. */
+  bit has_rejoined; /* A later run has become ACTIVE by a rejoin entry or a unanimous election. */
+  unsigned informed_voters : 5; /* Voters that have stored a later run's activation with their vote. */
 #endif
 #ifdef ROLLBACK_EVIDENCE
   unsigned rollback_rank : 6; /* The rank of the witnessed log plus 1, from a mismatch until the replica is ACTIVE. */
@@ -154,7 +155,8 @@ hidden int has_changed, granted_votes, open_votes;
    && (replicas[subject].naming_entries & get_entry_bit(get_entry_term(replicas[observer].memory.log, index), index)))
 #define is_superseded(observer, subject) \
   (replicas[subject].is_founding_run \
-   && (names_at(observer, subject, 1) || names_at(observer, subject, 2) || names_at(observer, subject, 3)))
+   && (has_bit(replicas[subject].informed_voters, observer) \
+       || names_at(observer, subject, 1) || names_at(observer, subject, 2) || names_at(observer, subject, 3)))
 #else
 #define is_superseded(observer, subject) false
 #endif

@@ -10,7 +10,8 @@ import java.util.TreeMap;
  * Recognizes a run that a later run of the same node has superseded: a process that was paused while its host was
  * replaced, or one that started with an outdated witness. Such a run takes itself to be active, although it lacks what
  * the later one has reported. The later run's rejoin entry is on a majority of the other voters, so every candidate
- * that can win and every leader knows it.
+ * that can win and every leader knows it. A run that a unanimous election activates is named in the vote requests, so
+ * every voter knows it, and a vote tells a superseded candidate.
  *
  * <p>
  * The table is part of the hard state, and is stored before the entry that changes it. Truncation does not undo it: a

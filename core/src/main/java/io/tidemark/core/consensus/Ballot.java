@@ -1,6 +1,7 @@
 package io.tidemark.core.consensus;
 
 import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.model.Activation;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
 import java.util.Collections;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The votes of one election or pre-vote round. */
 final class Ballot {
@@ -26,6 +28,8 @@ final class Ballot {
   private final LogPosition candidateLast;
   private final List<Integer> voters;
   private final Map<Integer, Grant> grants = new TreeMap<>();
+  /** Null in a pre-vote. */
+  private @Nullable Map<Integer, Activation> announcedActivations;
 
   Ballot(Membership membership, LogPosition candidateLast) {
     this.membership = membership;
@@ -52,7 +56,7 @@ final class Ballot {
 
   /** A recovering voter may have forgotten entries, so its vote counts only if every voter agrees. */
   boolean isWon() {
-    return membership.isQuorum(voter -> hasGrant(voter, Grant::active)) || isUnanimous();
+    return hasActiveQuorum() || isUnanimous();
   }
 
   /** Returns whether the ballot needs a voter whose disk may be an old copy. A power loss of a majority looks alike. */
@@ -68,13 +72,47 @@ final class Ballot {
         : List.of();
   }
 
-  /** Returns the lowest term for the campaign that follows this pre-vote. A trusted disk starts a new history. */
-  long computeMinimumTerm() {
+  /**
+   * Returns the lowest term for the campaign that follows this pre-vote. An only voter starts no history by itself: its
+   * disk may be from before the log gained voters, and must not supersede theirs.
+   */
+  long computeMinimumTerm(long timeMillis, long nonce) {
     long lastTerm = grants.values().stream().flatMap(grant -> grant.rollback().stream())
         .reduce(candidateLast, LogPosition::chooseNewer).term();
-    return grants.values().stream().anyMatch(grant -> grant.envelope().trustDecision().isPresent())
-        ? RecoveryTerms.computeNextHistoryStart(lastTerm)
-        : candidateLast.term() + 1;
+    boolean startsHistory = (voters.size() > 1 && !hasActiveQuorum())
+        || grants.values().stream().anyMatch(grant -> grant.envelope().trustDecision().isPresent());
+    return startsHistory ? RecoveryTerms.chooseFirstTerm(lastTerm, timeMillis, nonce) : candidateLast.term() + 1;
+  }
+
+  /** Returns the activations that the first entry of {@code term} makes if this pre-vote's voters elect its leader. */
+  Map<Integer, Activation> computeActivations(long term) {
+    Map<Integer, Activation> activations = new TreeMap<>();
+    if (isUnanimous()) {
+      grants.forEach((voterId, grant) -> findUnprovenNonce(grant)
+          .ifPresent(nonce -> activations.put(voterId, new Activation(nonce, term, candidateLast.index() + 1))));
+    }
+    return activations;
+  }
+
+  /** Limits a unanimous result to the runs in {@code activations}, which every voter stores with its vote. */
+  void limitActivations(Map<Integer, Activation> activations) {
+    announcedActivations = activations;
+  }
+
+  private boolean hasActiveQuorum() {
+    return membership.isQuorum(voter -> hasGrant(voter, Grant::active));
+  }
+
+  private static Optional<Long> findUnprovenNonce(Grant grant) {
+    return grant.envelope().senderActivation().filter(_ -> !grant.envelope().senderActive()).map(Activation::nonce);
+  }
+
+  private boolean isAnnounced(int voterId, Grant grant) {
+    if (announcedActivations == null) {
+      return true;
+    }
+    Activation announced = announcedActivations.get(voterId);
+    return findUnprovenNonce(grant).map(nonce -> announced != null && announced.nonce() == nonce).orElse(true);
   }
 
   /**
@@ -84,7 +122,8 @@ final class Ballot {
    */
   private boolean isUnanimous() {
     boolean isFullRestore = isFullRestore();
-    return grants.keySet().containsAll(voters) && membership
+    boolean areAnnounced = grants.entrySet().stream().allMatch(entry -> isAnnounced(entry.getKey(), entry.getValue()));
+    return grants.keySet().containsAll(voters) && areAnnounced && membership
         .isQuorum(voter -> hasGrant(voter, grant -> !grant.lost() && (isFullRestore || !hadNewerEntries(grant))));
   }
 

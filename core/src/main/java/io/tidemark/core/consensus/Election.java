@@ -2,6 +2,7 @@ package io.tidemark.core.consensus;
 
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.model.Activation;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
 import java.util.List;
@@ -211,13 +212,20 @@ final class Election {
         && isAtLeastAsCurrent(request.lastIndex(), request.lastTerm())
         && history.permitsVote(senderId, request.voteToken())) {
       phase = Phase.IDLE;
-      castVote(log.getTerm(), new HeldVote(senderId, envelope.senderNonce()), request.electorate());
+      castVote(log.getTerm(), new HeldVote(senderId, envelope.senderNonce()), request.electorate(),
+          request.activations());
     }
   }
 
   /** Handles a vote of the current term. */
   void onVote(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.Vote vote) {
-    if (campaign != null && vote.candidateNonce() == config.nonce()) {
+    if (campaign == null || vote.candidateNonce() != config.nonce()) {
+      return;
+    }
+    if (context.guard().isActive()) {
+      vote.candidateActivation().ifPresent(known -> context.guard().mergeActivations(Map.of(config.nodeId(), known)));
+    }
+    if (campaign != null && !context.guard().isRevoked()) {
       addGrant(campaign, senderId, envelope, vote.lost(), vote.rollback(), vote.removed());
     }
   }
@@ -239,7 +247,7 @@ final class Election {
     }
     heldVote = null;
     if (vote.candidateId() != config.nodeId()) {
-      context.outbox().send(vote.candidateId(), createVote(vote.candidateNonce()));
+      context.outbox().send(vote.candidateId(), createVote(vote.candidateId(), vote.candidateNonce()));
     } else if (campaign != null) {
       addOwnGrant(campaign);
     }
@@ -280,21 +288,28 @@ final class Election {
     phase = Phase.VOTE;
     Ballot ballot = createBallot();
     campaign = ballot;
-    castVote(Math.max(log.getTerm() + 1, preVoteBallot.computeMinimumTerm()),
-        new HeldVote(config.nodeId(), config.nonce()), ballot.getVoters());
+    long term =
+        Math.max(log.getTerm() + 1, preVoteBallot.computeMinimumTerm(context.host().getTimeMillis(), config.nonce()));
+    Map<Integer, Activation> activations = preVoteBallot.computeActivations(term);
+    ballot.limitActivations(activations);
+    castVote(term, new HeldVote(config.nodeId(), config.nonce()), ballot.getVoters(), activations);
     context.host().reportEvent(ReplicaEvent.CAMPAIGN_STARTED, "term " + log.getTerm());
     LogPosition last = log.getTail().position();
     for (int peer : listPeers()) {
       Long nonce = context.outbox().getLastSeenNonces().get(peer);
       if (nonce != null) {
         context.outbox().send(peer, new ConsensusMessage.VoteRequest(nonce, last.index(), last.term(),
-            voteTokensByVoter.getOrDefault(peer, 0L), ballot.getVoters()));
+            voteTokensByVoter.getOrDefault(peer, 0L), ballot.getVoters(), activations));
       }
     }
   }
 
-  private void castVote(long term, HeldVote vote, List<Integer> electorate) {
+  /** The vote is sent only once the disk also has {@code activations}. The replica's own comes with the entry. */
+  private void castVote(long term, HeldVote vote, List<Integer> electorate, Map<Integer, Activation> activations) {
     log.saveHardState(log.getHardState().withVote(term, true));
+    Map<Integer, Activation> peerActivations = new TreeMap<>(activations);
+    peerActivations.remove(config.nodeId());
+    context.activations().mergeActivations(peerActivations);
     history.recordVote(electorate);
     heldVote = vote;
     restartTimeout();
@@ -308,7 +323,7 @@ final class Election {
   }
 
   private void addOwnGrant(Ballot ballot) {
-    ConsensusMessage.Vote vote = createVote(config.nonce());
+    ConsensusMessage.Vote vote = createVote(config.nodeId(), config.nonce());
     addGrant(ballot, config.nodeId(), context.outbox().createEnvelope(vote), vote.lost(), vote.rollback(),
         vote.removed());
   }
@@ -323,9 +338,9 @@ final class Election {
     return new Ballot(log.getMembership(), log.getTail().position());
   }
 
-  private ConsensusMessage.Vote createVote(long candidateNonce) {
+  private ConsensusMessage.Vote createVote(int candidateId, long candidateNonce) {
     return new ConsensusMessage.Vote(candidateNonce, context.guard().isVoteLost(), log.getHardState().rollback(),
-        context.guard().isRemoved());
+        context.guard().isRemoved(), Optional.of(log.getHardState().getActivation(candidateId)));
   }
 
   private List<Integer> listPeers() {

@@ -55,7 +55,7 @@ final class Follower {
 
   /**
    * Returns whether {@code message} contradicts this replica's committed entries, because the log was recovered from
-   * trusted disks that lack them. Once that recovery is committed, the replica is copied anew.
+   * trusted or restored disks that lack them. Once that recovery is committed, the replica is copied anew.
    */
   boolean detectAbandonedHistory(ConsensusMessage.FromLeader message) {
     LogPosition own = log.getCommittedPrefix();
@@ -67,8 +67,8 @@ final class Follower {
     if (abandoned && !positions.isEmpty() && RecoveryTerms.isOfLaterHistory(positions.getFirst().term(), own.term())) {
       context.guard().revokeActivation();
       context.host()
-          .discardReplica("the log was recovered from trusted disks that lack entries which this replica holds"
-              + " as committed, up to offset " + own.endOffset() + "; copying the log from its peers");
+          .discardReplica("the log was recovered from trusted or restored disks that lack entries which this"
+              + " replica holds as committed, up to offset " + own.endOffset() + "; copying the log from its peers");
     }
     return abandoned;
   }

@@ -3,17 +3,29 @@ package io.tidemark.core.consensus;
 import io.tidemark.protocol.model.LogPosition;
 
 /**
- * An election that counts a trusted disk may drop committed entries, and so starts a new history. Each history has its
- * own range of terms. A voter that missed the recovery therefore loses every later election, and can tell that its
- * committed entries were abandoned on purpose.
+ * An election that counts a trusted disk may drop committed entries, and so starts a new history. So does one without
+ * an active majority, because a restore of all nodes can look like a power loss. Each history has its own range of
+ * terms. A disk of an earlier history therefore loses every later election, and can tell that its committed entries
+ * were abandoned on purpose.
  */
 final class RecoveryTerms {
   private static final long TERMS_PER_HISTORY = 1_000_000;
+  /** Keeps terms below 2^53, so that JSON readers and metrics represent them exactly. */
+  private static final long MAX_CLOCK_SECONDS = 8_000_000_000L;
 
   private RecoveryTerms() {}
 
-  /** Returns the first term of the history after the one of {@code term}. */
-  static long computeNextHistoryStart(long term) {
+  /**
+   * Returns the term that starts a history after the one of {@code lastTerm}. A restore may have erased every trace of
+   * a later history, so the wall clock selects the range. If that clock is behind, {@code nonce} still makes the terms
+   * of two histories differ.
+   */
+  static long chooseFirstTerm(long lastTerm, long timeMillis, long nonce) {
+    long clockTerm = Math.clamp(timeMillis / 1000, 0, MAX_CLOCK_SECONDS) * TERMS_PER_HISTORY;
+    return Math.max(computeNextHistoryStart(lastTerm), clockTerm) + Math.floorMod(nonce, TERMS_PER_HISTORY / 2);
+  }
+
+  private static long computeNextHistoryStart(long term) {
     return (term / TERMS_PER_HISTORY + 1) * TERMS_PER_HISTORY;
   }
 

@@ -90,8 +90,8 @@ final class RestartGuard {
   }
 
   /**
-   * Returns whether the disk may be from a history that a restore of all nodes has discarded. Terms and indexes repeat
-   * after such a restore, so they do not show whether its entries equal another replica's.
+   * Returns whether the disk may be from a history that a restore of all nodes has discarded. Unlike the terms, this
+   * evidence depends on no clock.
    */
   boolean mayBeOfOtherHistory() {
     return ofOtherActivation && !active && proof == null && unanimousEntryIndex == NONE;

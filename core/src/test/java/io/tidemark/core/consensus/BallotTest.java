@@ -59,12 +59,13 @@ class BallotTest {
 
   /** T is the vote of a trusted disk. */
   @ParameterizedTest
-  @CsvSource({"AAA, 4", "NNNNN, 4", "AAT, 1000000"})
-  void startsNewHistoryOnlyForTrustedDisks(String grants, long expectedTerm) {
+  @CsvSource({"AAA, 9000, 4", "AAARR, 9000, 4", "AARRR, 9000, 9000017", "NNNNN, 9000, 9000017", "AAT, 9000, 9000017",
+      "AAT, 0, 1000017", "RRRRR, -9000, 1000017", "RRRRR, 9000000000000000, 8000000000000017"})
+  void startsNewHistoryOnlyWithoutProvenMajority(String grants, long timeMillis, long expectedTerm) {
     Ballot ballot = new Ballot(FIVE_VOTERS, CANDIDATE_LAST);
     addGrants(ballot, grants);
 
-    assertThat(ballot.computeMinimumTerm()).isEqualTo(expectedTerm);
+    assertThat(ballot.computeMinimumTerm(timeMillis, 17)).isEqualTo(expectedTerm);
   }
 
   private static void addGrants(Ballot ballot, String grants) {

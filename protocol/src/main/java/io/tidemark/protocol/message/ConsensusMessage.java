@@ -37,21 +37,22 @@ public sealed interface ConsensusMessage {
    *
    * @param voteToken from the receiver's latest {@link PreVoteReply}, or 0
    * @param electorate the voters of the candidate's membership
+   * @param activations the runs that the election activates if it is unanimous, by node id
    */
   @WireTag(3)
-  record VoteRequest(long voterNonce, long lastIndex, long lastTerm, long voteToken, List<Integer> electorate)
-      implements
-        ConsensusMessage {}
+  record VoteRequest(long voterNonce, long lastIndex, long lastTerm, long voteToken, List<Integer> electorate,
+      Map<Integer, Activation> activations) implements ConsensusMessage {}
 
   /**
    * A granted vote, valid only for the replica with {@code candidateNonce}.
    *
    * @param rollback what the sender had reported as durable, if its disk has been replaced by another since
    * @param removed whether the log had left the sender before that
+   * @param candidateActivation the newest activation of the candidate's node that the sender knows
    */
   @WireTag(4)
-  record Vote(long candidateNonce, boolean lost, Optional<LogPosition> rollback,
-      boolean removed) implements ConsensusMessage {}
+  record Vote(long candidateNonce, boolean lost, Optional<LogPosition> rollback, boolean removed,
+      Optional<Activation> candidateActivation) implements ConsensusMessage {}
 
   /** The payload holds the entries that follow {@code previous}; it may be empty. */
   @WireTag(5)

@@ -190,6 +190,12 @@ public final class Catalog {
           deleteLog(deletion.logId());
         }
       }
+      case CatalogRecord.LogUnlisted unlisting -> findById(unlisting.logId())
+          .filter(log -> log.getLogId() != LogDescriptor.METADATA_LOG_ID).ifPresent(log -> {
+            commands.addAnswer(log.token(), Response.DONE, version);
+            removeLog(log.getLogId());
+            changes.logIds().add(log.getLogId());
+          });
       case CatalogRecord.AccessChanged _ -> {
         // The access store applies it.
       }

@@ -29,6 +29,13 @@ public sealed interface CatalogRecord {
   @WireTag(2)
   record LogDeleted(long logId) implements CatalogRecord {}
 
+  /**
+   * Removes a log whose listed replicas are all lost and empty. This is no proof of a deletion: the catalog may have
+   * been restored from before the log moved, and the later replicas then have it listed again. Needs format 2.
+   */
+  @WireTag(136)
+  record LogUnlisted(long logId) implements CatalogRecord {}
+
   /** Changes a grant or a token. */
   @WireTag(110)
   record AccessChanged(AccessRecord record) implements CatalogRecord {}

@@ -5,6 +5,7 @@ import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.LogStatusQuery;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
@@ -65,13 +66,13 @@ final class LogAdministration {
     });
   }
 
-  /** A log whose every replica is lost and empty has no state to decide with, and none to protect. */
+  /** A log whose every replica is lost and empty has no state to decide with, so it is only unlisted. */
   private CompletableFuture<Catalog> removeIfAllLost(Response.LogLocation location, int hostCount,
       Throwable leaderError) {
     return LogStatusQuery.describeReplicas(client, location).thenCompose(replicas -> {
       long lostCount = replicas.stream().filter(LogStatusQuery::isLostAndEmpty).count();
-      return lostCount == hostCount
-          ? metadataLog.appendRecord(new CatalogRecord.LogDeleted(location.logId()), STEP_TIMEOUT)
+      return lostCount == hostCount && metadataLog.getCatalog().getFormatVersion() >= FormatVersion.V2
+          ? metadataLog.appendRecord(new CatalogRecord.LogUnlisted(location.logId()), STEP_TIMEOUT)
           : CompletableFuture.failedFuture(leaderError);
     });
   }

@@ -44,6 +44,7 @@ import java.util.stream.Stream;
  * loop.
  */
 public final class MetadataService {
+  private static final Duration MISSING_LOG_BARRIER_TIMEOUT = Duration.ofMillis(250);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
   private static final Duration LIST_NODES_TIMEOUT = Duration.ofSeconds(2);
 
@@ -183,10 +184,21 @@ public final class MetadataService {
 
   /** Answers a request for a log of which this node has no replica. May be called from any thread. */
   public void explainMissingReplica(long logId, Responder responder) {
-    eventLoop.execute(() -> responder.respond(metadataLog.getCatalog().isAbsent(logId)
-        ? Failure.of(ErrorCode.UNKNOWN_LOG, "the log with id " + logId + " was deleted")
-        : Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
-            "node " + config.nodeId() + " has no replica of the log with id " + logId)));
+    Failure unavailable = Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
+        "node " + config.nodeId() + " has no replica of the log with id " + logId);
+    respondWith(() -> {
+      Catalog known = metadataLog.getCatalog();
+      if (LogDescriptor.getCreationVersion(logId) <= known.getNextOffset() || logId == LogDescriptor.METADATA_LOG_ID) {
+        return CompletableFuture.completedFuture(known.isAbsent(logId)
+            ? Failure.of(ErrorCode.UNKNOWN_LOG, "the log with id " + logId + " was deleted")
+            : unavailable);
+      }
+      // Either this catalog is behind, or a restore has discarded the log's creation.
+      return metadataLog.readCurrentCatalog(MISSING_LOG_BARRIER_TIMEOUT)
+          .handle((current, error) -> error == null && current.findById(logId).isEmpty()
+              ? Failure.of(ErrorCode.UNKNOWN_LOG, "the log with id " + logId + " was deleted or discarded by a restore")
+              : unavailable);
+    }, responder);
   }
 
   private void respondWith(Supplier<CompletableFuture<Response>> handler, Responder responder) {

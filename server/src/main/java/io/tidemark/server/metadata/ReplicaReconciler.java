@@ -63,6 +63,17 @@ final class ReplicaReconciler {
     return log.foundingNonces().contains(replicas.getBootNonce()) ? FoundingProof.BY_BOOT : FoundingProof.NONE;
   }
 
+  private void reconcileUnlistedLog(long logId, boolean isEmpty) {
+    if (isEmpty && catalog.isAbsent(logId) && !retiringLogIds.contains(logId) && localLogIds.remove(logId)) {
+      replicas.deleteReplica(logId);
+    } else if (catalog.findById(logId).isEmpty()) {
+      replicas.findLogName(logId)
+          .ifPresent(name -> LOGGER.warn("the catalog has no log {} with id {} and no record of"
+              + " its deletion, so this node keeps its replica; the log is listed again once it has a leader", name,
+              logId));
+    }
+  }
+
   private void reconcileLog(long logId) {
     Optional<LogEntry> log = catalog.findById(logId);
     if (retiringLogIds.contains(logId)) {
@@ -72,10 +83,7 @@ final class ReplicaReconciler {
       if (catalog.isDeleted(logId) && localLogIds.remove(logId)) {
         replicas.deleteReplica(logId);
       } else if (logId != LogDescriptor.METADATA_LOG_ID) {
-        replicas.findLogName(logId)
-            .ifPresent(name -> LOGGER.warn("the catalog has no log {} with id {} and no record of"
-                + " its deletion, so this node keeps its replica; the log is listed again once it has a leader", name,
-                logId));
+        replicas.isLostAndEmpty(logId).thenAcceptAsync(isEmpty -> reconcileUnlistedLog(logId, isEmpty), eventLoop);
       }
     } else if (log.get().listHosts().contains(replicas.getConfig().nodeId())) {
       localLogIds.add(logId);

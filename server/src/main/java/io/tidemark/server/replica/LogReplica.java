@@ -214,7 +214,7 @@ public final class LogReplica {
    */
   public CompletableFuture<Boolean> retire(Membership removal) {
     CompletableFuture<Boolean> isRemoved = new CompletableFuture<>();
-    eventLoop.execute(() -> checkRemoval(removal, isRemoved));
+    runAfterStart(() -> checkRemoval(removal, isRemoved));
     return isRemoved.thenCompose(removed -> removed
         ? stop().thenApplyAsync(_ -> writeTombstone(removal), environment.storage().maintenanceExecutor())
         : CompletableFuture.completedFuture(false));
@@ -271,11 +271,25 @@ public final class LogReplica {
     });
   }
 
+  CompletableFuture<Boolean> isLostAndEmpty() {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    runAfterStart(() -> result.complete(getRunningReplica().map(Replica::getRaft)
+        .filter(raft -> raft.isLost() && raft.getTail().getIndex() == 0).isPresent()));
+    return result;
+  }
+
+  /** Runs {@code task} on the event loop, once the replica runs, has failed or is stopping. */
+  private void runAfterStart(Runnable task) {
+    eventLoop.execute(() -> {
+      if (run == null && failureReason.isEmpty() && !stopping) {
+        eventLoop.schedule(REMOVAL_CHECK_DELAY_NANOS, () -> runAfterStart(task));
+      } else {
+        task.run();
+      }
+    });
+  }
+
   private void checkRemoval(Membership removal, CompletableFuture<Boolean> isRemoved) {
-    if (run == null && failureReason.isEmpty() && !stopping) {
-      eventLoop.schedule(REMOVAL_CHECK_DELAY_NANOS, () -> checkRemoval(removal, isRemoved));
-      return;
-    }
     Membership known = run == null ? descriptor.membership() : run.getReplica().getRaft().getMembership();
     boolean isAddedAgain = descriptor.membership().isNewerThan(removal)
         || (known.isNewerThan(removal) && known.getRole(config.nodeId()) != Membership.Role.NONE);

@@ -136,6 +136,12 @@ public final class ReplicaManager {
     environment.witnessStores().apply(logId).deleteWitness();
   }
 
+  /** Completes with whether this node's replica has lost its state, and has received no entry since. */
+  public synchronized CompletableFuture<Boolean> isLostAndEmpty(long logId) {
+    LogReplica replica = replicas.get(logId);
+    return replica == null ? CompletableFuture.completedFuture(false) : replica.isLostAndEmpty();
+  }
+
   /** Stops the replica of a deleted log and removes its files. Damaged files may exist without a replica. */
   public synchronized void deleteReplica(long logId) {
     if (stopped || (deletions.containsKey(logId) && !replicas.containsKey(logId))) {

@@ -49,6 +49,13 @@ abstract class RestoreScenario {
     cluster.runFor(Duration.ofSeconds(5));
   }
 
+  /** Restores and starts the nodes that have a backup, and starts no other. */
+  void restoreStoppedNodes() {
+    backups.forEach((nodeId, image) -> cluster.getNode(nodeId).restoreDisk(image));
+    backups.keySet().forEach(nodeId -> cluster.getNode(nodeId).start());
+    cluster.runFor(Duration.ofSeconds(5));
+  }
+
   void trustDisks(Response.LogLocation log, List<Integer> nodeIds) {
     nodeIds.forEach(nodeId -> awaitResult(cluster.client.getAsyncClient().callNode(cluster.getNode(nodeId).getInfo(),
         new LogRequest.TrustDisk(log.logId(), "alice", "all nodes were restored"), TIMEOUT)));

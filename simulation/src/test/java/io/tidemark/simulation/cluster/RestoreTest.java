@@ -3,6 +3,8 @@ package io.tidemark.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.internal.Failures;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
@@ -52,6 +54,18 @@ class RestoreTest extends RestoreScenario {
   }
 
   @Test
+  void endsReaderOfLogThatWasCreatedAfterBackup() {
+    startCluster(5, 5);
+    backUpNodes(FOUNDER_IDS);
+    appendMetadataRecords(40);
+    Response.LogLocation log = createLog("payments");
+    restoreBackups();
+
+    assertThatThrownBy(() -> readValues(log)).satisfies(
+        error -> assertThat(Failures.unwrapFailure(error).code()).isEqualTo(ErrorCode.UNKNOWN_LOG));
+  }
+
+  @Test
   void deletesLogAgainThatRestoredCatalogLists() {
     startCluster(5, 10);
     Response.LogLocation deleted = createLog("payments");
@@ -70,6 +84,29 @@ class RestoreTest extends RestoreScenario {
 
     assertThat(readValues(resolveLog("payments"))).containsExactly("payment");
     assertThat(cluster.getNodes()).noneMatch(node -> node.storesReplica(deleted.logId()));
+  }
+
+  @Test
+  void keepsMovedLogWhenItsEmptyFormerReplicasAreDeleted() {
+    startCluster(5, 15);
+    List<Integer> laterVoters = List.of(11, 12, 13, 14, 15);
+    Response.LogLocation log = createLog("payments");
+    moveLog(log, JOINED_IDS);
+    Response.LogLocation outdated = resolveLog("payments");
+    backUpNodes(FOUNDER_IDS);
+    moveLog(log, laterVoters);
+    appendValue(resolveLog("payments"), "payment");
+    cluster.runFor(Duration.ofSeconds(2));
+    laterVoters.forEach(nodeId -> cluster.getNode(nodeId).kill());
+    JOINED_IDS.forEach(nodeId -> cluster.getNode(nodeId).eraseDisk());
+    JOINED_IDS.forEach(nodeId -> cluster.getNode(nodeId).start());
+    restoreStoppedNodes();
+
+    awaitResult(deleteLog(outdated));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(readValues(resolveLog("payments"))).containsExactly("payment");
   }
 
   @ParameterizedTest
@@ -103,27 +140,37 @@ class RestoreTest extends RestoreScenario {
     assertThat(readValues(log, nodeId)).containsExactly("kept", "current");
   }
 
-  /** A known issue: without a witness, nothing shows that the disk is of another history. */
-  @Test
-  void expectedToFailRebootedHostServesNoRecordOfDiscardedHistory() {
-    startCluster(5, 5);
+  /** Every host reboots with each restore, so no witness shows that a disk is of another history. */
+  @ParameterizedTest
+  @CsvSource({"3, 0, false", "3, 3, false", "3, 0, true", "1, 3, true", "6, 0, false", "6, 3, true"})
+  void servesNoRecordOfDiscardedHistoryAfterReboot(int nodeId, int discardedElectionCount, boolean rebootsAllHosts) {
+    startCluster(5, 6);
     Response.LogLocation log = createLog("payments");
+    moveLog(log, FOUNDER_IDS);
+    cluster.callAnyNode(new NodeRequest.ChangeReplicas(log.logId(), List.of(), List.of(6), List.of(), ""));
     appendValue(log, "kept");
-    backUpNodes(FOUNDER_IDS);
+    backUpNodes(List.of(1, 2, 3, 4, 5, 6));
     restoreBackups();
+    for (int round = 0; round < discardedElectionCount; round++) {
+      cluster.getNodes().forEach(SimulatedNode::losePower);
+      cluster.getNodes().forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(2));
+    }
     appendValue(log, "discard");
     cluster.runFor(Duration.ofSeconds(1));
-    SimulatedNode restored = cluster.getNode(3);
+    SimulatedNode restored = cluster.getNode(nodeId);
     SimulatedFileSystem.Image discardedDisk = restored.getFileSystem().copyImage();
     restoreBackups();
     appendValue(log, "current");
     cluster.runFor(Duration.ofSeconds(1));
-    restored.losePower();
-    restored.restoreDisk(discardedDisk);
-    restored.start();
-    cluster.runFor(Duration.ofSeconds(10));
-    List<String> values = readValues(log, restored.getNodeId());
 
-    assertThatThrownBy(() -> assertThat(values).containsExactly("kept", "current")).isInstanceOf(AssertionError.class);
+    (rebootsAllHosts ? cluster.getNodes() : List.of(restored)).forEach(SimulatedNode::losePower);
+    restored.restoreDisk(discardedDisk);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(restored.isActive(log.logId())).isEqualTo(nodeId != 6);
+    assertThat(readValues(log, nodeId)).containsExactly("kept", "current");
+    assertThat(readValues(log, 2)).containsExactly("kept", "current");
   }
 }

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.log.WitnessStore;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.model.ReplicaStatus;
+import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node C has run on a second host, and returns to the first, whose disk and witness match each other. */
 class SupersededRunTest extends Scenario {
@@ -32,6 +35,29 @@ class SupersededRunTest extends Scenario {
     producer.appendRecord();
     filter.isolateNodes(nodeA, nodeB);
     List.of(nodeD, nodeE).forEach(this::restartNode);
+
+    returnToFirstHost();
+
+    assertNoneIsElected(nodeC, nodeD, nodeE);
+  }
+
+  /** Nodes D and E vote in the election that activates the replacement, but receive no entry of that term. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electsNoStaleCandidateAfterUnanimousElectionActivatedReplacement(boolean isSupersededRunCandidate) {
+    nodeC.kill();
+    firstWitnesses = nodeC.replaceWitnesses(Map.of());
+    firstDisk = nodeC.getFileSystem().copyImage();
+    nodeC.eraseDisk();
+    List.of(nodeA, nodeB).forEach(SimulatedNode::losePower);
+    List.of(nodeD, nodeE).forEach(node -> filter.holdMessagesTo(node, ConsensusMessage.FromLeader.class));
+    filter.allowCampaignsOnlyBy(nodeA);
+    List.of(nodeA, nodeB, nodeC).forEach(SimulatedNode::start);
+    producer.appendRecord();
+    List.of(nodeA, nodeB, nodeC, nodeD, nodeE).forEach(SimulatedNode::kill);
+    filter.removeAllRules();
+    filter.allowCampaignsOnlyBy(isSupersededRunCandidate ? nodeC : nodeD);
+    List.of(nodeD, nodeE).forEach(this::startNode);
 
     returnToFirstHost();
 

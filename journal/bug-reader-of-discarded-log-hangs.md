@@ -1,0 +1,12 @@
+# A reader of a log that a restore had discarded hung
+
+Found by an independent model-run test of restores. The reader got neither records nor an error.
+
+**Cause.** The log's id was beyond the restored catalog, so every node took its own catalog to be behind, and answered with
+a retriable error.
+
+**Fix.** For such an id the node reads the current catalog, and answers `UNKNOWN_LOG` if that lacks the log too.
+
+**Cost.** One barrier per such request; without a metadata majority the retriable error takes 250 ms.
+
+**Test.** `RestoreTest.endsReaderOfLogThatWasCreatedAfterBackup`.
