@@ -7,6 +7,7 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -71,12 +72,20 @@ final class TrustCommand {
     for (LogStatus.Replica replica : replicas) {
       // An active replica is asked too: if it was trusted earlier, it may wait for a copy that has gone since.
       if (nodeIds.isEmpty() ? hasCopy && replica.status().isPresent() : nodeIds.contains(replica.node().nodeId())) {
-        calls.put(replica, client.async.callNode(replica.node(), request, client.timeout));
+        calls.put(replica, sendRequest(replica.node()));
       } else if (nodeIds.isEmpty() && replica.status().isEmpty()) {
         problems.add("node " + replica.node().nodeId() + " gives no report (" + replica.problem() + ")");
       }
     }
     calls.forEach((replica, call) -> recordResponse(replica, client.await(call)));
+  }
+
+  /** A paused node must not apply the request after this command has given up. */
+  private CompletableFuture<Response> sendRequest(NodeInfo node) {
+    return client.async.callNode(node, new LogRequest.DescribeReplica(request.logId()), client.timeout)
+        .thenCompose(response -> response instanceof Response.ReplicaReport report
+            ? client.async.callNode(node, request.withDeadline(report, client.timeout), client.timeout)
+            : CompletableFuture.completedFuture(response));
   }
 
   private void recordResponse(LogStatus.Replica before, Response response) {

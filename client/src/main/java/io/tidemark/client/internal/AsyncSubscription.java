@@ -310,7 +310,9 @@ public final class AsyncSubscription {
   }
 
   private void handleFailure(Address address, Failure failure) {
-    Failure refusal = rotation.recordFailure(failure, context.connections.findRefusal(address, failure));
+    Failure otherCluster = opened ? context.connections.findOtherCluster(address, failure) : null;
+    Failure refusal = rotation.recordFailure(failure,
+        otherCluster != null ? otherCluster : context.connections.findRefusal(address, failure));
     if (refusal != null) {
       fail(refusal);
       return;

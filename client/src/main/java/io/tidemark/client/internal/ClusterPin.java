@@ -42,6 +42,11 @@ public final class ClusterPin {
     return !node.clusterUuid().isEmpty() && !node.clusterUuid().equals(Handshake.Accepted.UNFOUNDED);
   }
 
+  /** Returns whether the node has another UUID than the pinned cluster. */
+  boolean hasOtherUuid(Handshake.Accepted node) {
+    return !clusterUuid.isEmpty() && hasUuid(node) && !clusterUuid.equals(node.clusterUuid());
+  }
+
   /** Returns why the node that has answered is not one of this cluster, if it is not. */
   Optional<String> checkNode(Handshake.Accepted node) {
     String expectedUuid = nodeUuid == null ? clusterUuid : nodeUuid.get();

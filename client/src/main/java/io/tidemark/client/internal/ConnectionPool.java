@@ -11,10 +11,12 @@ import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -37,6 +39,7 @@ final class ConnectionPool {
   private final Alarm idleCheck;
   /** By node, why it refused the last handshake. */
   private final Map<Address, Failure> refusals = new HashMap<>();
+  private final Set<Address> otherClusterAddresses = new HashSet<>();
   private @Nullable BootstrapCheck bootstrapCheck;
   private long frameCount;
 
@@ -61,6 +64,7 @@ final class ConnectionPool {
     NodeConnection connection = connections.get(address);
     if (connection == null || connection.isClosed()) {
       refusals.remove(address);
+      otherClusterAddresses.remove(address);
       connection = new NodeConnection(this, network, loop, address);
       connections.put(address, connection);
       idleCheck.scheduleIfIdle(IDLE_CHECK_INTERVAL_NANOS);
@@ -70,6 +74,9 @@ final class ConnectionPool {
 
   /** Completes with the reason why the node that has accepted a connection must get no request, if there is one. */
   CompletableFuture<Optional<String>> checkNode(Address address, Handshake.Accepted accepted) {
+    if (cluster.hasOtherUuid(accepted)) {
+      otherClusterAddresses.add(address);
+    }
     // Under TLS, the authority has vouched for the node.
     if (cluster.isPinned() || network.getCredentials().tls().isPresent()) {
       return CompletableFuture.completedFuture(cluster.checkNode(accepted));
@@ -111,6 +118,15 @@ final class ConnectionPool {
   @Nullable
   Failure findRefusal(Address address, Failure failure) {
     return failure.code() == ErrorCode.UNREACHABLE ? refusals.get(address) : null;
+  }
+
+  /** Returns the failure for a reader, if {@code failure} arose because the node has another cluster's UUID. */
+  @Nullable
+  Failure findOtherCluster(Address address, Failure failure) {
+    return failure.code() == ErrorCode.UNREACHABLE && otherClusterAddresses.contains(address)
+        ? Failure.of(ErrorCode.HISTORY_DIVERGED, "the node at " + address + " has another cluster UUID: the cluster was"
+            + " formatted again, or restored from before its upgrade; create the client again")
+        : null;
   }
 
   void recordRefusal(Address address, Failure failure) {

@@ -12,6 +12,7 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.ScriptedCluster.Request;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
@@ -80,6 +81,25 @@ class AsyncSubscriptionTest implements SubscriptionListener {
 
     assertThat(events).containsExactly("3..5", "5..8", "completed");
     assertThat(cluster.takeRequest(0).message()).isEqualTo(new StreamControl.Unsubscribe());
+  }
+
+  @Test
+  void failsOnlyOnceMostReplicasHaveAnotherClusterUuid() {
+    IntStream.rangeClosed(1, 5).forEach(nodeId -> restartWithUuid(nodeId, "uuid-1"));
+    int firstId = subscribe(SubscriptionSpec.followFrom(0), 0, 0).getNodeId();
+    restartWithUuid(firstId, "uuid-2");
+    takeResubscription(0, 0);
+    assertThat(failure).isNull();
+
+    IntStream.rangeClosed(1, 5).forEach(nodeId -> restartWithUuid(nodeId, "uuid-2"));
+    cluster.loop.advanceMillis(5000);
+
+    assertThat(failure).hasMessageContaining("another cluster UUID");
+  }
+
+  private void restartWithUuid(int nodeId, String clusterUuid) {
+    cluster.setHandshake(nodeId, new Handshake.Accepted(1, "production", clusterUuid, nodeId));
+    cluster.restartNode(nodeId);
   }
 
   @Test

@@ -98,6 +98,11 @@ final class ScriptedCluster implements Network {
     links.stream().filter(link -> link.nodeId == nodeId).forEach(Link::close);
   }
 
+  void restartNode(int nodeId) {
+    killNode(nodeId);
+    killedNodes.remove(nodeId);
+  }
+
   /** Makes these nodes, and no others, refuse the handshake of new connections. */
   void setRefusingNodes(Integer... nodeIds) {
     refusingNodes.clear();

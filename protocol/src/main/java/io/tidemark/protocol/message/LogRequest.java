@@ -4,6 +4,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.LogPosition;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -117,9 +118,22 @@ public sealed interface LogRequest extends Message {
   /**
    * Makes a recovering replica active without proof, and has it commit a decision record. Answered with
    * {@link Response.ReplicaReport}.
+   *
+   * @param deadlineNanos when the request expires, by the clock of the run with {@code nonce}, or 0 for never
    */
   @WireTag(25)
-  record TrustDisk(long logId, String actor, String reason) implements LogRequest {}
+  record TrustDisk(long logId, String actor, String reason, long nonce, long deadlineNanos) implements LogRequest {
+    /** A request that never expires. */
+    public TrustDisk(long logId, String actor, String reason) {
+      this(logId, actor, reason, 0, 0);
+    }
+
+    /** Returns this request, valid only for the run that sent {@code report} and for {@code timeout} after it. */
+    public TrustDisk withDeadline(Response.ReplicaReport report, Duration timeout) {
+      return new TrustDisk(logId, actor, reason, report.status().nonce(),
+          (report.clockNanos() + timeout.toNanos()) | 1);
+    }
+  }
 
   /**
    * Asks the leader to hand leadership to a voter, or with {@code nodeId} 0 to the most current one. Answered with

@@ -130,9 +130,15 @@ public sealed interface Response extends Message
    *
    * @param nextIndex the index after the last entry that the replica has applied
    * @param budgetBytes the log's budget as of that entry
+   * @param clockNanos the monotonic clock of the replica's process, for deadlines that it is to check
    */
   @WireTag(109)
-  record ReplicaReport(ReplicaStatus status, long nextIndex, long budgetBytes) implements Response {
+  record ReplicaReport(ReplicaStatus status, long nextIndex, long budgetBytes, long clockNanos) implements Response {
+    /** Reports no clock. */
+    public ReplicaReport(ReplicaStatus status, long nextIndex, long budgetBytes) {
+      this(status, nextIndex, budgetBytes, 0);
+    }
+
     /** Reports only the status. */
     public ReplicaReport(ReplicaStatus status) {
       this(status, 0, 0);

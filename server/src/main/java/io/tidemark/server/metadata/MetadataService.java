@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -44,6 +45,7 @@ import java.util.stream.Stream;
  * loop.
  */
 public final class MetadataService {
+  private static final Duration ADOPTION_DELAY = Duration.ofSeconds(10);
   private static final Duration MISSING_LOG_BARRIER_TIMEOUT = Duration.ofMillis(250);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
   private static final Duration LIST_NODES_TIMEOUT = Duration.ofSeconds(2);
@@ -71,6 +73,8 @@ public final class MetadataService {
   private final LogReporter logReporter;
   private final AdoptionReporter adoptionReporter;
   private final ControllerHost controllerHost;
+  /** When a current catalog first lacked a log that is newer than it. */
+  private OptionalLong firstUnlistedNanos = OptionalLong.empty();
   private boolean closed;
 
   /** Reads the stored catalog. {@code storedLogs} are the replicas that the node found on its disk. */
@@ -195,10 +199,18 @@ public final class MetadataService {
       }
       // Either this catalog is behind, or a restore has discarded the log's creation.
       return metadataLog.readCurrentCatalog(MISSING_LOG_BARRIER_TIMEOUT)
-          .handle((current, error) -> error == null && current.findById(logId).isEmpty()
+          .handle((current, error) -> error == null && current.findById(logId).isEmpty() && hasAdoptionEnded()
               ? Failure.of(ErrorCode.UNKNOWN_LOG, "the log with id " + logId + " was deleted or discarded by a restore")
               : unavailable);
     }, responder);
+  }
+
+  /** After a restore of only the metadata nodes, a log that the catalog lacks is about to be listed again. */
+  private boolean hasAdoptionEnded() {
+    if (firstUnlistedNanos.isEmpty()) {
+      firstUnlistedNanos = OptionalLong.of(eventLoop.getNanoTime());
+    }
+    return eventLoop.getNanoTime() - firstUnlistedNanos.getAsLong() >= ADOPTION_DELAY.toNanos();
   }
 
   private void respondWith(Supplier<CompletableFuture<Response>> handler, Responder responder) {

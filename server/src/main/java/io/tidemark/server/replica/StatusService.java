@@ -63,7 +63,8 @@ final class StatusService implements ReplicaService {
         || raft.getLeaderId() != 0 && raft.getTerm() > waiter.knownTerm();
     if (isDue) {
       waiter.responder().respond(new Response.ReplicaReport(replica.getStatus(),
-          raft.getWatermarks().getVisible().getIndex() + 1, replica.getRetention().getBudgetBytes()));
+          raft.getWatermarks().getVisible().getIndex() + 1, replica.getRetention().getBudgetBytes(),
+          eventLoop.getNanoTime()));
     }
     return isDue;
   }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,8 +45,8 @@ final class TrustService implements ReplicaService {
       return false;
     }
     try {
-      trustDisk(Names.requireValidText("actor", trust.actor()), Names.requireValidText("reason", trust.reason()))
-          .thenAccept(responder::respond);
+      trustDisk(Names.requireValidText("actor", trust.actor()), Names.requireValidText("reason", trust.reason()),
+          () -> isExpired(trust)).thenAccept(responder::respond);
     } catch (IllegalArgumentException e) {
       responder.respond(Failure.of(ErrorCode.INVALID_ARGUMENT, Objects.requireNonNull(e.getMessage())));
     }
@@ -60,7 +61,7 @@ final class TrustService implements ReplicaService {
         && raft.getLeaderSilenceNanos() > delay.get().toNanos() && nowNanos - nextAttemptNanos >= 0) {
       nextAttemptNanos = nowNanos + delay.get().toNanos();
       var _ = trustDisk(Shard.NODE_ACTOR_PREFIX + context.config().nodeId(),
-          "no leader for trust-disks-after=" + Units.formatDuration(delay.get()));
+          "no leader for trust-disks-after=" + Units.formatDuration(delay.get()), () -> false);
     }
     if (unrecordedDecision != null && !recording) {
       recording = true;
@@ -84,14 +85,21 @@ final class TrustService implements ReplicaService {
     unrecordedDecision = null;
   }
 
+  private boolean isExpired(LogRequest.TrustDisk request) {
+    return request.deadlineNanos() != 0 && (request.nonce() != context.replica().getNonce()
+        || context.eventLoop().getNanoTime() - request.deadlineNanos() > 0);
+  }
+
   /** Completes with the replica's report, or with the reason why its disk cannot be trusted yet. */
-  private CompletableFuture<Response> trustDisk(String actor, String reason) {
+  private CompletableFuture<Response> trustDisk(String actor, String reason, BooleanSupplier isExpired) {
     if (!needsTrust()) {
       return CompletableFuture.completedFuture(new Response.ReplicaReport(context.replica().getStatus()));
     }
     return VoterSurvey.queryVoters(context).thenApplyAsync(survey -> {
       if (needsTrust()) {
-        Optional<String> obstacle = survey.findObstacle();
+        Optional<String> obstacle = isExpired.getAsBoolean()
+            ? Optional.of("the request arrived after its deadline, or after the replica restarted")
+            : survey.findObstacle();
         if (obstacle.isPresent()) {
           return Failure.of(ErrorCode.REPLICA_UNAVAILABLE, "the disk of node " + context.config().nodeId()
               + " is not trusted for log " + context.descriptor().name() + ": " + obstacle.get());

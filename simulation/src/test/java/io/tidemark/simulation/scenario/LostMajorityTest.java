@@ -13,11 +13,13 @@ import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
 import io.tidemark.simulation.network.MessageRule;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults of three disks, which are beyond the fault model, and the operator's recovery from them. */
@@ -45,6 +47,26 @@ class LostMajorityTest extends Scenario {
     assertNoneIsElected(nodeA, nodeB, nodeC, nodeD, nodeE);
     assertThat(getStatus(nodeA).waitingFor()).contains("tidemark log trust-disks orders");
     restoreDisks(currentDisks);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, ACTIVE", "10, RECOVERING"})
+  void appliesTrustOnlyBeforeItsDeadline(int pauseSeconds, ReplicaStatus.State expectedState) {
+    filter.isolateNodes(nodeC);
+    nodeC.losePower();
+    startNode(nodeC);
+    cluster.getNetwork().resetConnections(client.getHostId(), nodeC.getNodeId());
+    cluster.runFor(OBSERVATION_TIME);
+    var report = (Response.ReplicaReport) callNode(nodeC, new LogRequest.DescribeReplica(logId));
+    nodeC.pause();
+    var _ = sendRequest(nodeC,
+        new LogRequest.TrustDisk(logId, "alice", "the host lost power").withDeadline(report, Duration.ofSeconds(5)));
+    cluster.runFor(Duration.ofSeconds(pauseSeconds));
+
+    nodeC.resume();
+    cluster.runFor(OBSERVATION_TIME);
+
+    assertThat(getStatus(nodeC).state()).isEqualTo(expectedState);
   }
 
   @Test
