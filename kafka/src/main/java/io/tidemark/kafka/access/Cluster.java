@@ -155,7 +155,7 @@ public final class Cluster {
     CompletableFuture<Optional<ReplicaStatus>> result = new CompletableFuture<>();
     Futures.mapAll(listDialedNodes(candidates), candidate -> client
         .callNode(candidate, new LogRequest.DescribeReplica(location.logId()), PROBE_TIMEOUT)
-        .thenApply(response -> response instanceof Response.ReplicaReport(ReplicaStatus status, _, _)
+        .thenApply(response -> response instanceof Response.ReplicaReport(ReplicaStatus status, _, _, _)
             && (status.state() == ReplicaStatus.State.ACTIVE || status.state() == ReplicaStatus.State.FAILED
                 || status.leaderId() == status.nodeId())
             && status.leaderId() != 0
@@ -237,7 +237,7 @@ public final class Cluster {
     Set<Integer> leaderlessIds = ConcurrentHashMap.newKeySet();
     Futures.mapAll(listDialedNodes(metadataReplicas), replica -> client
         .callNode(replica, new LogRequest.DescribeReplica(LogDescriptor.METADATA_LOG_ID), PROBE_TIMEOUT)
-        .thenApply(response -> response instanceof Response.ReplicaReport(ReplicaStatus status, _, _)
+        .thenApply(response -> response instanceof Response.ReplicaReport(ReplicaStatus status, _, _, _)
             && (status.leaderId() == 0
                 ? leaderlessIds.add(replica.nodeId())
                 : result.complete(Isolation.Probe.WITH_LEADER))))
