@@ -1,6 +1,7 @@
 # A sharing log did not grow for a large record
 
-**Found by** reading the division of space, and reproduced in the simulator: the append timed out on empty disks.
+**Found by** reading the division of space, and reproduced in the simulator: the append timed out on empty disks. An independent
+model-run test also saw it evict a consumer.
 
 **Cause.** Reports counted only stored bytes, so the controller saw no need.
 

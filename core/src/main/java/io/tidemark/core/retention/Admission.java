@@ -6,6 +6,8 @@ import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.List;
 import java.util.Optional;
 
 /** The leader's checks of the byte budget before it adds an entry to the log. */
@@ -36,18 +38,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
     }
     long pinnedBytes = data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition);
     if (command instanceof Command.BeginSnapshot begin) {
-      SnapshotCatalog snapshots = data.snapshots;
-      long spareBytes = data.getSnapshotBytes() - snapshots.getStoredBytes() - snapshots.getUploadBytes();
-      if (mustAwaitOpenUpload(begin, spareBytes)) {
-        return Optional.of(Failure.of(ErrorCode.OVERLOADED,
-            "log '" + data.getLogName()
-                + "' has room for this snapshot only once another upload of its kind has ended"));
-      }
-      long availableBytes = data.budget.getPercentage(UPLOAD_LIMIT_PERCENT) - pinnedBytes + spareBytes
-          + data.listExpendableSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum();
-      return begin.sizeBytes() > Math.max(0, availableBytes)
-          ? Optional.of(SnapshotCommands.createUploadTooLarge(data, begin.sizeBytes(), availableBytes))
-          : Optional.empty();
+      return checkUpload(begin, pinnedBytes);
     }
     if (command instanceof Command.SetBudget change && change.budgetBytes() < data.budget.totalBytes()
         && data.scaleFirstSnapshotRoom(pinnedBytes) >= new Budget(change.budgetBytes(), data.budget.settings())
@@ -64,6 +55,52 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
     return isReserveUsed && !canReleaseSpace(command)
         ? Optional.of(createDiskFull("accepts only commands that can free space"))
         : Optional.empty();
+  }
+
+  private Optional<Failure> checkUpload(Command.BeginSnapshot begin, long pinnedBytes) {
+    SnapshotCatalog snapshots = data.snapshots;
+    long spareBytes = data.getSnapshotBytes() - snapshots.getStoredBytes() - snapshots.getUploadBytes();
+    if (mustAwaitOpenUpload(begin, spareBytes)) {
+      return Optional.of(Failure.of(ErrorCode.OVERLOADED,
+          "log '" + data.getLogName()
+              + "' has room for this snapshot only once another upload of its kind has ended"));
+    }
+    long availableBytes = data.budget.getPercentage(UPLOAD_LIMIT_PERCENT) - pinnedBytes + spareBytes
+        + data.listExpendableSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum();
+    String kind = begin.kind().isEmpty() ? SnapshotInfo.DEFAULT_KIND : begin.kind();
+    if (isHoldingKind(kind)) {
+      // The use already includes the room for this replacement, so the disks have it whatever the budget has become.
+      availableBytes = Math.max(availableBytes,
+          Math.min(spareBytes, snapshots.findNewest(kind).map(SnapshotCatalog::getStoredSize).orElse(0L)));
+    }
+    if (begin.sizeBytes() > Math.max(0, availableBytes)) {
+      return Optional.of(SnapshotCommands.createUploadTooLarge(data, begin.sizeBytes(), availableBytes));
+    }
+    return data.canGrow || leavesRoomForReplacement(begin, kind)
+        ? Optional.empty()
+        : Optional.of(Failure.of(ErrorCode.DISK_FULL, "a snapshot of " + Units.formatSize(begin.sizeBytes())
+            + " at offset " + begin.offset() + " would leave log '" + data.getLogName() + "' no room to replace it; "
+            + "publish it at a later offset and after the kinds that hold the floor, or raise max-bytes"));
+  }
+
+  /** A snapshot that is larger than all others also enlarges the room that the next upload needs. */
+  private boolean leavesRoomForReplacement(Command.BeginSnapshot begin, String kind) {
+    List<SnapshotInfo> essential = data.listEssentialSnapshots();
+    // The limit on one snapshot has its own check and message.
+    if (begin.sizeBytes() > data.budget.getSnapshotBytes()
+        || begin.sizeBytes() <= essential.stream().mapToLong(SnapshotCatalog::getStoredSize).max().orElse(0)) {
+      return true;
+    }
+    long pinnedOffset = isHoldingKind(kind)
+        ? begin.offset()
+        : data.listLimits().stream()
+            .filter(
+                limit -> limit.isSnapshot() && limit.exists() && !limit.name().isEmpty() && !limit.name().equals(kind))
+            .mapToLong(FloorLimit::offset).reduce(begin.offset(), Math::min);
+    long otherBytes = data.getUsedBytes(segments, Math.max(data.floorOffset, pinnedOffset), endBytePosition)
+        - data.getSnapshotBytes() + essential.stream().filter(snapshot -> !snapshot.kind().equals(kind))
+            .mapToLong(SnapshotCatalog::getStoredSize).sum();
+    return otherBytes + 2 * begin.sizeBytes() <= data.budget.getPercentage(UPLOAD_LIMIT_PERCENT);
   }
 
   /** The open upload may be abandoned, and the room for both must not cause a cut, an eviction or a refusal. */

@@ -10,6 +10,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -174,6 +175,26 @@ class FullLogTest {
     log.publishStored(16, "ledger", BUDGET_BYTES / 100);
 
     assertThat(log.state.getSnapshots().listSnapshots()).hasSize(2);
+  }
+
+  @Test
+  void snapshotThatHoldsTheFloorIsReplacedAfterMaxBytesWasLoweredBelowTheUse() {
+    log.registerConsumer("indexer", 0, false, "index");
+    log.publishStored(0, "index", 50_000);
+    log.appendRecords(BUDGET_RECORD_COUNT * 60 / 100);
+    log.applyCommand(new Command.UpdateSettings(Map.of("max-bytes", "2MiB")));
+
+    assertThat(checkCommand(0, new Command.BeginSnapshot(log.tail.getEndOffset(), "index", 50_000))).isEmpty();
+  }
+
+  @Test
+  void snapshotThatWouldPinTooMuchToBeReplacedIsAcceptedOnlyAtALaterOffset() {
+    long sizeBytes = BUDGET_BYTES * 23 / 100;
+    log.registerConsumer("indexer", 0, false, "index");
+    log.appendRecords(BUDGET_RECORD_COUNT * 60 / 100);
+
+    assertThat(checkCommand(0, new Command.BeginSnapshot(0, "index", sizeBytes))).isPresent();
+    assertThat(checkCommand(0, new Command.BeginSnapshot(BUDGET_RECORD_COUNT / 10, "index", sizeBytes))).isEmpty();
   }
 
   private Optional<Failure> checkCommand(long laterBytes, Command command) {
