@@ -249,6 +249,7 @@ public final class DataDirectory implements Closeable {
     }
     if (actual.formatVersion() < expected.formatVersion()) {
       // From here on older releases refuse the directory, so they never misread what this one stores.
+      FileOperations.unshareFile(fileSystem, file);
       identityFile.writeValue(expected);
     }
   }

@@ -12,6 +12,7 @@ import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.storage.fs.RealFileSystem;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +100,18 @@ class DataDirectoryTest {
 
     ByteBuf identity = Unpooled.wrappedBuffer(Files.readAllBytes(file));
     assertThat(List.of(identity.getInt(8), identity.getInt(4096 + 8))).containsExactly(2, 2);
+  }
+
+  @Test
+  void marksNoOtherHardLinkOfADirectoryOfFormat1(@TempDir Path backup) throws IOException {
+    byte[] expected = new FileFormat<>("TMID", DataDirectory.Identity.class)
+        .encodePadded(new DataDirectory.Identity("east", 1, 0), 4096);
+    Path file = Files.write(root.resolve("identity"), ByteBuffer.allocate(8192).put(expected).put(expected).array());
+    Path link = Files.createLink(backup.resolve("identity"), file);
+
+    DataDirectory.open(context, root, "east", 1).close();
+
+    assertThat(Files.readAllBytes(link)).startsWith(expected).endsWith(expected);
   }
 
   private void assertRefused(String clusterId, int nodeId, String reason) {

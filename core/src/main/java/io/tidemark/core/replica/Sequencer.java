@@ -70,6 +70,8 @@ final class Sequencer {
   private int openRecordCount;
   private boolean hasOpenDigest;
   private int proposedFormatVersion;
+  /** The latest entry that may delete the log. Whether later proposals are refused is known once it is applied. */
+  private long deletionIndex;
 
   Sequencer(Leader leader, RaftReplica raft, LogState state) {
     this.leader = leader;
@@ -111,7 +113,7 @@ final class Sequencer {
     }
     long previousIndex = leader.getTail().getIndex();
     long visiblePosition = raft.getWatermarks().getVisible().tail().bytePosition();
-    while (!queue.isEmpty() && leader.canAppend()
+    while (!queue.isEmpty() && leader.canAppend() && deletionIndex <= raft.getWatermarks().getVisible().getIndex()
         && leader.getTail().bytePosition() - visiblePosition < MAX_UNCOMMITTED_BYTES) {
       Proposal proposal = queue.removeFirst();
       queuedBytes -= proposal.getSize() + PROPOSAL_OVERHEAD_BYTES;
@@ -291,6 +293,9 @@ final class Sequencer {
     }
     ByteBuf frame = leader.allocateFrame(control.getSize()).writeBytes(control.payload());
     EntryHeader header = appendEntry(control.type(), 0, frame);
+    if (request != null && request.command() instanceof Command.MarkDeleted) {
+      deletionIndex = header.index();
+    }
     List<Consumer<Response>> attempts = new ArrayList<>(List.of(control.onResponse()));
     if (token != 0) {
       attemptsByToken.put(token, attempts);

@@ -68,15 +68,22 @@ public final class RetentionExplainer {
     long limitAfterEvictions = data.computeSafeLimit(ConsumerRecord::evictable);
     Optional<Long> millisUntilCut = estimateMillis(retainBytes - extent.getStoredBytesFrom(data.floorOffset), 1);
     Optional<Long> millisUntilEviction = estimateMillisUntil(budget.getEvictionBytes(), limits.stream()
-        .filter(limit -> limit.isEvictable() && isSegmentFreed(limit.offset(), limitAfterEvictions)));
-    Optional<Long> millisUntilRefusal = data.refusal.map(_ -> 0L).or(
-        () -> estimateMillisUntil(budget.getRefusalBytes(), limits.stream().filter(limit -> !limit.isEvictable())));
+        .filter(limit -> isEndedByEviction(limit) && isSegmentFreed(limit.offset(), limitAfterEvictions)));
+    Optional<Long> millisUntilRefusal = data.refusal.map(_ -> 0L).or(() -> estimateMillisUntil(
+        budget.getRefusalBytes(), limits.stream().filter(limit -> !isEndedByEviction(limit))));
     return new RetentionExplanation(budget.totalBytes(), getUsedBytes(data.floorOffset), retainBytes,
         budget.getEvictionBytes(), budget.getRefusalBytes(), data.floorOffset,
         Math.min(data.getSafeLimit(), extent.getEndOffset()), extent.getEndOffset(), appendBytesPerSecond,
         data.refusal.isPresent(), millisUntilCut, millisUntilEviction, millisUntilRefusal,
         limits.stream().map(this::describeHolder).toList(),
         describeNextAction(limits, retainBytes, limitAfterEvictions));
+  }
+
+  /** Returns whether {@code limit} is an evictable consumer, or a snapshot that only such consumers need. */
+  private boolean isEndedByEviction(FloorLimit limit) {
+    return limit.isEvictable() || limit.isSnapshot() && !data.outlastsEvictions(limit) && data.consumers.values()
+        .stream().filter(consumer -> consumer.isRegistered() && consumer.snapshotKind().equals(limit.name()))
+        .allMatch(consumer -> data.isEvictableBelow(consumer, limit.offset() + 1));
   }
 
   private ConsumerInfo describeConsumer(ConsumerRecord consumer) {

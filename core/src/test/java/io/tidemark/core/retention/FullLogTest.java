@@ -9,6 +9,7 @@ import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.RetentionExplanation;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -110,6 +111,18 @@ class FullLogTest {
 
     assertThat(log.appendRecords(2 * BUDGET_RECORD_COUNT)).isEmpty();
     assertThat(log.listDecisions(Decision.Type.EVICTION)).hasSize(1);
+  }
+
+  @Test
+  void forecastsTheEvictionOfAConsumerWhoseSnapshotHoldsTheFloor() {
+    log.appendRecords(1000);
+    log.registerConsumer("indexer", 1000, true, "index");
+    log.publishExternal(0, "index");
+
+    RetentionExplanation explanation = log.createExplainer(1024).explainRetention();
+
+    assertThat(explanation.millisUntilEviction()).isPresent();
+    assertThat(explanation.millisUntilRefusal()).isEmpty();
   }
 
   @Test

@@ -7,9 +7,11 @@ import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.RetentionExplanation;
 import io.tidemark.server.metrics.ReplicaSample;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The gauges of replicas, logs and consumers. */
@@ -20,7 +22,8 @@ final class ReplicaMetrics {
 
   private ReplicaMetrics() {}
 
-  static void collectGauges(List<ReplicaSample> samples, Consumer<MetricSnapshot> sink) {
+  static void collectGauges(List<ReplicaSample> replicas, Consumer<MetricSnapshot> sink) {
+    List<ReplicaSample> samples = makeNamesUnique(replicas);
     collectReplicas(samples, sink);
     List<LedLog> logs = samples.stream()
         .flatMap(
@@ -28,6 +31,17 @@ final class ReplicaMetrics {
         .toList();
     collectLogs(logs, sink);
     collectHolders(logs, sink);
+  }
+
+  /** A node keeps a replica that the catalog lacks, even if another log has its name. Equal labels fail a scrape. */
+  private static List<ReplicaSample> makeNamesUnique(List<ReplicaSample> samples) {
+    Map<String, Long> countsByName =
+        samples.stream().collect(Collectors.groupingBy(ReplicaSample::logName, Collectors.counting()));
+    return samples.stream().map(sample -> countsByName.getOrDefault(sample.logName(), 0L) == 1
+        ? sample
+        : new ReplicaSample(sample.logId(), sample.logName() + "#" + sample.logId(), sample.status(),
+            sample.leaderView()))
+        .toList();
   }
 
   private static void collectReplicas(List<ReplicaSample> samples, Consumer<MetricSnapshot> sink) {

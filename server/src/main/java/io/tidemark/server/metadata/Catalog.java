@@ -19,6 +19,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -170,6 +171,11 @@ public final class Catalog {
     clusterUuid = image.clusterUuid();
     deletedLogIds.clear();
     deletedLogIds.addAll(image.deletedLogIds());
+    if (image.formatVersion() == 0) {
+      // Release 0.1.0 listed no deletions. Its ids were record versions, and only a deletion removed a log.
+      LongStream.rangeClosed(Math.max(1, nextOffset - MAX_DELETED_COUNT + 1), nextOffset)
+          .filter(this::isAbsent).forEach(deletedLogIds::add);
+    }
     commands.restoreImage(image.commands());
   }
 

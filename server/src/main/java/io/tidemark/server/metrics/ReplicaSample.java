@@ -11,7 +11,7 @@ import java.util.Optional;
  *
  * @param leaderView present on the leader only, so that each log is reported once
  */
-public record ReplicaSample(String logName, ReplicaStatus status, Optional<LeaderView> leaderView) {
+public record ReplicaSample(long logId, String logName, ReplicaStatus status, Optional<LeaderView> leaderView) {
 
   /**
    * What only a log's leader reports.

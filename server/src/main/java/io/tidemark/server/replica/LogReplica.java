@@ -115,7 +115,7 @@ public final class LogReplica {
 
   /** Only for use on the replica's event loop. */
   public ReplicaSample takeSample() {
-    return new ReplicaSample(descriptor.name(), getStatus(),
+    return new ReplicaSample(descriptor.logId(), descriptor.name(), getStatus(),
         Optional.ofNullable(run).flatMap(current -> current.getSampler().takeSample()));
   }
 

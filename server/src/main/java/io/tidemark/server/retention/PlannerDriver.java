@@ -90,7 +90,10 @@ final class PlannerDriver {
     }
     Optional<Failure> refusal = replica.getState().checkCommand(replica.getRaft().getSegments(),
         leader.getTail().bytePosition() + pendingUploadBytes, request.command());
-    if (refusal.isPresent()) {
+    // The sequencer raises an outdated format first, and then checks the command by the new rules.
+    boolean isFormatCurrent =
+        replica.getState().getFormatVersion() >= replica.context().nodeDirectory().getClusterFormat();
+    if (refusal.isPresent() && isFormatCurrent) {
       if (request.command() instanceof Command.BeginSnapshot begin) {
         uploads.markCompetingUploads(begin.kind());
       }

@@ -1,8 +1,5 @@
 package io.tidemark.simulation.invariant;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.retention.BlobNames;
 import io.tidemark.protocol.model.Decision;
@@ -52,17 +49,18 @@ final class CommitIsDurable extends Invariant {
   }
 
   private static boolean isInWriteAheadLog(NodeDisk disk, long logId, Entry entry) {
-    ByteBuf frame = entry.frame().slice(0, entry.getSize());
+    ByteBuffer frame = entry.frame().nioBuffer(0, entry.getSize()).slice();
     return disk.getFileSystem().listFiles().stream().filter(file -> file.toString().endsWith(".wal"))
-        .flatMap(file -> disk.getFileSystem().readDurable(file).stream()).map(Unpooled::wrappedBuffer)
+        .flatMap(file -> disk.getFileSystem().readDurable(file).stream())
         .anyMatch(bytes -> containsFrame(bytes, logId, frame));
   }
 
-  /** Two logs can have equal frames, so every match is examined. */
-  private static boolean containsFrame(ByteBuf bytes, long logId, ByteBuf frame) {
-    for (int position = ByteBufUtil.indexOf(frame, bytes); position >= 0; position = ByteBufUtil.indexOf(frame,
-        bytes.readerIndex(position + 1))) {
-      if (position >= WAL_PREFIX_BYTES && bytes.getLong(position - WAL_PREFIX_BYTES) == logId) {
+  /** Two logs can have equal frames, so the log's id must precede the match. Recent frames are near the end. */
+  private static boolean containsFrame(ByteBuffer bytes, long logId, ByteBuffer frame) {
+    long firstWord = frame.getLong(0);
+    for (int position = bytes.limit() - frame.limit(); position >= WAL_PREFIX_BYTES; position--) {
+      if (bytes.getLong(position) == firstWord && bytes.getLong(position - WAL_PREFIX_BYTES) == logId
+          && bytes.slice(position, frame.limit()).equals(frame)) {
         return true;
       }
     }

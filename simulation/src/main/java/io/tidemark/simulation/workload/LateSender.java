@@ -5,6 +5,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NumberHistory;
 import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
@@ -73,10 +74,12 @@ final class LateSender {
     if (response instanceof Failure failure && (!failure.conclusive() || failure.isExpiry())) {
       return;
     }
-    // A location has the log's present replicas and leader.
-    Response answer = response instanceof Response.LogLocation location
-        ? new Response.LogLocation(location.logId(), location.name(), List.of(), 0)
-        : response;
+    // A location has the log's present replicas and leader, and an opened session its name's present numbers.
+    Response answer = switch (response) {
+      case Response.LogLocation location -> new Response.LogLocation(location.logId(), location.name(), List.of(), 0);
+      case Response.SessionOpened opened -> opened.withNumbers(NumberHistory.EMPTY);
+      default -> response;
+    };
     Response first = answersByCommand.putIfAbsent(command, answer);
     if (first != null && !first.equals(answer)) {
       throw new InvariantViolation("CommandsRunOnce", command + " was answered with " + first + " and " + answer, null);

@@ -212,6 +212,24 @@ class LateCommandTest extends ControllerScenario {
   }
 
   @Test
+  void acknowledgesNoAppendBehindADeletion() {
+    Response.LogLocation log = cluster.createLog("orders", Map.of());
+    CheckedSession session = cluster.awaitResult(cluster.getClient().openSession(log, ""));
+    SimulatedNode leader = cluster.awaitLeader(log.logId());
+    cluster.getNodes().forEach(SimulatedNode::stallDisk);
+    cluster.getClient().getAsyncClient().callNode(leader.getInfo(),
+        new LogRequest.Control(log.logId(), 1, "alice", new Command.MarkDeleted()), TIMEOUT);
+    cluster.runFor(Duration.ofMillis(50));
+    CompletableFuture<Long> append = session.append("after the deletion");
+    cluster.runFor(Duration.ofMillis(50));
+    cluster.getNodes().forEach(SimulatedNode::resumeDisk);
+
+    waitUntil("the answer to the append", append::isDone);
+
+    assertThat(append).isCompletedExceptionally();
+  }
+
+  @Test
   void deletionLeavesOneDecisionInTheMetadataLog() {
     deleteLog(cluster.createLog("orders", Map.of()));
     cluster.runFor(Duration.ofSeconds(3));

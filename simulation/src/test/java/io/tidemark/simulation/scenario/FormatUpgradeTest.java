@@ -3,8 +3,10 @@ package io.tidemark.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
@@ -56,6 +58,19 @@ class FormatUpgradeTest extends Scenario {
 
     assertThat(newCluster.awaitLeader(newLog.logId()).findReplica(newLog.logId()).orElseThrow().getRetention()
         .getFormatVersion()).isEqualTo(FormatVersion.CURRENT);
+  }
+
+  @Test
+  void raisesTheFormatOfAnIdleLogForACommandThatNeedsIt() {
+    cluster.getNodes().forEach(node -> installRelease(node, FormatVersion.V2));
+    runUntil("the new format",
+        () -> cluster.getNodes().stream().allMatch(node -> node.getClusterFormat() == FormatVersion.V2));
+    assertLogFormat(FormatVersion.V1);
+
+    Response response =
+        cluster.awaitResult(sendCommand(cluster.awaitLeader(logId), new Command.ReopenConsumer("audit", 1, 0, false)));
+
+    assertThat(((Failure) response).code()).isEqualTo(ErrorCode.UNKNOWN_CONSUMER);
   }
 
   private void installRelease(SimulatedNode node, int formatVersion) {

@@ -1,0 +1,31 @@
+package io.tidemark.server.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.FormatVersion;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CatalogDeletionTest {
+  @Test
+  void imageOfTheFirstReleaseProvesTheDeletionOfEarlierLogsToLaterReaders() {
+    Catalog reader = new Catalog();
+    reader.restoreImage(restoreEmptyImage(0).createImage());
+
+    assertThat(reader.isDeleted(20)).isTrue();
+    assertThat(reader.isDeleted(21)).isFalse();
+  }
+
+  @Test
+  void absenceFromALaterImageProvesNoDeletion() {
+    assertThat(restoreEmptyImage(FormatVersion.V1).isDeleted(20)).isFalse();
+  }
+
+  private static Catalog restoreEmptyImage(int formatVersion) {
+    Catalog catalog = new Catalog();
+    catalog.restoreImage(
+        new Catalog.Image(20, 1, List.of(), List.of(), formatVersion, "", List.of(), catalog.createImage().commands(),
+            0));
+    return catalog;
+  }
+}
