@@ -14,7 +14,6 @@ from the append time, within a limit. Metadata uses the catalog's list of nodes 
 **Failed attempt.** Omitting every dead broker, as Kafka does, stopped the kafkajs consumer of `KafkaFaultsSuite`: it has no fetcher for a
 preferred replica that is not listed, and no error makes it ask again. The replicas of requested topics therefore stay listed.
 
-**Cost.** One read barrier per fetch while a consumer catches up. A lookup reads up to 256 MiB, and beyond that is approximate; an
-exact one needs an index of record timestamps.
+**Cost.** One read barrier per fetch while a consumer catches up. The limit of the lookup was [removed later](bug-kafka-lookup-approximate.md).
 
 **Test.** `FetchTest`, `GroupTest.stopsAnEvictedGroupAndKeepsItsCheckpoint`, `BrokerSelectionTest`.

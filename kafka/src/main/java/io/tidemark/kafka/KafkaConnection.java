@@ -48,6 +48,7 @@ final class KafkaConnection implements RawFrameListener {
   private final Deque<OpenRequest> openRequests = new ArrayDeque<>();
   /** Created for the first request that needs an identity. */
   private @Nullable RequestDispatcher dispatcher;
+  private boolean isJavaClient;
   private boolean advancing;
   private boolean reading = true;
   private boolean closing;
@@ -166,7 +167,10 @@ final class KafkaConnection implements RawFrameListener {
     boolean hasAcksZero = ProduceHandler.hasAcksZero(frame);
     Request request = new Request(frame);
     CompletableFuture<Reply> reply = switch (request.getKey()) {
-      case API_VERSIONS -> CompletableFuture.completedFuture(output -> ApiKey.writeVersions(request, output));
+      case API_VERSIONS -> {
+        isJavaClient |= request.readIsJavaClient();
+        yield CompletableFuture.completedFuture(output -> ApiKey.writeVersions(request, output));
+      }
       case SASL_HANDSHAKE -> CompletableFuture.completedFuture(authenticator.handleHandshake(request));
       case SASL_AUTHENTICATE -> authenticator.handleAuthenticate(request);
       default -> dispatchRequest(request);
@@ -183,7 +187,7 @@ final class KafkaConnection implements RawFrameListener {
         closeSocket();
         return CompletableFuture.completedFuture(_ -> {});
       }
-      dispatcher = new RequestDispatcher(listener, new Caller(listener.cluster(), socket, identity));
+      dispatcher = new RequestDispatcher(listener, new Caller(listener.cluster(), socket, identity), isJavaClient);
     }
     return dispatcher.dispatchRequest(request);
   }

@@ -22,15 +22,17 @@ final class RequestDispatcher {
   private final KafkaListener listener;
   private final Caller caller;
   private final ProduceHandler produce;
+  private final ListOffsetsHandler listOffsets;
   private final FetchHandler fetch;
   private final MembershipHandler membership;
   private final OffsetHandler offsets;
   private final GroupListHandler groupLists;
 
-  RequestDispatcher(KafkaListener listener, Caller caller) {
+  RequestDispatcher(KafkaListener listener, Caller caller, boolean isJavaClient) {
     this.listener = listener;
     this.caller = caller;
-    produce = new ProduceHandler(caller, listener.refusals(), listener.producerIds());
+    produce = new ProduceHandler(caller, listener.refusals(), listener.producerIds(), isJavaClient);
+    listOffsets = new ListOffsetsHandler(caller, listener.refusals(), listener.timestampIndex(), isJavaClient);
     fetch = new FetchHandler(listener.cluster(), caller, listener.refusals());
     membership = new MembershipHandler(listener.cluster(), listener.coordinator(), caller);
     ObservedEpochs observedEpochs = new ObservedEpochs();
@@ -44,7 +46,7 @@ final class RequestDispatcher {
       case PRODUCE -> produce.handleProduce(request);
       case FETCH -> fetch.handleFetch(request);
       case INIT_PRODUCER_ID -> listener.producerIds().handleInitProducerId(request);
-      case LIST_OFFSETS -> new ListOffsetsHandler(caller, listener.refusals()).handleListOffsets(request);
+      case LIST_OFFSETS -> listOffsets.handleListOffsets(request);
       case METADATA -> new MetadataHandler(listener.cluster(), caller).handleMetadata(request);
       case CREATE_TOPICS -> new CreateTopicsHandler(listener.cluster(), caller).handleCreateTopics(request);
       case DESCRIBE_CONFIGS -> new DescribeConfigsHandler(caller).handleDescribeConfigs(request);

@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
@@ -166,6 +167,33 @@ class FetchTest {
     assertThat(Stream.of(0L, 101L, 200L, 301L, futureMillis + 1).map(time -> findOffset(client, log, time)))
         .extracting(it -> List.of(it.offset(), it.timestamp())).containsExactly(List.of(0L, 100L), List.of(1L, 300L),
             List.of(1L, 300L), List.of(3L, futureMillis), List.of(-1L, -1L));
+  }
+
+  @Test
+  void findsRecordsByTimeBeyondManyMebibytes() {
+    log = cluster.createLog(0, Map.of("max-bytes", "1GiB"));
+    long producerId = allocateProducerId(client);
+    String value = "x".repeat(1_000_000);
+    long futureMillis = 9_000_000_000_000L;
+    for (int index = 0; index < 140; index++) {
+      long timestamp = index == 137 ? futureMillis : index;
+      assertThat(produceBatch(client, log, createBatchAt(timestamp, producerId, 0, index, value)).errorCode()).isZero();
+    }
+
+    assertThat(Stream.of(futureMillis, 50L, 139L, futureMillis + 1, 0L).map(time -> findOffset(client, log, time)))
+        .extracting(it -> it.offset()).containsExactly(137L, 50L, 137L, -1L, 0L);
+    produceBatch(client, log, createBatchAt(futureMillis + 1, producerId, 0, 140, "a"));
+    assertThat(findOffset(client, log, futureMillis + 1).offset()).isEqualTo(140);
+    cluster.getAdmin().deleteLog(log);
+  }
+
+  @Test
+  void failsALookupBelowTheFloorWithTheErrorThatKafkaClientsReports() throws IOException {
+    cluster.trimLog(log, 5);
+    try (WireClient javaClient = cluster.connectTo(1)) {
+      Requests.identifyAsJavaClient(javaClient);
+      assertThat(findOffset(javaClient, log, 1).errorCode()).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+    }
   }
 
   @Test

@@ -122,7 +122,9 @@ class ProduceTest {
   }
 
   @Test
-  void acceptsANewEpochOnTheConnectionThatAcknowledgedAllBatches() {
+  void acceptsANewEpochOnTheConnectionThatAcknowledgedAllBatches() throws IOException {
+    reconnect();
+    Requests.identifyAsJavaClient(client);
     expectError(createBatchAt(10, producerId, 0, 0, "a"), Errors.NONE, null);
     expectError(createBatchAt(10, producerId, 0, 1, "x".repeat(2 << 20)), Errors.MESSAGE_TOO_LARGE, null);
     expectError(createBatchAt(10, producerId, 1, 0, "a"), Errors.NONE, null);
@@ -143,6 +145,57 @@ class ProduceTest {
     expectError(createBatchAt(13, producerId, 0, 3, "x".repeat(2 << 20)), Errors.MESSAGE_TOO_LARGE, null);
     expectError(createBatchAt(12, producerId, 1, 0, "a"), Errors.PRODUCER_FENCED, "Create a new producer");
     assertThat(cluster.getEndOffset(log)).isEqualTo(3);
+  }
+
+  @Test
+  void acceptsANewEpochOfKafkaClientsWithoutARefusalInThisLog() throws IOException {
+    reconnect();
+    Requests.identifyAsJavaClient(client);
+    expectError(createBatchAt(10, producerId, 0, 0, "a"), Errors.NONE, null);
+    expectError(createBatchAt(10, producerId, 1, 0, "a"), Errors.NONE, null);
+    assertThat(cluster.getEndOffset(log)).isEqualTo(2);
+  }
+
+  @Test
+  void acceptsANewEpochWhoseFirstRecordDiffersFromTheStoredOnes() {
+    for (int sequence = 0; sequence < 14; sequence += 2) {
+      expectError(createBatchAt(10, producerId, 0, sequence, "a" + sequence, "b" + sequence), Errors.NONE, null);
+    }
+    client.send(createProduce(log, createBatchAt(10, producerId, 1, 0, "c")));
+    client.send(createProduce(log, createBatchAt(10, producerId, 1, 1, "d")));
+    assertThat(getPartition(client.<ProduceResponseData>receive()).baseOffset()).isEqualTo(14);
+    assertThat(getPartition(client.<ProduceResponseData>receive()).baseOffset()).isEqualTo(15);
+  }
+
+  @Test
+  void fencesANewEpochThatRepeatsARecordWithTheTimestampOfARefusedBatch() {
+    expectError(createBatchAt(10, producerId, 0, 0, "a", "b"), Errors.NONE, null);
+    expectError(createBatchAt(10, producerId, 0, 2, "c"), Errors.NONE, null);
+    expectError(createBatchAt(10, producerId, 0, 3, "x".repeat(2 << 20)), Errors.MESSAGE_TOO_LARGE, null);
+    expectError(createBatchAt(10, producerId, 1, 0, "b", "c"), Errors.PRODUCER_FENCED, "Create a new producer");
+    expectError(createBatchAt(10, producerId, 2, 0, "c"), Errors.PRODUCER_FENCED, "Create a new producer");
+    expectError(createBatchAt(10, producerId, 3, 0, "d"), Errors.NONE, null);
+    assertThat(cluster.getEndOffset(log)).isEqualTo(4);
+  }
+
+  @Test
+  void acceptsTheEarliestRetriedSequenceOfAProducerThatTheLogDoesNotKnow() {
+    expectError(createBatch(producerId, 0, 7, "a"), Errors.NOT_ENOUGH_REPLICAS, "must continue at sequence 0");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      expectError(createBatch(producerId, 0, 8, "b"), Errors.NOT_ENOUGH_REPLICAS, "must continue at sequence 0");
+    }
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(produceBatch(client, log, createBatch(producerId, 0, 7, "a")).baseOffset()).isZero();
+      assertThat(produceBatch(client, log, createBatch(producerId, 0, 8, "b")).baseOffset()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void failsARetryWhosePredecessorsAreMissing() {
+    expectError(createBatchAt(10, producerId, 0, 0, "a"), Errors.NONE, null);
+    expectError(createBatchAt(12, producerId, 0, 2, "c"), Errors.NOT_ENOUGH_REPLICAS, "must continue at sequence 1");
+    expectError(createBatchAt(12, producerId, 0, 2, "c"), Errors.INVALID_RECORD, "before sequence 2 are missing");
+    expectError(createBatchAt(13, producerId, 1, 0, "d"), Errors.NONE, null);
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -45,6 +46,13 @@ final class Requests {
   static MemoryRecords createBatchAt(long timestamp, long producerId, int epoch, int sequence, String... values) {
     return MemoryRecords.withIdempotentRecords(Compression.NONE, producerId, (short) epoch, sequence, Arrays
         .stream(values).map(value -> new SimpleRecord(timestamp, Utils.utf8(value))).toArray(SimpleRecord[]::new));
+  }
+
+  /** Opens as kafka-clients does. Call it before any other request. */
+  static void identifyAsJavaClient(WireClient client) {
+    client.send(new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java").setClientSoftwareVersion("4"),
+        4);
+    client.receive(0);
   }
 
   static long allocateProducerId(WireClient client) {

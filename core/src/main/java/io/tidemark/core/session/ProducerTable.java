@@ -37,7 +37,7 @@ public final class ProducerTable {
   static final int MAX_PRODUCERS = 4096;
   static final int MAX_EXPIRED_BLOCKS = 4096;
   /** Kafka clients have at most this many batches unanswered. */
-  private static final int WINDOW_BATCHES = 5;
+  public static final int WINDOW_BATCHES = 5;
 
   record StoredBatch(int sequence, int recordCount, long contentHash, long baseOffset) {}
 
@@ -98,8 +98,12 @@ public final class ProducerTable {
     StoredBatch batch = unpackBatch(append.sequence(), append.lastNumber(), 0);
     Producer producer = producers.get(producerId);
     if (producer == null) {
-      return expired.containsId(producerId)
-          ? checkExpiredProducer(producerId, batch, header)
+      if (expired.containsId(producerId)) {
+        return checkExpiredProducer(producerId, batch, header);
+      }
+      // The earlier batches went to a deleted log of the same name, or were discarded by a restore.
+      return append.firstNumber() == LogRequest.Produce.NO_PENDING_PREDECESSOR
+          ? null
           : checkFirstSequence(producerId, batch);
     }
     if (producer.closed() || header.epoch() < producer.epoch()) {
@@ -193,7 +197,7 @@ public final class ProducerTable {
   }
 
   /** Compares modulo 2^31. */
-  private static boolean isAtOrAfter(int sequence, int otherSequence) {
+  public static boolean isAtOrAfter(int sequence, int otherSequence) {
     return (sequence - otherSequence & Integer.MAX_VALUE) < 1 << 30;
   }
 

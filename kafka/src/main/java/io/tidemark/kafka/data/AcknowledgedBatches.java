@@ -1,58 +1,84 @@
 package io.tidemark.kafka.data;
 
+import io.tidemark.core.session.ProducerTable;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.record.ProducerHeader;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
- * The latest consecutive batches of each log that one connection has acknowledged. A client whose request timed out
- * may keep the connection and discard the response. A new epoch therefore follows these batches only if the connection
- * has also refused a later batch, and the epoch's first timestamp is not below that batch's.
+ * What one connection knows of its producer's earlier batches in each log: the latest consecutive ones that it has
+ * acknowledged, and the earliest one that it has not.
  */
 final class AcknowledgedBatches {
-  private record Run(ProducerHeader first, int nextSequence, long endOffset) {}
+  private record Batch(ProducerHeader header, long baseOffset) {}
 
-  private final Map<Long, Run> runsByLogId = new HashMap<>();
-  private final Map<Long, ProducerHeader> refusedHeadersByLogId = new HashMap<>();
+  private final Map<Long, List<Batch>> runsByLogId = new HashMap<>();
+  private final Map<Long, ProducerHeader> earliestUnacknowledgedByLogId = new HashMap<>();
   /** kafkajs never uses the sequence 2^31 - 1, and only it may continue at 0 in its place. */
   private boolean hasUsedLastSequence;
 
-  /** Returns {@link LogRequest.Produce#acknowledgedEndOffset}. Call it for each batch, in the order of arrival. */
+  /**
+   * Returns {@link LogRequest.Produce#acknowledgedEndOffset}, provided that the batch repeats no record of
+   * {@link #listRepeatableOffsets}. Call it for each batch, in the order of arrival.
+   */
   long findPrecedingEndOffset(long logId, ProducerHeader header) {
     hasUsedLastSequence |= header.sequence() == Integer.MAX_VALUE;
-    Run run = runsByLogId.get(logId);
-    if (run == null || run.first().producerId() != header.producerId()) {
+    // A client retries in order. A first attempt proves nothing: its predecessor may be at a former leader.
+    ProducerHeader earliest = earliestUnacknowledgedByLogId.get(logId);
+    if (earliest == null || !hasSameEpoch(earliest, header)
+        || !ProducerTable.isAtOrAfter(header.sequence(), earliest.sequence())) {
+      earliestUnacknowledgedByLogId.put(logId, header);
+    } else if (header.sequence() == earliest.sequence() && header.sequence() != 0) {
+      return LogRequest.Produce.NO_PENDING_PREDECESSOR;
+    }
+    List<Batch> run = runsByLogId.get(logId);
+    if (run == null || run.getFirst().header().producerId() != header.producerId()) {
       return 0;
     }
+    ProducerHeader first = run.getFirst().header();
     // A batch before the run went to another connection, and may still be unanswered.
-    boolean follows = header.epoch() == run.first().epoch()
+    boolean follows = header.epoch() == first.epoch()
         ? !hasUsedLastSequence
-        : followsRefusal(logId, run, header)
-            && (run.first().sequence() == 0 || header.firstTimestamp() > run.first().firstTimestamp());
-    return follows ? run.endOffset() : 0;
+        : first.sequence() == 0 || run.size() == ProducerTable.WINDOW_BATCHES
+            || header.firstTimestamp() > first.firstTimestamp();
+    return follows ? run.getLast().baseOffset() + run.getLast().header().recordCount() : 0;
   }
 
-  /** A refusal may precede the acknowledgement of an earlier batch. */
-  void addRefusal(long logId, ProducerHeader header) {
-    Run run = runsByLogId.get(logId);
-    if (run == null || hasSameEpoch(run.first(), header)) {
-      refusedHeadersByLogId.put(logId, header);
+  /**
+   * Returns the base offsets of the acknowledged batches that may hold the first record of a new epoch. librdkafka
+   * sends such a record again if it has discarded the response after a timeout, and it may keep the connection.
+   */
+  List<Long> listRepeatableOffsets(long logId, ProducerHeader header) {
+    List<Batch> run = runsByLogId.get(logId);
+    if (run == null || header.sequence() != 0 || header.epoch() <= run.getFirst().header().epoch()) {
+      return List.of();
     }
+    // Some producers leave the maximum unset.
+    return run.stream().filter(batch -> batch.header().maxTimestamp() >= header.firstTimestamp()
+        || batch.header().maxTimestamp() < batch.header().firstTimestamp()).map(Batch::baseOffset).toList();
   }
 
   void addBatch(long logId, ProducerHeader header, long baseOffset) {
-    Run run = runsByLogId.get(logId);
-    boolean extendsRun = run != null && hasSameEpoch(run.first(), header) && run.nextSequence() == header.sequence();
-    runsByLogId.put(logId, new Run(extendsRun ? Objects.requireNonNull(run).first() : header,
-        (header.sequence() + header.recordCount()) & Integer.MAX_VALUE, baseOffset + header.recordCount()));
+    ProducerHeader earliest = earliestUnacknowledgedByLogId.get(logId);
+    if (earliest != null && hasSameEpoch(earliest, header)
+        && ProducerTable.isAtOrAfter(header.sequence(), earliest.sequence())) {
+      earliestUnacknowledgedByLogId.remove(logId);
+    }
+    List<Batch> run = runsByLogId.computeIfAbsent(logId, _ -> new ArrayList<>());
+    if (!run.isEmpty() && !isSuccessor(header, run.getLast().header())) {
+      run.clear();
+    } else if (run.size() == ProducerTable.WINDOW_BATCHES) {
+      run.removeFirst();
+    }
+    run.add(new Batch(header, baseOffset));
   }
 
-  private boolean followsRefusal(long logId, Run run, ProducerHeader header) {
-    ProducerHeader refused = refusedHeadersByLogId.get(logId);
-    return refused != null && hasSameEpoch(run.first(), refused) && refused.sequence() >= run.nextSequence()
-        && header.firstTimestamp() >= refused.firstTimestamp();
+  private static boolean isSuccessor(ProducerHeader header, ProducerHeader previous) {
+    return hasSameEpoch(header, previous)
+        && header.sequence() == ((previous.sequence() + previous.recordCount()) & Integer.MAX_VALUE);
   }
 
   private static boolean hasSameEpoch(ProducerHeader header, ProducerHeader other) {

@@ -36,9 +36,12 @@ public final class ProduceHandler {
   private final Refusals refusals;
   private final AcknowledgedBatches acknowledged = new AcknowledgedBatches();
   private final AcksZeroProducer acksZeroProducer;
+  /** kafka-clients closes a connection whose response it discards, so it never repeats a record acknowledged here. */
+  private final boolean isJavaClient;
   private boolean resolving;
 
-  public ProduceHandler(Caller caller, Refusals refusals, ProducerIds producerIds) {
+  public ProduceHandler(Caller caller, Refusals refusals, ProducerIds producerIds, boolean isJavaClient) {
+    this.isJavaClient = isJavaClient;
     this.caller = caller;
     this.refusals = refusals;
     acksZeroProducer = new AcksZeroProducer(caller, producerIds);
@@ -104,12 +107,33 @@ public final class ProduceHandler {
 
   private CompletableFuture<Response> submitBatch(Response.LogLocation location, ByteBuf bytes, ProducerHeader header) {
     long logId = location.logId();
-    var produce = new LogRequest.Produce(logId, acknowledged.findPrecedingEndOffset(logId, header), Optional.empty());
+    long endOffset = acknowledged.findPrecedingEndOffset(logId, header);
+    List<Long> repeatableOffsets = isJavaClient || endOffset <= 0
+        ? List.of()
+        : acknowledged.listRepeatableOffsets(logId, header);
+    if (repeatableOffsets.isEmpty()) {
+      return submitToLog(location, bytes, header, endOffset);
+    }
+    resolving = true;
+    RepeatedRecordSearch search = new RepeatedRecordSearch(bytes.retain());
+    return search.searchBatches(caller, logId, repeatableOffsets).thenComposeAsync(
+        response -> response instanceof Failure
+            ? CompletableFuture.completedFuture(response)
+            : submitToLog(location, bytes, header, search.mayRepeatRecord() ? 0 : endOffset),
+        caller.getChannel()).whenComplete((_, _) -> bytes.release());
+  }
+
+  private CompletableFuture<Response> submitToLog(Response.LogLocation location, ByteBuf bytes, ProducerHeader header,
+      long acknowledgedEndOffset) {
+    var produce = new LogRequest.Produce(location.logId(), acknowledgedEndOffset, Optional.empty());
     return caller.submitBatch(location, produce, bytes).thenApply(response -> {
       if (response instanceof Response.Appended(long baseOffset) && baseOffset != ProducerTable.UNKNOWN_OFFSET) {
-        acknowledged.addBatch(logId, header, baseOffset);
-      } else if (response instanceof Failure failure && failure.code() != ErrorCode.SEQUENCE_GAP) {
-        acknowledged.addRefusal(logId, header);
+        acknowledged.addBatch(location.logId(), header, baseOffset);
+      } else if (response instanceof Failure failure && failure.code() == ErrorCode.SEQUENCE_GAP
+          && acknowledgedEndOffset == LogRequest.Produce.NO_PENDING_PREDECESSOR) {
+        // Retries cannot fill this gap. After a permanent error the client raises its epoch.
+        return Failure.of(ErrorCode.INVALID_ARGUMENT, "the records of producer " + header.producerId()
+            + " before sequence " + header.sequence() + " are missing, as after a restore; the batch was not stored");
       }
       return response;
     });

@@ -13,9 +13,6 @@ public final class ObservedEpochs {
   /** Beyond this count, the entry that was recorded longest ago is dropped. */
   private static final int MAX_ENTRY_COUNT = 16_384;
 
-  /** How the default client ids of kafka-clients' Admin begin. */
-  private static final String ADMIN_CLIENT_PREFIX = "adminclient-";
-
   private record Key(String logName, String groupId) {}
 
   private final SequencedMap<Key, Long> epochs = new LinkedHashMap<>();
@@ -28,7 +25,7 @@ public final class ObservedEpochs {
 
   /** Returns whether the client acts for an operator, and reads no records at the offsets that it reads or commits. */
   boolean isTool(Request request) {
-    return hasDescribedGroups || request.getClientId().startsWith(ADMIN_CLIENT_PREFIX);
+    return hasDescribedGroups || request.hasAdminClientId();
   }
 
   synchronized void recordEpoch(String logName, String groupId, long epoch) {

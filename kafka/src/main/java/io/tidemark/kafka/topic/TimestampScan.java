@@ -1,93 +1,85 @@
 package io.tidemark.kafka.topic;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.tidemark.kafka.access.NativeChannel;
+import io.tidemark.kafka.access.BatchScan;
+import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.access.Futures;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.ProducerHeader;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.protocol.record.RecordCursor;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
-/** Reads a bounded part of a log to find the first record with a given timestamp or a later one. */
-final class TimestampScan implements NativeChannel.Receiver {
-  private static final int CREDIT_BYTES = 256 << 10;
+/** Finds the first record with a given timestamp or a later one, and adds what it reads to the index. */
+final class TimestampScan implements BatchScan.Visitor {
+  /** kafkajs computes a batch's maximum by sorting text, so a lower one may have fewer digits than the true one. */
+  private static final long MIN_RELIABLE_MAX_TIMESTAMP = 1_000_000_000_000L;
 
-  sealed interface Result {}
-
-  record Found(long offset, long timestamp) implements Result {}
-
-  /** The scan reached the end of the log. */
-  record NotFound() implements Result {}
-
-  /** The scan reached its limit of bytes before {@code nextOffset}. */
-  record Unfinished(long nextOffset) implements Result {}
-
-  record Failed(Failure failure) implements Result {}
-
-  private final NativeChannel channel;
+  private final TimestampIndex index;
+  private final long logId;
   private final long minTimestamp;
-  private final CompletableFuture<Result> result = new CompletableFuture<>();
-  private long streamId;
-  private long remainingBytes;
-  private long nextOffset;
-  private long endOffset;
+  private long foundOffset = -1;
+  private long foundTimestamp = -1;
 
-  private TimestampScan(NativeChannel channel, long minTimestamp, long maxBytes) {
-    this.channel = channel;
+  TimestampScan(TimestampIndex index, long logId, long minTimestamp) {
+    this.index = index;
+    this.logId = logId;
     this.minTimestamp = minTimestamp;
-    remainingBytes = maxBytes;
   }
 
-  /** Scans on the channel's loop, from an offset or from {@link LogRequest#FROM_FLOOR}. */
-  static CompletableFuture<Result> scanLog(NativeChannel channel, long logId, long fromOffset, long minTimestamp,
-      long maxBytes) {
-    TimestampScan scan = new TimestampScan(channel, minTimestamp, maxBytes);
-    channel.execute(() -> scan.streamId = channel
-        .openStream(new LogRequest.Subscribe(logId, fromOffset, false, "", CREDIT_BYTES), Unpooled.EMPTY_BUFFER, scan));
-    return scan.result;
+  /** Completes with {@link Response#DONE} or a {@link Failure}. */
+  CompletableFuture<Response> searchLog(Caller caller) {
+    var query = new LogRequest.Inspect(logId, new Query.GetOffsets());
+    return Futures.chainResponse(caller.getChannel().submitRequest(query), Response.Offsets.class, offsets -> {
+      TimestampIndex.ScanStart start = index.findScanStart(logId, offsets.floorOffset(), minTimestamp);
+      long fromOffset = start.offset() == offsets.floorOffset() ? LogRequest.FROM_FLOOR : start.offset();
+      return BatchScan.scanLog(caller, logId, fromOffset, start.historyId(), this).thenCompose(response -> {
+        if (response instanceof Failure failure && failure.code() == ErrorCode.HISTORY_DIVERGED) {
+          index.removeLog(logId);
+          return BatchScan.scanLog(caller, logId, LogRequest.FROM_FLOOR, 0, this);
+        }
+        return CompletableFuture.completedFuture(response);
+      });
+    });
+  }
+
+  /** Returns -1 if no record matches. */
+  long getFoundOffset() {
+    return foundOffset;
+  }
+
+  /** Returns -1 if no record matches. */
+  long getFoundTimestamp() {
+    return foundTimestamp;
   }
 
   @Override
-  public void onResponse(Response response, List<ByteBuf> payload) {
-    Result outcome = response instanceof Failure failure ? new Failed(failure) : null;
-    if (response instanceof Response.Subscribed subscribed) {
-      nextOffset = subscribed.startOffset();
-      endOffset = subscribed.endOffset();
+  public boolean visitBatch(ByteBuf batch, long startOffset, long historyId) {
+    ProducerHeader header = ProducerHeader.readHeader(batch, 0);
+    long maxTimestamp = header.maxTimestamp();
+    if (maxTimestamp >= minTimestamp || maxTimestamp < Math.max(header.firstTimestamp(), MIN_RELIABLE_MAX_TIMESTAMP)) {
+      maxTimestamp = searchRecords(batch, startOffset);
     }
-    int receivedBytes = 0;
-    for (ByteBuf chunk : payload) {
-      receivedBytes += chunk.readableBytes();
-      outcome = outcome == null ? searchBatches(chunk) : outcome;
-      chunk.release();
-    }
-    remainingBytes -= receivedBytes;
-    if (outcome == null && nextOffset < endOffset && remainingBytes > 0) {
-      channel.addCredit(streamId, receivedBytes);
-      return;
-    }
-    channel.closeStream(streamId);
-    result.complete(outcome != null ? outcome : nextOffset < endOffset ? new Unfinished(nextOffset) : new NotFound());
+    index.addBatch(logId, new TimestampIndex.Range(RecordBatches.getBaseOffset(batch, 0),
+        RecordBatches.getEndOffset(batch, 0), batch.readableBytes(), maxTimestamp, historyId));
+    return foundOffset < 0;
   }
 
-  private @Nullable Result searchBatches(ByteBuf chunk) {
-    for (int index = chunk.readerIndex(); index < chunk.writerIndex(); index += RecordBatches.getSize(chunk, index)) {
-      ProducerHeader header = ProducerHeader.readHeader(chunk, index);
-      // Some Kafka producers leave the maximum unset.
-      if (header.maxTimestamp() >= minTimestamp || header.maxTimestamp() < header.firstTimestamp()) {
-        RecordCursor cursor = new RecordCursor(chunk.nioBuffer(index, RecordBatches.getSize(chunk, index)));
-        while (cursor.advance()) {
-          if (cursor.getOffset() >= nextOffset && cursor.getTimestamp() >= minTimestamp) {
-            return new Found(cursor.getOffset(), cursor.getTimestamp());
-          }
-        }
+  /** Returns the highest timestamp in the batch. */
+  private long searchRecords(ByteBuf batch, long startOffset) {
+    long maxTimestamp = Long.MIN_VALUE;
+    RecordCursor cursor = new RecordCursor(batch.nioBuffer());
+    while (cursor.advance()) {
+      maxTimestamp = Math.max(maxTimestamp, cursor.getTimestamp());
+      if (foundOffset < 0 && cursor.getOffset() >= startOffset && cursor.getTimestamp() >= minTimestamp) {
+        foundOffset = cursor.getOffset();
+        foundTimestamp = cursor.getTimestamp();
       }
-      nextOffset = RecordBatches.getEndOffset(chunk, index);
     }
-    return null;
+    return maxTimestamp;
   }
 }

@@ -6,6 +6,7 @@ import io.tidemark.protocol.MalformedDataException;
 /** A request's header, and a reader of its body. The body can be read only until the request's handler returns. */
 public final class Request extends FieldReader {
   private static final int MAX_CONTROL_REQUEST_BYTES = 1 << 20;
+  private static final String JAVA_SOFTWARE_NAME = "apache-kafka-java";
 
   private final ApiKey key;
   private final int version;
@@ -38,6 +39,22 @@ public final class Request extends FieldReader {
 
   public String getClientId() {
     return clientId;
+  }
+
+  /** Reads the body of ApiVersions, and returns whether it names kafka-clients as the client's software. */
+  public boolean readIsJavaClient() {
+    try {
+      // No tagged fields in the header, and then a compact string.
+      return version >= 3 && readByte() == 0 && readByte() == JAVA_SOFTWARE_NAME.length() + 1
+          && JAVA_SOFTWARE_NAME.chars().allMatch(expected -> readByte() == expected);
+    } catch (MalformedDataException _) {
+      return false;
+    }
+  }
+
+  /** Returns whether the client id is a default one of kafka-clients' Admin. */
+  public boolean hasAdminClientId() {
+    return clientId.startsWith("adminclient-");
   }
 
   /** Skips a field of {@code length} bytes that the request has from {@code firstVersion} on. */

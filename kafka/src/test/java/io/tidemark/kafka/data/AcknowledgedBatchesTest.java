@@ -24,7 +24,6 @@ class AcknowledgedBatchesTest {
     batches.addBatch(LOG_ID, createHeader(0, 0, 10), 70);
     batches.addBatch(LOG_ID, createHeader(0, 2, 12), 72);
     batches.addBatch(LOG_ID, createHeader(0, 3, 13), 73);
-    batches.addRefusal(LOG_ID, createHeader(0, 4, 11));
 
     assertThat(batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 11))).isZero();
     assertThat(batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 13))).isEqualTo(74);

@@ -45,13 +45,16 @@ public sealed interface LogRequest extends Message {
    * older than the batches whose offsets the log remembers is answered with the base offset -1.
    *
    * @param acknowledgedEndOffset the end of the producer's previous batch, if the sender knows that this batch follows
-   *        it and repeats no earlier record; otherwise 0
+   *        it and repeats no earlier record; otherwise {@link #NO_PENDING_PREDECESSOR} or 0
    * @param assignedSequence replaces the producer and the sequence of the header
    */
   @WireTag(95)
   record Produce(long logId, long acknowledgedEndOffset, Optional<ProducerSequence> assignedSequence)
       implements
         LogRequest {
+    /** The producer will send no batch with a lower sequence. */
+    public static final long NO_PENDING_PREDECESSOR = -1;
+
     /** Leaves the batch's position to its header alone. */
     public Produce(long logId) {
       this(logId, 0, Optional.empty());

@@ -113,7 +113,7 @@ public final class RecordCursor {
   }
 
   /** Returns the index that follows the record's last header. */
-  int getEndIndex() {
+  public int getEndIndex() {
     return recordEnd;
   }
 
