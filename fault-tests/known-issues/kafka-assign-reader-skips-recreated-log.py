@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A Kafka reader with assign continues at its old offset in a log that was deleted and created again.
+"""A Kafka reader with assign continues at its old offset in a log that was created again while it was disconnected.
 
 RACE: it must not fetch while the new log is shorter than its position.
 CONTROL=1 assigns the log again.
@@ -14,6 +14,8 @@ def check_behavior() -> tuple[bool, str]:
         require(len(reader.consume(100, 30)) == 100, "expected 100 records of the first log")
         reader.pause(reader.assignment())
         time.sleep(1)
+        cluster.run_command("stop")
+        cluster.run_command("start")
         cluster.call("log", "delete", LOG)
         cluster.call("log", "create", LOG)
         cluster.append(generate_values(300))

@@ -31,6 +31,7 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -340,6 +341,30 @@ class GroupTest {
     assertThat(later.members()).hasSize(1);
     assertThat(client.<HeartbeatResponseData>call(createHeartbeat(group, earlier).setGroupInstanceId("instance"))
         .errorCode()).isEqualTo(Errors.FENCED_INSTANCE_ID.code());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "provisional"})
+  void doesNotFenceAStaticMemberThatHasDiscardedItsMemberId(String memberId) {
+    JoinGroupResponseData member = client.call(createJoin(group, "", log).setGroupInstanceId("instance"));
+    client.call(createSync(group, member));
+    OffsetCommitResponseData response = client.call(Requests.createCommit(group, log, 5).setMemberId(memberId)
+        .setGenerationIdOrMemberEpoch(member.generationId()).setGroupInstanceId("instance"));
+
+    assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+  }
+
+  @Test
+  void removesMembersThatStartedAtZeroIfAJoinFindsARegistration() {
+    JoinGroupResponseData member = joinGroup(client, group, log);
+    cluster.getAdmin().registerConsumer(log, ConsumerRegistration.fromOffset(group, 8));
+
+    assertThat(client.<JoinGroupResponseData>call(createJoin(group, member.memberId(), log)).errorCode())
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    assertThat(commitOffset(client, group, member, log, 3)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(joinGroup(client, group, log).errorCode()).isZero();
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(8);
   }
 
   @Test

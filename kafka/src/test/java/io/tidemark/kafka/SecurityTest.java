@@ -14,6 +14,7 @@ import static io.tidemark.kafka.Requests.listOffsetsOf;
 import static io.tidemark.kafka.Requests.produceBatch;
 import static io.tidemark.kafka.Requests.sendHeartbeat;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -146,6 +147,54 @@ class SecurityTest {
       assertThat(reader.<JoinGroupResponseData>call(withoutTopics).errorCode())
           .isEqualTo(Errors.GROUP_AUTHORIZATION_FAILED.code());
       assertThat(member.<JoinGroupResponseData>call(withoutTopics).errorCode()).isZero();
+    }
+  }
+
+  @Test
+  void separatesTheGroupsOfUsersWhoShareOnlyTheName() throws IOException {
+    String otherLog = cluster.createLog(2);
+    grantRight("first-team", Right.CHECKPOINT, otherLog);
+    grantRight("second-team", Right.CHECKPOINT, log);
+    try (WireClient first = connectWith(authority.issueUserCertificate("first-team", VALIDITY));
+        WireClient second = connectWith(authority.issueUserCertificate("second-team", VALIDITY))) {
+      JoinGroupResponseData firstMember = joinGroup(first, "shared", otherLog);
+      assertThat(commitOffset(second, "shared", null, log, 0)).isEqualTo(Errors.NONE);
+      JoinGroupResponseData secondMember = joinGroup(second, "shared", log);
+
+      assertThat(secondMember.members()).hasSize(1);
+      assertThat(commitOffset(first, "shared", firstMember, otherLog, 2)).isEqualTo(Errors.NONE);
+      assertThat(commitOffset(second, "shared", secondMember, log, 1)).isEqualTo(Errors.NONE);
+      assertThat(joinGroup(first, "shared", log).errorCode()).isEqualTo(Errors.GROUP_AUTHORIZATION_FAILED.code());
+      assertThat(List.of(sendHeartbeat(first, "shared", firstMember), sendHeartbeat(second, "shared", secondMember)))
+          .containsOnly(Errors.NONE);
+    }
+  }
+
+  @Test
+  void expectedToFailKeepsAnotherTeamOutOfAGroupThatReadsNoLog() throws IOException {
+    grantRight("worker", Right.CHECKPOINT, "workers-*");
+    grantRight("stranger", Right.CHECKPOINT, "strangers-*");
+    try (WireClient worker = connectWith(authority.issueUserCertificate("worker", VALIDITY));
+        WireClient stranger = connectWith(authority.issueUserCertificate("stranger", VALIDITY))) {
+      stranger.call(createJoin("workers", "", log).setProtocolType("other"));
+      JoinGroupResponseData joined = worker.call(createJoin("workers", "", log).setProtocolType("connect"));
+
+      assertThatThrownBy(() -> assertThat(joined.errorCode()).isZero()).isInstanceOf(AssertionError.class);
+    }
+  }
+
+  @Test
+  void requiresNoRightOnALogToWhichTheGroupNoLongerSubscribes() throws IOException {
+    String formerLog = cluster.createLog(1);
+    grantRight("old-member", Right.CHECKPOINT, "log-*");
+    grantRight("new-member", Right.CHECKPOINT, log);
+    try (WireClient oldMember = connectWith(authority.issueUserCertificate("old-member", VALIDITY));
+        WireClient newMember = connectWith(authority.issueUserCertificate("new-member", VALIDITY))) {
+      String memberId = joinGroup(oldMember, "moving", formerLog).memberId();
+      oldMember.call(createJoin("moving", memberId, log).setRebalanceTimeoutMs(1));
+
+      assertThat(newMember.<JoinGroupResponseData>call(createJoin("moving", "", log).setRebalanceTimeoutMs(1))
+          .errorCode()).isZero();
     }
   }
 

@@ -121,7 +121,11 @@ public final class Cluster {
   }
 
   public boolean holdsMetadataReplica() {
-    return node.getReplica(LogDescriptor.METADATA_LOG_ID).isPresent();
+    return holdsReplica(LogDescriptor.METADATA_LOG_ID);
+  }
+
+  public boolean holdsReplica(long logId) {
+    return node.getReplica(logId).isPresent();
   }
 
   public CompletableFuture<Optional<NodeInfo>> findCoordinator() {

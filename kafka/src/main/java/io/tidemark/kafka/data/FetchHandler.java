@@ -13,6 +13,7 @@ import io.tidemark.kafka.wire.Request;
 import io.tidemark.kafka.wire.ResponseWriter;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.NodeResources;
 import io.tidemark.server.metrics.KafkaRefusal;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the fetches of one connection, one at a time. Used on the connection's loop. */
@@ -59,28 +61,36 @@ public final class FetchHandler {
     }
   }
 
+  private final Cluster cluster;
   private final NodeResources resources;
   private final Caller caller;
   private final NativeChannel channel;
   private final Refusals refusals;
   private final RackRouter router;
+  private final FetchPositions positions;
   private final Map<Long, FetchBuffer> buffers = new HashMap<>();
   private @Nullable OpenFetch openFetch;
   private EventLoop.@Nullable Timer idleTimer;
   private boolean closed;
 
   public FetchHandler(Cluster cluster, Caller caller, Refusals refusals) {
+    this.cluster = cluster;
     resources = cluster.getResources();
     this.caller = caller;
     this.refusals = refusals;
     channel = caller.getChannel();
     router = new RackRouter(cluster, caller, this::completeIfReady);
+    positions = new FetchPositions(cluster.getEventLoop()::getNanoTime);
   }
 
   public CompletableFuture<Reply> handleFetch(Request header) {
     FetchRequest request = FetchRequest.parse(header);
-    return Futures.mapAll(request.partitions(), caller::resolvePartition)
-        .thenComposeAsync(locations -> startFetch(request, locations), channel);
+    return Futures.mapAll(request.partitions(), caller::resolvePartition).thenComposeAsync(
+        locations -> Futures
+            .mapAll(IntStream.range(0, locations.size()).boxed().toList(),
+                index -> verifyPosition(request.partitions().get(index), locations.get(index)))
+            .thenCompose(verified -> startFetch(request, verified)),
+        channel);
   }
 
   public void close() {
@@ -93,6 +103,26 @@ public final class FetchHandler {
     }
     buffers.values().forEach(FetchBuffer::close);
     buffers.clear();
+  }
+
+  /**
+   * Completes on the loop with {@code resolved}, or with the failure of a stale position. A member that has started
+   * over may have the same offset as before, so a checkpoint of the current log is never stale.
+   */
+  private CompletableFuture<Response> verifyPosition(Partition<FetchRequest.Range> partition, Response resolved) {
+    long offset = partition.value().offset();
+    Failure failure = partition.index() == 0 ? positions.checkOffset(partition.topic(), offset, resolved) : null;
+    if (failure == null || !(resolved instanceof Response.LogLocation location)) {
+      return CompletableFuture.completedFuture(failure == null ? resolved : failure);
+    }
+    return caller.queryLog(location, new Query.ListConsumers()).thenApplyAsync(response -> {
+      if (caller.checkLocation(partition.topic(), response) instanceof Response.ConsumerList list
+          && list.consumers().stream().anyMatch(consumer -> consumer.checkpointOffset() == offset)) {
+        positions.forgetPosition(partition.topic());
+        return location;
+      }
+      return failure;
+    }, channel);
   }
 
   private CompletableFuture<Reply> startFetch(FetchRequest request, List<Response> locations) {
@@ -173,8 +203,8 @@ public final class FetchHandler {
       Failure failure = source.getFailure();
       FetchBuffer buffer = source.buffer();
       if (failure != null) {
-        // The client repeats a fetch beyond the end at once, so that one waits like an empty fetch.
-        if (failure.code() != ErrorCode.OFFSET_OUT_OF_RANGE) {
+        // The client repeats a fetch at a stale position at once, so that one waits like an empty fetch.
+        if (failure.code() != ErrorCode.OFFSET_OUT_OF_RANGE && failure.code() != ErrorCode.HISTORY_DIVERGED) {
           return true;
         }
       } else if (buffer != null) {
@@ -193,7 +223,12 @@ public final class FetchHandler {
     Failure failure = source.getFailure();
     if (failure != null) {
       closeBuffer(source.logId());
-      KafkaError error = translateFailure(request, source.partition().topic(), failure);
+      // The replica may have closed because its log was deleted, which only the next subscription is told.
+      if (failure.code() == ErrorCode.REPLICA_UNAVAILABLE && source.buffer() != null
+          && source.buffer().getVisibleOffset() >= 0 && !cluster.holdsReplica(source.logId())) {
+        return new Result(KafkaError.NONE, -1, RackRouter.NO_REPLICA, List.of());
+      }
+      KafkaError error = translateFailure(request, source.partition(), failure);
       if (error == KafkaError.NOT_LEADER_OR_FOLLOWER && source.buffer() != null && !request.rack().isEmpty()) {
         if (router.hasReplica(source.logId())) {
           return new Result(KafkaError.NONE, -1, router.takeReplica(source.logId()), List.of());
@@ -207,13 +242,25 @@ public final class FetchHandler {
     if (replicaId != RackRouter.NO_REPLICA) {
       closeBuffer(source.logId());
     }
-    return new Result(KafkaError.NONE, buffer.getVisibleOffset(), replicaId,
-        buffer.takeBatches(Math.min(remainingBytes, source.partition().value().maxBytes()), mustProgress));
+    List<ByteBuf> batches =
+        buffer.takeBatches(Math.min(remainingBytes, source.partition().value().maxBytes()), mustProgress);
+    if (buffer.getVisibleOffset() >= 0) {
+      positions.recordPosition(source.partition().topic(), source.logId(), buffer.getNextOffset());
+    }
+    return new Result(KafkaError.NONE, buffer.getVisibleOffset(), replicaId, batches);
   }
 
   /** POLICY_VIOLATION reaches the application in every client, and leaves its position where it is. */
-  private KafkaError translateFailure(FetchRequest request, String topic, Failure failure) {
+  private KafkaError translateFailure(FetchRequest request, Partition<FetchRequest.Range> partition, Failure failure) {
+    String topic = partition.topic();
     caller.checkLocation(topic, failure);
+    if (partition.index() == 0) {
+      positions.recordFailure(topic, partition.value().offset(), failure);
+      // After an error the client would look for the new log's leader, which does not know the position.
+      if (failure.code() != ErrorCode.OFFSET_OUT_OF_RANGE && positions.isInGracePeriod(topic)) {
+        return KafkaError.NONE;
+      }
+    }
     KafkaError error = failure.code() == ErrorCode.OFFSET_OUT_OF_RANGE
         ? KafkaError.OFFSET_NOT_AVAILABLE
         : KafkaError.fromResponse(failure, KafkaError.NOT_LEADER_OR_FOLLOWER, KafkaError.POLICY_VIOLATION);

@@ -131,6 +131,10 @@ final class ConsumerLease {
         return CompletableFuture.completedFuture(Failure.of(ErrorCode.CONSUMER_FENCED,
             "consumer '" + name + "' of log '" + location.name() + "' was moved; read the committed offset again"));
       }
+      if (start.consumer().isPresent() && epoch == UNREGISTERED) {
+        return CompletableFuture.completedFuture(Failure.of(ErrorCode.CONSUMER_FENCED,
+            "consumer '" + name + "' of log '" + location.name() + "' was registered after the members started at 0"));
+      }
       if (start.consumer().isPresent()) {
         return takeRegisteredEpoch(caller, start.consumer().get());
       }

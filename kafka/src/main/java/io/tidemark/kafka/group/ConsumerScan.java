@@ -3,7 +3,6 @@ package io.tidemark.kafka.group;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Futures;
 import io.tidemark.kafka.wire.KafkaError;
-import io.tidemark.kafka.wire.Partition;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
@@ -13,10 +12,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** Asks every log about its consumers, for Kafka's tools. A result is absent if a log did not answer. */
 final class ConsumerScan {
+  record Answer<T>(Response.LogLocation log, T value) {}
+
   private ConsumerScan() {}
 
   /** Returns the logs that list a consumer of this name. */
-  static CompletableFuture<Optional<List<Partition<Response.StartPoint>>>> findRegistrations(Caller caller,
+  static CompletableFuture<Optional<List<Answer<Response.StartPoint>>>> findRegistrations(Caller caller,
       String name) {
     return queryAllLogs(caller, new Query.FindStart(name), Response.StartPoint.class).thenApply(answers -> answers
         .map(starts -> starts.stream().filter(start -> start.value().consumer().isPresent()).toList()));
@@ -28,25 +29,25 @@ final class ConsumerScan {
             .map(ConsumerInfo::name).toList()));
   }
 
-  private static <T> CompletableFuture<Optional<List<Partition<T>>>> queryAllLogs(Caller caller, Query query,
+  private static <T> CompletableFuture<Optional<List<Answer<T>>>> queryAllLogs(Caller caller, Query query,
       Class<T> type) {
     return caller.listLogs().thenCompose(listed -> {
       if (!(listed instanceof Response.LogList(List<Response.LogLocation> logs, _))) {
         return CompletableFuture.completedFuture(Optional.empty());
       }
       return Futures
-          .mapAll(logs, log -> caller.queryLog(log, query).thenApply(it -> new Partition<>(log.name(), 0, it)))
+          .mapAll(logs, log -> caller.queryLog(log, query).thenApply(it -> new Answer<>(log, it)))
           .thenApply(answers -> selectAnswers(answers, type));
     });
   }
 
   /** Leaves out the logs that refuse for good, such as one that was deleted meanwhile. */
-  private static <T> Optional<List<Partition<T>>> selectAnswers(List<Partition<Response>> answers, Class<T> type) {
+  private static <T> Optional<List<Answer<T>>> selectAnswers(List<Answer<Response>> answers, Class<T> type) {
     if (answers.stream().anyMatch(answer -> KafkaError.fromResponse(answer.value(), KafkaError.REQUEST_TIMED_OUT,
         KafkaError.NONE) == KafkaError.REQUEST_TIMED_OUT)) {
       return Optional.empty();
     }
     return Optional.of(answers.stream().filter(answer -> type.isInstance(answer.value()))
-        .map(answer -> answer.withValue(type.cast(answer.value()))).toList());
+        .map(answer -> new Answer<>(answer.log(), type.cast(answer.value()))).toList());
   }
 }

@@ -3,15 +3,18 @@ package io.tidemark.kafka.group;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.transport.EventLoop;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +45,13 @@ final class Group {
     }
   }
 
+  /** A client that is or wants to be a member, and the topics to which it subscribes. */
+  record Subscriber(Caller caller, List<String> topics) {}
+
   /** By log id. */
   final Map<Long, ConsumerLease> leases = new HashMap<>();
   /** The JoinGroup requests that wait for their leases; they keep an empty group alive. */
-  int openJoinCount;
+  final List<Subscriber> openJoins = new ArrayList<>();
   /** Tells a JoinGroup request whether the leases for which it waited were dropped meanwhile. */
   int resetCount;
   private final EventLoop eventLoop;
@@ -64,6 +70,25 @@ final class Group {
     return members.isEmpty();
   }
 
+  boolean isUnused() {
+    return members.isEmpty() && openJoins.isEmpty();
+  }
+
+  boolean hasMember(String memberId) {
+    return members.containsKey(memberId);
+  }
+
+  Stream<Subscriber> listSubscribers() {
+    return Stream.concat(openJoins.stream(),
+        members.values().stream().map(member -> new Subscriber(member.caller, member.request.topics())));
+  }
+
+  /** Drops the leases of the logs to which nobody subscribes, so that members need no right on those. */
+  void dropUnsubscribedLeases() {
+    Set<String> topics = listSubscribers().flatMap(it -> it.topics().stream()).collect(Collectors.toSet());
+    leases.values().removeIf(lease -> !lease.isBusy() && !topics.contains(lease.getLocation().name()));
+  }
+
   Stream<String> listLogNames() {
     return leases.values().stream().map(lease -> lease.getLocation().name());
   }
@@ -75,7 +100,7 @@ final class Group {
 
   /** Returns why the request cannot join, if it cannot. */
   KafkaError checkJoin(JoinRequest request) {
-    if (!request.memberId().isEmpty() && !request.memberId().equals(PROVISIONAL_MEMBER_ID)) {
+    if (isAssignedId(request.memberId())) {
       KafkaError error = checkIdentity(request.memberId(), request.instanceId());
       if (error != KafkaError.NONE) {
         return error;
@@ -195,7 +220,13 @@ final class Group {
     if (members.containsKey(memberId)) {
       return KafkaError.NONE;
     }
-    return findInstance(instanceId).isPresent() ? KafkaError.FENCED_INSTANCE_ID : KafkaError.UNKNOWN_MEMBER_ID;
+    // After a session timeout librdkafka commits without its member id, and FENCED_INSTANCE_ID would be fatal to it.
+    return isAssignedId(memberId) && findInstance(instanceId).isPresent() ? KafkaError.FENCED_INSTANCE_ID
+        : KafkaError.UNKNOWN_MEMBER_ID;
+  }
+
+  private static boolean isAssignedId(String memberId) {
+    return !memberId.isEmpty() && !memberId.equals(PROVISIONAL_MEMBER_ID);
   }
 
   private Optional<Member> findInstance(@Nullable String instanceId) {

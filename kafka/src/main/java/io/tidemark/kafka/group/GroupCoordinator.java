@@ -16,11 +16,12 @@ import io.tidemark.server.security.Permission;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +42,7 @@ public final class GroupCoordinator {
   private final Cluster cluster;
   private final Refusals refusals;
   private final EventLoop eventLoop;
-  private final Map<String, Group> groups = new HashMap<>();
+  private final GroupTable groups;
   private long retainedBytes;
   private boolean tickScheduled;
 
@@ -49,6 +50,7 @@ public final class GroupCoordinator {
     this.cluster = cluster;
     this.refusals = refusals;
     eventLoop = cluster.getEventLoop();
+    groups = new GroupTable(eventLoop);
   }
 
   /** Returns why {@code groupId} cannot name a consumer, or null. */
@@ -72,35 +74,42 @@ public final class GroupCoordinator {
       return CompletableFuture
           .completedFuture(Member.Joined.ofError(KafkaError.MEMBER_ID_REQUIRED, Group.PROVISIONAL_MEMBER_ID));
     }
-    return callGroup(caller, request.groupId(), onError, group -> {
+    var subscriber = new Group.Subscriber(caller, request.topics());
+    return callGroup(subscriber, request.groupId(), request.memberId(), onError, group -> {
       KafkaError error =
           reserveBytes(request.estimateBytes()) ? group.checkJoin(request) : KafkaError.GROUP_MAX_SIZE_REACHED;
       // Members that read no log may lack the rights that this request's leases will require of them.
       if (error != KafkaError.NONE && !(error == KafkaError.INCONSISTENT_GROUP_PROTOCOL && group.leases.isEmpty())) {
         return CompletableFuture.completedFuture(onError.apply(error));
       }
-      groups.put(request.groupId(), group);
+      groups.addGroup(request.groupId(), group);
       scheduleTick();
-      group.openJoinCount++;
+      group.openJoins.add(subscriber);
       int resetCount = group.resetCount;
       return Futures.mapAll(request.topics(), topic -> openLease(caller, header, request.groupId(), group, topic))
           .thenComposeAsync(errors -> {
-            group.openJoinCount--;
+            group.openJoins.remove(subscriber);
             KafkaError result = errors.stream().filter(found -> found != KafkaError.NONE).findFirst()
                 .orElse(group.resetCount == resetCount ? KafkaError.NONE : KafkaError.COORDINATOR_LOAD_IN_PROGRESS);
             if (result != KafkaError.NONE || !mayBeMember(caller, request.groupId(), group)) {
               return CompletableFuture.completedFuture(
                   onError.apply(result == KafkaError.NONE ? KafkaError.GROUP_AUTHORIZATION_FAILED : result));
             }
+            // The client may have repeated this join on a new connection, and this one would fence its instance id.
+            if (caller.getChannel().isClosed()) {
+              return CompletableFuture.completedFuture(onError.apply(KafkaError.COORDINATOR_LOAD_IN_PROGRESS));
+            }
             removeUnauthorizedMembers(request.groupId(), group);
-            return group.joinMember(request, caller);
+            CompletableFuture<Member.Joined> joined = group.joinMember(request, caller);
+            group.dropUnsubscribedLeases();
+            return joined;
           }, eventLoop);
     });
   }
 
   CompletableFuture<Member.Synced> syncGroup(Caller caller, MemberKey key, Map<String, byte[]> assignments) {
     Function<KafkaError, Member.Synced> onError = error -> new Member.Synced(error, Member.NO_BYTES);
-    return callGroup(caller, key.groupId(), onError,
+    return callMember(caller, key, onError,
         group -> reserveBytes(assignments.values().stream().mapToLong(bytes -> bytes.length).sum())
             ? group.syncMember(key, assignments)
             : CompletableFuture.completedFuture(onError.apply(KafkaError.GROUP_MAX_SIZE_REACHED)));
@@ -108,7 +117,7 @@ public final class GroupCoordinator {
 
   /** Also starts a check of the group's consumers, whose result a later heartbeat reports. */
   CompletableFuture<KafkaError> recordHeartbeat(Caller caller, MemberKey key) {
-    return callGroup(caller, key.groupId(), Function.identity(), group -> {
+    return callMember(caller, key, Function.identity(), group -> {
       KafkaError error = group.recordHeartbeat(key);
       for (ConsumerLease lease : group.leases.values()) {
         if (error == KafkaError.NONE && !lease.isBusy()) {
@@ -120,14 +129,15 @@ public final class GroupCoordinator {
   }
 
   CompletableFuture<KafkaError> leaveGroup(Caller caller, MemberKey key) {
-    return callGroup(caller, key.groupId(), Function.identity(),
+    return callMember(caller, key, Function.identity(),
         group -> CompletableFuture.completedFuture(group.removeMember(key.memberId(), key.instanceId())));
   }
 
   CompletableFuture<KafkaError> commitOffset(Caller caller, Request header, MemberKey key, Partition<Long> offset,
       ObservedEpochs observedEpochs) {
-    return resolveConsumer(caller, key.groupId(), offset).thenCompose(resolved -> callGroup(caller, key.groupId(),
-        Function.identity(), group -> {
+    return resolveConsumer(caller, key.groupId(), offset).thenCompose(resolved -> callGroup(
+        new Group.Subscriber(caller, List.of(offset.topic())), key.groupId(), key.memberId(), Function.identity(),
+        group -> {
           if (!(resolved instanceof Response.LogLocation location)) {
             return CompletableFuture.completedFuture(translateCommit(header, key, resolved));
           }
@@ -162,39 +172,53 @@ public final class GroupCoordinator {
 
   CompletableFuture<Group.Description> describeGroup(Caller caller, String groupId) {
     Function<KafkaError, Group.Description> onError = error -> Group.Description.withoutMembers(error, "");
-    return findGroup(groupId, onError, group -> CompletableFuture.completedFuture(
-        maySee(caller, groupId, group) ? group.describe() : onError.apply(KafkaError.GROUP_AUTHORIZATION_FAILED)));
+    return runAsCoordinator(groupId, onError,
+        () -> CompletableFuture.completedFuture(groups.listGroups(groupId).isEmpty()
+            ? new Group(eventLoop).describe()
+            : groups.listGroups(groupId).stream().filter(group -> maySee(caller, groupId, group)).findFirst()
+                .map(Group::describe).orElseGet(() -> onError.apply(KafkaError.GROUP_AUTHORIZATION_FAILED))));
   }
 
   /** Returns the protocol type of each group that has members. */
   CompletableFuture<Map<String, String>> listGroups(Caller caller) {
-    return CompletableFuture.supplyAsync(() -> groups.entrySet().stream()
-        .filter(entry -> !entry.getValue().isEmpty() && maySee(caller, entry.getKey(), entry.getValue()))
-        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().describe().protocolType())), eventLoop);
+    return CompletableFuture.supplyAsync(() -> {
+      Map<String, String> types = new HashMap<>();
+      for (String groupId : groups.getGroupIds()) {
+        groups.listGroups(groupId).stream().filter(group -> !group.isEmpty() && maySee(caller, groupId, group))
+            .findFirst().ifPresent(group -> types.put(groupId, group.describe().protocolType()));
+      }
+      return types;
+    }, eventLoop);
   }
 
-  private <T> CompletableFuture<T> callGroup(Caller caller, String groupId, Function<KafkaError, T> onError,
+  private <T> CompletableFuture<T> callMember(Caller caller, MemberKey key, Function<KafkaError, T> onError,
       Function<Group, CompletableFuture<T>> operation) {
-    return findGroup(groupId, onError, group -> mayAct(caller, groupId, group)
-        ? operation.apply(group)
-        : CompletableFuture.completedFuture(onError.apply(KafkaError.GROUP_AUTHORIZATION_FAILED)));
+    return callGroup(new Group.Subscriber(caller, List.of()), key.groupId(), key.memberId(), onError, operation);
   }
 
-  /** Runs {@code operation} on the loop. A group that is not in memory is an empty one. */
-  private <T> CompletableFuture<T> findGroup(String groupId, Function<KafkaError, T> onError,
-      Function<Group, CompletableFuture<T>> operation) {
+  private <T> CompletableFuture<T> callGroup(Group.Subscriber client, String groupId, String memberId,
+      Function<KafkaError, T> onError, Function<Group, CompletableFuture<T>> operation) {
+    return runAsCoordinator(groupId, onError, () -> {
+      Group group = groups.selectGroup(groupId, memberId, client);
+      if (!mayAct(client.caller(), groupId, group)) {
+        group.dropUnsubscribedLeases();
+      }
+      return mayAct(client.caller(), groupId, group)
+          ? operation.apply(group)
+          : CompletableFuture.completedFuture(onError.apply(KafkaError.GROUP_AUTHORIZATION_FAILED));
+    });
+  }
+
+  /** Runs {@code operation} on the loop. */
+  private <T> CompletableFuture<T> runAsCoordinator(String groupId, Function<KafkaError, T> onError,
+      Supplier<CompletableFuture<T>> operation) {
     return CompletableFuture.completedFuture(groupId).thenComposeAsync(_ -> {
       if (validateGroupId(groupId) != null) {
         return CompletableFuture.completedFuture(onError.apply(KafkaError.INVALID_GROUP_ID));
       }
-      if (!cluster.isCoordinator()) {
-        return CompletableFuture.completedFuture(onError.apply(KafkaError.NOT_COORDINATOR));
-      }
-      Group group = groups.get(groupId);
-      if (group == null || group.isEmpty() && group.openJoinCount == 0) {
-        group = new Group(eventLoop);
-      }
-      return operation.apply(group);
+      return cluster.isCoordinator()
+          ? operation.get()
+          : CompletableFuture.completedFuture(onError.apply(KafkaError.NOT_COORDINATOR));
     }, eventLoop);
   }
 
@@ -204,7 +228,7 @@ public final class GroupCoordinator {
     return Futures.chainResponse(
         resolveConsumer(caller, groupId, new Partition<>(topic, 0, groupId)),
         Response.LogLocation.class, location -> CompletableFuture.completedFuture(location)
-            .thenComposeAsync(_ -> findLease(group, groupId, location).openConsumer(caller), eventLoop))
+            .thenComposeAsync(_ -> openConsumer(caller, groupId, group, location), eventLoop))
         .thenApply(response -> {
           caller.checkLocation(topic, response);
           KafkaError error = KafkaError.fromGroupResponse(response);
@@ -215,6 +239,17 @@ public final class GroupCoordinator {
         });
   }
 
+  /** If the members have missed a registration, they are removed. The join notices that reset, and is repeated. */
+  private CompletableFuture<Response> openConsumer(Caller caller, String groupId, Group group,
+      Response.LogLocation location) {
+    ConsumerLease lease = findLease(group, groupId, location);
+    return lease.openConsumer(caller).thenApplyAsync(response -> response instanceof Failure failure
+        && failure.code() == ErrorCode.CONSUMER_FENCED && resetIfFenced(group, lease, response)
+            ? Response.DONE
+            : response,
+        eventLoop);
+  }
+
   /** Completes with the partition's log if the caller may move the group's consumer of that log. */
   private static CompletableFuture<Response> resolveConsumer(Caller caller, String groupId, Partition<?> partition) {
     return caller.callLog(partition, location -> caller.callIfAllowed(Permission.ofCheckpoint(location.name(), groupId),
@@ -223,7 +258,7 @@ public final class GroupCoordinator {
 
   /** A group belongs to no log, so acting in it takes the right on every log for which it holds a lease. */
   private static boolean mayAct(Caller caller, String groupId, Group group) {
-    return group.listLogNames().allMatch(log -> caller.hasPermission(Permission.ofCheckpoint(log, groupId)));
+    return group.listLogNames().allMatch(log -> GroupTable.mayCheckpoint(caller, groupId, log));
   }
 
   /** While a group reads no log, its members need the right for its name on some log. */
@@ -297,17 +332,17 @@ public final class GroupCoordinator {
   private void onTick() {
     tickScheduled = false;
     boolean isCoordinator = cluster.isCoordinator();
-    groups.forEach((groupId, group) -> {
+    groups.getGroupIds().forEach(groupId -> groups.listGroups(groupId).forEach(group -> {
       if (isCoordinator) {
         removeUnauthorizedMembers(groupId, group);
         group.expireMembers();
       } else {
         group.resetGroup(KafkaError.NOT_COORDINATOR);
       }
-    });
-    groups.values().removeIf(group -> group.isEmpty() && group.openJoinCount == 0);
-    retainedBytes = groups.values().stream().mapToLong(Group::estimateBytes).sum();
-    if (!groups.isEmpty()) {
+    }));
+    groups.removeUnusedGroups();
+    retainedBytes = groups.estimateBytes();
+    if (!groups.getGroupIds().isEmpty()) {
       scheduleTick();
     }
   }

@@ -58,20 +58,28 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
   CompletableFuture<Response> commitForReader(EventLoop eventLoop, long offset) {
     return Futures.chainResponse(findStart(), Response.StartPoint.class, start -> {
       long checkpointOffset = start.consumer().map(ConsumerInfo::checkpointOffset).orElse(offset);
+      if (offset != start.consumer().map(ConsumerInfo::checkpointOffset).orElse(0L)
+          && observedEpochs.mayBeDiscarded(location, name, start, offset)) {
+        return CompletableFuture.completedFuture(Failure.of(ErrorCode.HISTORY_DIVERGED, "offset " + offset
+            + " may precede a restore or the creation of log '" + location.name() + "'; read the committed offset of "
+            + "consumer '" + name + "' again and seek to it, or restart the reader"));
+      }
       boolean mayContinue = offset == checkpointOffset
           && (start.consumer().isEmpty() || start.epochUse().awaitsReader() || start.epochUse().isShared());
-      if (!mayContinue && observedEpochs.isStale(location.name(), name, start)) {
+      if (!mayContinue && observedEpochs.isStale(location, name, start)) {
         return CompletableFuture.completedFuture(Failure.of(ErrorCode.CONSUMER_FENCED, "consumer '" + name
             + "' of log '" + location.name() + "' was moved, registered or opened elsewhere, so offset " + offset
             + " is refused; read the committed offset again and seek to it (" + checkpointOffset + ")"));
       }
-      boolean hasEpoch = observedEpochs.hasEpoch(location.name(), name);
+      boolean hasEpoch = observedEpochs.hasEpoch(location, name);
       ConsumerLease lease = ConsumerLease.createForNonMember(location, name, eventLoop, start, hasEpoch);
       return lease.commitOffset(caller, offset).thenCompose(response -> {
         if (lease.mayHaveNewEpoch()) {
-          observedEpochs.forgetEpoch(location.name(), name);
+          observedEpochs.forgetEpoch(location, name);
         } else if (!(response instanceof Failure failure) || lease.getEpoch() != ConsumerLease.getEpoch(start)) {
-          observedEpochs.recordEpoch(location.name(), name, lease.getEpoch());
+          observedEpochs.recordEpoch(location, name, lease.getEpoch());
+        } else if (failure.code() == ErrorCode.OFFSET_OUT_OF_RANGE) {
+          observedEpochs.recordOffsetBeyondEnd(location, name, offset);
         } else if (!hasEpoch
             && (failure.code() == ErrorCode.CONSUMER_EXISTS || failure.code() == ErrorCode.CONSUMER_FENCED)) {
           // The change since the query may be this reader's own earlier command, whose outcome was unknown.
@@ -83,7 +91,7 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
   }
 
   private Response observeStart(Response.StartPoint start, long epoch) {
-    observedEpochs.recordEpoch(location.name(), name, epoch);
+    observedEpochs.recordEpoch(location, name, epoch);
     return start;
   }
 

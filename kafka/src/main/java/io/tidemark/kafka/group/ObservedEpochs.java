@@ -3,6 +3,7 @@ package io.tidemark.kafka.group;
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.message.Response;
 import java.util.LinkedHashMap;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 
 /**
@@ -15,7 +16,10 @@ public final class ObservedEpochs {
 
   private record Key(String logName, String groupId) {}
 
-  private final SequencedMap<Key, Long> epochs = new LinkedHashMap<>();
+  /** {@code maxOffset} is the highest offset that the connection may commit. */
+  private record Observation(long logId, OptionalLong epoch, long maxOffset) {}
+
+  private final SequencedMap<Key, Observation> observations = new LinkedHashMap<>();
   private volatile boolean hasDescribedGroups;
 
   /** Records that the client has described groups, which tools do and consumers do not. */
@@ -28,25 +32,55 @@ public final class ObservedEpochs {
     return hasDescribedGroups || request.hasAdminClientId();
   }
 
-  synchronized void recordEpoch(String logName, String groupId, long epoch) {
-    epochs.putLast(new Key(logName, groupId), epoch);
-    if (epochs.size() > MAX_ENTRY_COUNT) {
-      epochs.pollFirstEntry();
+  synchronized void recordEpoch(Response.LogLocation log, String groupId, long epoch) {
+    putObservation(log, groupId, new Observation(log.logId(), OptionalLong.of(epoch), Long.MAX_VALUE));
+  }
+
+  /** Records that the client has a position in the log's current history, under an unknown epoch. */
+  synchronized void forgetEpoch(Response.LogLocation log, String groupId) {
+    putObservation(log, groupId, new Observation(log.logId(), OptionalLong.empty(), Long.MAX_VALUE));
+  }
+
+  /** Records that {@code offset} was beyond the end. If that was the first commit, the client read another history. */
+  synchronized void recordOffsetBeyondEnd(Response.LogLocation log, String groupId, long offset) {
+    if (!hasEpoch(log, groupId)) {
+      putObservation(log, groupId, new Observation(log.logId(), OptionalLong.empty(), offset - 1));
     }
   }
 
-  synchronized boolean hasEpoch(String logName, String groupId) {
-    return epochs.containsKey(new Key(logName, groupId));
-  }
-
-  synchronized void forgetEpoch(String logName, String groupId) {
-    epochs.remove(new Key(logName, groupId));
+  synchronized boolean hasEpoch(Response.LogLocation log, String groupId) {
+    return findEpoch(log, groupId).isPresent();
   }
 
   /** Returns whether the consumer was moved or opened since the connection observed it, or awaits its next reader. */
-  synchronized boolean isStale(String logName, String groupId, Response.StartPoint start) {
-    Long observed = epochs.get(new Key(logName, groupId));
-    return start.epochUse().awaitsReader() || observed != null && observed != ConsumerLease.getEpoch(start)
-        && observed != start.epochUse().previousEpoch();
+  synchronized boolean isStale(Response.LogLocation log, String groupId, Response.StartPoint start) {
+    return start.epochUse().awaitsReader() || findEpoch(log, groupId).stream()
+        .anyMatch(epoch -> epoch != ConsumerLease.getEpoch(start) && epoch != start.epochUse().previousEpoch());
+  }
+
+  /**
+   * Returns whether {@code offset} may be a position in a deleted log, or among records that a restore has discarded. A
+   * restore closes every connection, so whatever this one has observed is later.
+   */
+  synchronized boolean mayBeDiscarded(Response.LogLocation log, String groupId, Response.StartPoint start,
+      long offset) {
+    Observation observation = observations.get(new Key(log.name(), groupId));
+    if (observation != null && (observation.logId() != log.logId() || offset > observation.maxOffset())) {
+      return true;
+    }
+    boolean isConfirmed = observation != null && observation.maxOffset() == Long.MAX_VALUE;
+    return !isConfirmed && offset > start.restoredEndOffset().orElse(Long.MAX_VALUE);
+  }
+
+  private OptionalLong findEpoch(Response.LogLocation log, String groupId) {
+    Observation observation = observations.get(new Key(log.name(), groupId));
+    return observation == null || observation.logId() != log.logId() ? OptionalLong.empty() : observation.epoch();
+  }
+
+  private void putObservation(Response.LogLocation log, String groupId, Observation observation) {
+    observations.putLast(new Key(log.name(), groupId), observation);
+    if (observations.size() > MAX_ENTRY_COUNT) {
+      observations.pollFirstEntry();
+    }
   }
 }

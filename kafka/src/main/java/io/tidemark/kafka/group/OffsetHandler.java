@@ -48,8 +48,9 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
     if (partitions == null) {
       return ConsumerScan.findRegistrations(caller, groupId).thenApply(found -> found
           .map(starts -> createReply(starts.stream().map(start -> {
-            observedEpochs.recordEpoch(start.topic(), groupId, ConsumerLease.getEpoch(start.value()));
-            return start.withValue(translateStart(request, start.topic(), groupId, start.value(), true));
+            observedEpochs.recordEpoch(start.log(), groupId, ConsumerLease.getEpoch(start.value()));
+            String logName = start.log().name();
+            return new Partition<>(logName, 0, translateStart(request, logName, groupId, start.value(), true));
           }).toList())).orElse(createReply(List.of(), KafkaError.COORDINATOR_LOAD_IN_PROGRESS)));
     }
     return Futures.mapPartitions(partitions, partition -> findCommitted(request, partition))

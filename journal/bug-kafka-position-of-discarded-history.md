@@ -1,0 +1,24 @@
+# A Kafka reader continued at a position of a deleted log, or of a discarded history
+
+**Found by** an independent model-run test of restores.
+
+**How it showed.** librdkafka with `assign` read 100 records. The log was deleted, created again and filled, and the reader continued at offset 100.
+After a restore it did the same, and its commit passed the new records.
+
+**Cause.** Fetch and OffsetCommit name a topic and an offset, and the listener resolved the name anew without comparing.
+
+**Fix.** A connection remembers the log in which it has a position: `FetchPositions` for fetches, `ObservedEpochs` for commits. A position is
+stale if that log is gone, or if it was ever beyond the end, which a read barrier rules out within one history. A stale fetch gets empty
+responses for 15 s, and then error 44. An immediate error would end Java members, which their heartbeats are about to reset; a retriable one
+would send the client to a node that does not know it. A restore closes all connections, so a commit beyond the consumer's `restoredEndOffset`
+is refused until its connection has read the committed offset.
+
+**Cost.** A fetch no longer waits for an offset beyond the end. A power loss of most replicas looks like a restore: a reader with `assign`
+whose next commit includes newer records is refused until it calls `committed()`, which automatic commits hide.
+
+**Still open.** The first fetch on a new connection, after the log has grown past the position. For librdkafka 2.0.2 and kafkajs no fix is
+possible: they know neither leader epochs nor topic ids, so the request equals that of a reader that seeks to that offset. kafka-clients and
+later librdkafka could detect it through Metadata 9, OffsetForLeaderEpoch and an epoch in each batch. That was not tried. It needs epochs that
+rise across restores and across logs of one name, which terms do not, and it rewrites the batches that are now served byte for byte.
+
+**Test.** `DiscardedHistoryTest`, `FetchPositionsTest`, `ObservedEpochsTest`.

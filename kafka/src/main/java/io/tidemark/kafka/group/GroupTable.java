@@ -1,0 +1,79 @@
+package io.tidemark.kafka.group;
+
+import io.tidemark.kafka.access.Caller;
+import io.tidemark.server.security.Permission;
+import io.tidemark.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The groups in memory. Rights are granted per log, so users who read different logs under one group id, and lack the
+ * rights on each other's logs, form separate groups. Used on the coordinator's loop.
+ */
+final class GroupTable {
+  private final EventLoop eventLoop;
+  private final Map<String, List<Group>> groupsById = new HashMap<>();
+
+  GroupTable(EventLoop eventLoop) {
+    this.eventLoop = eventLoop;
+  }
+
+  Set<String> getGroupIds() {
+    return groupsById.keySet();
+  }
+
+  List<Group> listGroups(String groupId) {
+    return groupsById.getOrDefault(groupId, List.of()).stream().filter(group -> !group.isUnused()).toList();
+  }
+
+  /**
+   * Returns the group that has the member, or else reads one of the client's topics, or else shares all rights with the
+   * client. Without one it returns an empty group, which is not in the table.
+   */
+  Group selectGroup(String groupId, String memberId, Group.Subscriber client) {
+    List<Group> candidates = listGroups(groupId);
+    return candidates.stream().filter(group -> group.hasMember(memberId)).findFirst()
+        .or(() -> candidates.stream()
+            .filter(group -> listReadTopics(groupId, group).anyMatch(Set.copyOf(client.topics())::contains))
+            .findFirst())
+        .or(() -> candidates.stream().filter(group -> sharesRights(groupId, group, client)).findFirst())
+        .orElseGet(() -> new Group(eventLoop));
+  }
+
+  void addGroup(String groupId, Group group) {
+    List<Group> groups = groupsById.computeIfAbsent(groupId, _ -> new ArrayList<>());
+    if (!groups.contains(group)) {
+      groups.add(group);
+    }
+  }
+
+  void removeUnusedGroups() {
+    groupsById.values().forEach(groups -> groups.removeIf(Group::isUnused));
+    groupsById.values().removeIf(List::isEmpty);
+  }
+
+  long estimateBytes() {
+    return groupsById.values().stream().flatMap(List::stream).mapToLong(Group::estimateBytes).sum();
+  }
+
+  static boolean mayCheckpoint(Caller caller, String groupId, String logName) {
+    return caller.hasPermission(Permission.ofCheckpoint(logName, groupId));
+  }
+
+  /** A subscription counts only with the right, so that nobody can claim another user's log. */
+  private static Stream<String> listReadTopics(String groupId, Group group) {
+    return Stream.concat(group.listLogNames(), group.listSubscribers().flatMap(
+        subscriber -> subscriber.topics().stream()
+            .filter(topic -> mayCheckpoint(subscriber.caller(), groupId, topic))));
+  }
+
+  private static boolean sharesRights(String groupId, Group group, Group.Subscriber client) {
+    return listReadTopics(groupId, group).allMatch(topic -> mayCheckpoint(client.caller(), groupId, topic))
+        && group.listSubscribers().allMatch(subscriber -> client.topics().stream()
+            .allMatch(topic -> mayCheckpoint(subscriber.caller(), groupId, topic)));
+  }
+}
