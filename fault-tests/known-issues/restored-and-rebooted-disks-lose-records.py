@@ -2,7 +2,7 @@
 """Three voters are restored from old copies, and their hosts reboot, which erases the witnesses. The other two were down
 during the appends. The log resumes without an error and reuses acknowledged offsets.
 
-RACE: the append must find a leader within its timeout. CONTROL=1 keeps the witnesses, and the log waits.
+CONTROL=1 keeps the witnesses, and the log waits.
 """
 from harness import *
 

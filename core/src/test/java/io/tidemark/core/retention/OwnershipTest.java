@@ -50,6 +50,18 @@ class OwnershipTest {
   }
 
   @Test
+  void readerThatStartedInFormat1IsFencedByARewindInFormat2() {
+    startInFormat1();
+    raiseFormat();
+
+    log.applyCommand(new Command.RewindConsumer("audit", 0));
+
+    assertFenced(checkpointAsReader(100, firstEpoch));
+    assertFenced(checkpointAsReader(100, UNKNOWN_EPOCH));
+    assertThat(checkpointAsReader(10, getReadEpoch())).isEqualTo(Response.DONE);
+  }
+
+  @Test
   void recordedReadLetsASuccessorWithoutAnEpochCheckpointWhatItWasSent() {
     startInFormat2();
     long replacedEpoch = getReadEpoch();

@@ -16,9 +16,11 @@ class NumberHistoryTest {
     NumberHistory history = NumberHistory.EMPTY;
     Map<Long, Long> offsetsByNumber = new HashMap<>();
     long lastNumber = -1;
+    long gapEndNumber = 0;
     long offset = 0;
     for (int batchIndex = 0; batchIndex < 100; batchIndex++) {
       long firstNumber = lastNumber + (random.nextDouble() < gapProbability ? 3 : 1);
+      gapEndNumber = firstNumber == lastNumber + 1 ? gapEndNumber : firstNumber;
       int recordCount = 1 + random.nextInt(3);
       offset += random.nextInt(2);
       history = history.withBatch(lastNumber, new NumberHistory.Run(firstNumber, firstNumber + recordCount - 1, offset,
@@ -29,14 +31,15 @@ class NumberHistoryTest {
       }
 
       assertThat(history.runs()).hasSizeLessThanOrEqualTo(20);
-      assertThat(history.findRun(lastNumber)).hasValueSatisfying(run -> assertThat(run.hasGaps()).isFalse());
+      NumberHistory.Run newest = history.findRun(lastNumber).orElseThrow();
+      assertThat(newest.getMinOffset(lastNumber)).isEqualTo(newest.getMaxOffset(lastNumber));
       assertThat(history.runs().stream().mapToLong(NumberHistory.Run::digest).sum()).isEqualTo(offsetsByNumber.size());
       for (long number = 0; number <= lastNumber; number++) {
         NumberHistory.Run run = history.findRun(number).filter(found -> !found.hasGaps()).orElse(null);
         if (run != null) {
           assertThat(offsetsByNumber.get(number)).isBetween(run.getMinOffset(number), run.getMaxOffset(number));
         } else {
-          assertThat(gapProbability).isPositive();
+          assertThat(number).isLessThan(gapEndNumber);
         }
       }
     }

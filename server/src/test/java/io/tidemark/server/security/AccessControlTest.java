@@ -114,8 +114,9 @@ class AccessControlTest {
   void deniesTheSnapshotKindOfAnotherTeamsConsumer() throws IOException {
     String logName = cluster.admin.getAdmin().createLog("kinds").name();
     for (String team : List.of("payments", "search")) {
-      cluster.admin.getAccess().addGrant(new Grant(team, Right.CHECKPOINT, logName, team + "-*"));
+      // A node that allows the registration has applied the grant for checkpoints, and therefore the earlier one.
       addGrant(team, Right.SNAPSHOT, logName);
+      cluster.admin.getAccess().addGrant(new Grant(team, Right.CHECKPOINT, logName, team + "-*"));
     }
     TidemarkClient payments = cluster.connectUser("payments");
     TidemarkClient search = cluster.connectUser("search");

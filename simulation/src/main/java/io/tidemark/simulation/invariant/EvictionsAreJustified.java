@@ -1,14 +1,15 @@
 package io.tidemark.simulation.invariant;
 
 import io.tidemark.core.log.LogTail;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * The planner evicts only evictable consumers, and only for a cut that passes them or their snapshot and frees a
- * segment.
+ * The planner evicts only evictable consumers, and only for a cut that frees a segment and passes them or, from format
+ * 2 on, their snapshot.
  */
 final class EvictionsAreJustified extends Invariant {
   private static final String PLANNER_ACTOR = "tidemark";
@@ -33,6 +34,9 @@ final class EvictionsAreJustified extends Invariant {
 
   /** Returns the limit that the consumer's snapshot kind set on the floor, or {@link Long#MAX_VALUE} without one. */
   private static long findSnapshotLimit(RetentionView view, String consumerName) {
+    if (view.formatVersion() < FormatVersion.V2) {
+      return Long.MAX_VALUE;
+    }
     return view.findConsumer(consumerName).map(RetentionView.ConsumerView::snapshotKind).filter(kind -> !kind.isEmpty())
         .map(kind -> view.snapshots().stream().filter(snapshot -> snapshot.kind().equals(kind))
             .mapToLong(SnapshotInfo::offset).max().orElse(view.floorOffset()))

@@ -7,6 +7,7 @@ import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.core.retention.LogExtent;
 import io.tidemark.core.retention.RetentionExplainer;
 import io.tidemark.core.retention.RetentionState;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,8 +16,9 @@ import java.util.Set;
 
 /** The part of a log's retention state that must be the same on every replica that has applied the same commands. */
 public record RetentionView(long floorOffset, List<ConsumerView> consumers, List<SnapshotInfo> snapshots,
-    List<String> requiredKinds, Set<String> requiredBlobNames, long decisionCount) {
-  static final RetentionView EMPTY = new RetentionView(0, List.of(), List.of(), List.of(), Set.of(), 0);
+    List<String> requiredKinds, Set<String> requiredBlobNames, long decisionCount, int formatVersion) {
+  static final RetentionView EMPTY =
+      new RetentionView(0, List.of(), List.of(), List.of(), Set.of(), 0, FormatVersion.V1);
 
   /** A consumer, without the estimates that differ between replicas. */
   public record ConsumerView(String name, long checkpointOffset, long epoch, boolean evictable, String snapshotKind,
@@ -38,7 +40,8 @@ public record RetentionView(long floorOffset, List<ConsumerView> consumers, List
     DecisionLog decisions = state.getDecisions();
     return new RetentionView(state.getFloor().offset(), consumers, state.getSnapshots().listSnapshots(),
         state.getSettings().snapshotKinds(), state.getRequiredBlobNames(),
-        decisions.getNextArchiveIndex() * DecisionLog.DECISIONS_PER_ARCHIVE + decisions.listRecent().size());
+        decisions.getNextArchiveIndex() * DecisionLog.DECISIONS_PER_ARCHIVE + decisions.listRecent().size(),
+        state.getFormatVersion());
   }
 
   /** Returns the file of a blob, relative to the directory of its replica. */

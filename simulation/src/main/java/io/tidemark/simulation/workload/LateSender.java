@@ -30,13 +30,16 @@ final class LateSender {
 
   private record RequestId(long connectionId, long requestId) {}
 
+  /** What stays the same while the numbers of a session's name grow. */
+  private record SessionAnswer(Response.SessionOpened opened, boolean hasRunOfLastNumber) {}
+
   private final SimulatedCluster cluster;
   private final SeededRandom random;
   private final BooleanSupplier isStopped;
   private final Set<Integer> userHostIds;
   private final SimulatedClient client;
   private final Map<RequestId, Message> unansweredById = new HashMap<>();
-  private final Map<Message, Response> answersByCommand = new HashMap<>();
+  private final Map<Message, Object> answersByCommand = new HashMap<>();
 
   LateSender(SimulatedCluster cluster, SeededRandom random, BooleanSupplier isStopped) {
     this.cluster = cluster;
@@ -75,12 +78,13 @@ final class LateSender {
       return;
     }
     // A location has the log's present replicas and leader, and an opened session its name's present numbers.
-    Response answer = switch (response) {
+    Object answer = switch (response) {
       case Response.LogLocation location -> new Response.LogLocation(location.logId(), location.name(), List.of(), 0);
-      case Response.SessionOpened opened -> opened.withNumbers(NumberHistory.EMPTY);
+      case Response.SessionOpened opened -> new SessionAnswer(opened.withNumbers(NumberHistory.EMPTY),
+          opened.numbers().findRun(opened.lastNumber()).isPresent());
       default -> response;
     };
-    Response first = answersByCommand.putIfAbsent(command, answer);
+    Object first = answersByCommand.putIfAbsent(command, answer);
     if (first != null && !first.equals(answer)) {
       throw new InvariantViolation("CommandsRunOnce", command + " was answered with " + first + " and " + answer, null);
     }
