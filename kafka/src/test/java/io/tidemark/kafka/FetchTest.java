@@ -171,7 +171,7 @@ class FetchTest {
 
   @Test
   void findsRecordsByTimeBeyondManyMebibytes() {
-    log = cluster.createLog(0, Map.of("max-bytes", "1GiB"));
+    log = cluster.createLog(0, Map.of("max-bytes", "256MiB"));
     long producerId = allocateProducerId(client);
     String value = "x".repeat(1_000_000);
     long futureMillis = 9_000_000_000_000L;

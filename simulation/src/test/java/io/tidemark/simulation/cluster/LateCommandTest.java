@@ -82,6 +82,25 @@ class LateCommandTest extends ControllerScenario {
             list -> assertThat(list.consumers().getFirst().checkpointOffset()).isZero());
   }
 
+  /** A known issue: a client of 0.1.0 sends no first index, so its forgotten command looks new. */
+  @Test
+  void expectedToFailForgottenCheckpointOfTheFirstReleaseUndoesNoRewind() {
+    Response.LogLocation log = cluster.createLog("orders", Map.of());
+    appendBytes(log, 1);
+    commitCommand(log, new Command.RegisterConsumer("audit", 0, false, "", ""));
+    Message checkpoint =
+        new LogRequest.Control(log.logId(), 77, "operator", new Command.Checkpoint("audit", Command.Checkpoint.ANY_EPOCH, 1));
+    assertThat(deliverLate(cluster.awaitLeader(log.logId()), checkpoint)).isEqualTo(Response.DONE);
+    commitCommand(log, new Command.RewindConsumer("audit", 0));
+    runConcurrently(600, _ -> cluster.getClient().commitCommand(log, new Command.UpdateSettings(Map.of())));
+
+    deliverLate(cluster.awaitLeader(log.logId()), checkpoint);
+
+    long checkpointOffset =
+        cluster.getCommittedLog(log.logId()).getRetention().findConsumer("audit").orElseThrow().checkpointOffset();
+    assertThatThrownBy(() -> assertThat(checkpointOffset).isZero()).isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void lateOpeningOfRemovedSessionFencesNoSuccessor() {
     Response.LogLocation log = cluster.createLog("orders", Map.of());

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.internal.Failures;
+import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -172,5 +174,74 @@ class RestoreTest extends RestoreScenario {
     assertThat(restored.isActive(log.logId())).isEqualTo(nodeId != 6);
     assertThat(readValues(log, nodeId)).containsExactly("kept", "current");
     assertThat(readValues(log, 2)).containsExactly("kept", "current");
+  }
+
+  /** A known issue: only a leader can tell a read replica that its disk is of another history. */
+  @Test
+  void expectedToFailIsolatedReadReplicaServesNoRecordOfDiscardedHistory() {
+    Response.LogLocation log = startWithDiskOfDiscardedHistory(6, Duration.ZERO, () -> cluster.isolateNode(6));
+
+    List<String> values =
+        awaitResult(cluster.client.readRecords(log, new SubscriptionSpec(0, false, true, 6, "", TIMEOUT))).stream()
+            .map(record -> new String(record.value(), StandardCharsets.UTF_8)).toList();
+
+    assertThatThrownBy(() -> assertThat(values).doesNotContain("discard")).isInstanceOf(AssertionError.class);
+  }
+
+  /** A known issue: the wall clock orders the terms of two histories. */
+  @Test
+  void expectedToFailKeepsCurrentHistoryAfterClocksWereSetBack() {
+    Response.LogLocation log = startWithDiskOfDiscardedHistory(3, Duration.ofHours(-1),
+        () -> cluster.getNodes().forEach(SimulatedNode::losePower));
+
+    List<String> values = readValues(log, 2);
+
+    assertThatThrownBy(() -> assertThat(values).contains("current")).isInstanceOf(AssertionError.class);
+  }
+
+  /** A known issue: only a leader can have a log listed again, and only a listed log can be deleted. */
+  @Test
+  void expectedToFailFreesMinorityReplicasOfDiscardedLog() {
+    startCluster(5, 7);
+    backUpNodes(FOUNDER_IDS);
+    Response.LogLocation log = createLog("payments");
+    moveLog(log, List.of(3, 4, 5, 6, 7));
+    appendValue(resolveLog("payments"), "payment");
+    appendMetadataRecords(40);
+    restoreBackups();
+    appendMetadataRecords(80);
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThatThrownBy(() -> resolveLog("payments")).hasMessageContaining("does not exist");
+
+    boolean isStored = cluster.getNode(7).storesReplica(log.logId());
+
+    assertThatThrownBy(() -> assertThat(isStored).isFalse()).isInstanceOf(AssertionError.class);
+  }
+
+  /** Restores all nodes twice, shifting the clocks in between, and then gives one node its disk of the first time. */
+  private Response.LogLocation startWithDiskOfDiscardedHistory(int nodeId, Duration clockShift, Runnable beforeStart) {
+    startCluster(5, 6);
+    Response.LogLocation log = createLog("payments");
+    moveLog(log, FOUNDER_IDS);
+    cluster.callAnyNode(new NodeRequest.ChangeReplicas(log.logId(), List.of(), List.of(6), List.of(), ""));
+    appendValue(log, "kept");
+    backUpNodes(List.of(1, 2, 3, 4, 5, 6));
+    restoreBackups();
+    appendValue(log, "discard");
+    // A state checkpoint follows these segments, so a replica knows without a leader that the record is committed.
+    IntStream.range(0, 4).forEach(_ -> appendValue(log, "x".repeat(300_000)));
+    cluster.runFor(Duration.ofSeconds(1));
+    SimulatedNode restored = cluster.getNode(nodeId);
+    SimulatedFileSystem.Image discardedDisk = restored.getFileSystem().copyImage();
+    cluster.getNodes().forEach(node -> node.shiftWallClock(clockShift));
+    restoreBackups();
+    appendValue(log, "current");
+    cluster.runFor(Duration.ofSeconds(1));
+    restored.losePower();
+    restored.restoreDisk(discardedDisk);
+    beforeStart.run();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(10));
+    return log;
   }
 }
