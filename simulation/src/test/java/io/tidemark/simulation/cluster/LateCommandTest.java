@@ -89,7 +89,8 @@ class LateCommandTest extends ControllerScenario {
     appendBytes(log, 1);
     commitCommand(log, new Command.RegisterConsumer("audit", 0, false, "", ""));
     Message checkpoint =
-        new LogRequest.Control(log.logId(), 77, "operator", new Command.Checkpoint("audit", Command.Checkpoint.ANY_EPOCH, 1));
+        new LogRequest.Control(log.logId(), 77, "operator",
+            new Command.Checkpoint("audit", Command.Checkpoint.ANY_EPOCH, 1));
     assertThat(deliverLate(cluster.awaitLeader(log.logId()), checkpoint)).isEqualTo(Response.DONE);
     commitCommand(log, new Command.RewindConsumer("audit", 0));
     runConcurrently(600, _ -> cluster.getClient().commitCommand(log, new Command.UpdateSettings(Map.of())));
