@@ -185,7 +185,9 @@ public final class AsyncSubscription {
   }
 
   private void handleResponse(Address address, Response response, ByteBuf payload) {
-    if (response instanceof Response.Records records && opened) {
+    if (getRoute().isUnprovenDenial(address, response) && spec.nodeId() == 0) {
+      handleFailure(address, Failure.of(ErrorCode.REPLICA_UNAVAILABLE, Failures.toFailure(response).message()));
+    } else if (response instanceof Response.Records records && opened) {
       handleRecords(address, payload, records);
       if (exchange != null && spec.nodeId() == 0
           && leaderAvoidance.shouldMove(records.fromLeader(), context.loop.getNanoTime())) {

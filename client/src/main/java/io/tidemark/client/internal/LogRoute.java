@@ -54,6 +54,8 @@ final class LogRoute {
   private final ClientContext context;
   private final Set<Watcher> watchers = new LinkedHashSet<>();
   private final Set<Integer> probedNodeIds = new HashSet<>();
+  /** The replicas whose latest answer denied the log without proof of its deletion. */
+  private final Set<Address> denyingAddresses = new HashSet<>();
   private final Alarm probeAlarm;
   private final Backoff backoff;
   private Response.LogLocation location;
@@ -173,6 +175,20 @@ final class LogRoute {
     }
   }
 
+  /**
+   * Returns whether {@code response} denies the log without proof, and most voters have not done so too. A restored
+   * node may deny a log that the other replicas hold.
+   */
+  boolean isUnprovenDenial(Address address, Response response) {
+    if (!(response instanceof Failure failure && failure.code() == ErrorCode.UNKNOWN_LOG && failure.isUnconfirmed())) {
+      denyingAddresses.remove(address);
+      return false;
+    }
+    denyingAddresses.add(address);
+    List<Address> voters = location.replicas().stream().filter(this::isVoterOrLearner).map(NodeInfo::address).toList();
+    return voters.stream().filter(denyingAddresses::contains).count() <= voters.size() / 2;
+  }
+
   /** Counts an acknowledged batch. A busy log's client keeps connections to all replicas that may lead next. */
   void countAcknowledgement() {
     if (++acknowledgedBatchCount % BATCHES_PER_STANDBY_PING == 0) {
@@ -243,7 +259,9 @@ final class LogRoute {
     context.connections.send(node.address(), node.nodeId(), request, List.of(),
         (response, unused) -> {
           probedNodeIds.remove(node.nodeId());
-          if (response instanceof Response.ReplicaReport report) {
+          if (isUnprovenDenial(node.address(), response)) {
+            lastProblem = Failures.toFailure(response).message();
+          } else if (response instanceof Response.ReplicaReport report) {
             handleReport(report.status());
             if (leader == null && request.maxWaitMillis() == 0 && !watchers.isEmpty()) {
               // An election can end long before the backoff does.

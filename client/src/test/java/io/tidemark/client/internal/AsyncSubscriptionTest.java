@@ -292,6 +292,21 @@ class AsyncSubscriptionTest implements SubscriptionListener {
     assertThat(failure.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
   }
 
+  @Test
+  void endsOnlyOnceMostReplicasDenyALogWithoutProof() {
+    Failure denial = Failure.of(ErrorCode.UNKNOWN_LOG, "not listed").withUnconfirmedVersion(9);
+    Request request = subscribe(SubscriptionSpec.followFrom(0), 0, 0);
+    for (int denialCount = 1; denialCount < 3; denialCount++) {
+      request.answer(denial);
+      assertThat(failure).isNull();
+      request = cluster.takeLogRequests(0).get(0);
+    }
+
+    request.answer(denial);
+
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.UNKNOWN_LOG);
+  }
+
   private Request subscribe(SubscriptionSpec spec, long startOffset, long endOffset) {
     subscription = client.subscribe(LOCATION, spec, this);
     Request request = cluster.takeRequest(0);

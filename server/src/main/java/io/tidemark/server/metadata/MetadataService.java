@@ -192,17 +192,26 @@ public final class MetadataService {
         "node " + config.nodeId() + " has no replica of the log with id " + logId);
     respondWith(() -> {
       Catalog known = metadataLog.getCatalog();
-      if (LogDescriptor.getCreationVersion(logId) <= known.getNextOffset() || logId == LogDescriptor.METADATA_LOG_ID) {
-        return CompletableFuture.completedFuture(known.isAbsent(logId)
-            ? Failure.of(ErrorCode.UNKNOWN_LOG, "the log with id " + logId + " was deleted")
-            : unavailable);
+      if (logId == LogDescriptor.METADATA_LOG_ID || known.findById(logId).isPresent()) {
+        return CompletableFuture.completedFuture(unavailable);
       }
-      // Either this catalog is behind, or a restore has discarded the log's creation.
+      // This catalog may be behind, or restored from another history.
       return metadataLog.readCurrentCatalog(MISSING_LOG_BARRIER_TIMEOUT)
-          .handle((current, error) -> error == null && current.findById(logId).isEmpty() && hasAdoptionEnded()
-              ? Failure.of(ErrorCode.UNKNOWN_LOG, "the log with id " + logId + " was deleted or discarded by a restore")
-              : unavailable);
+          .handle((_, error) -> explainUnlistedLog(logId, error == null).orElse(unavailable));
     }, responder);
+  }
+
+  /** Only a confirmed record of the deletion is proof. Any other denial is marked, so clients ask other replicas. */
+  private Optional<Failure> explainUnlistedLog(long logId, boolean isConfirmed) {
+    Catalog catalog = metadataLog.getCatalog();
+    if (isConfirmed && catalog.isDeleted(logId)) {
+      return Optional.of(Failure.of(ErrorCode.UNKNOWN_LOG, "the log with id " + logId + " was deleted"));
+    }
+    return catalog.isAbsent(logId) || isConfirmed && catalog.findById(logId).isEmpty() && hasAdoptionEnded()
+        ? Optional.of(Failure
+            .of(ErrorCode.UNKNOWN_LOG, "the log with id " + logId + " was deleted or discarded by a restore")
+            .withUnconfirmedVersion(catalog.getNextOffset() + 1))
+        : Optional.empty();
   }
 
   /** After a restore of only the metadata nodes, a log that the catalog lacks is about to be listed again. */
@@ -287,6 +296,9 @@ public final class MetadataService {
     }
     Optional<Address> previous = nodeDirectory.findNode(entry.getNodeId()).map(NodeInfo::address);
     nodeDirectory.putNode(entry.node());
+    if (entry.getNodeId() == config.nodeId()) {
+      nodeDirectory.setDrained(entry.state() != NodeState.ACTIVE);
+    }
     return !previous.equals(Optional.of(entry.node().address()));
   }
 

@@ -98,7 +98,7 @@ final class SlowLeaderService implements ReplicaService {
     }
     // Voters take turns, so that they rarely ask at once.
     int rank = raft.getMembership().voters().indexOf(context.config().nodeId());
-    if (rank < 0 || !isLeaderSlow()) {
+    if (rank < 0 || context.nodeDirectory().isDrained() || !isLeaderSlow()) {
       slowCheckCount = 0;
       remainingCheckCount--;
     } else if (++slowCheckCount >= requiredCheckCount + rank) {

@@ -28,6 +28,7 @@ public final class NodeDirectory {
   private final ClusterIdentity identity;
   private final Set<Integer> downNodeIds = new ConcurrentSkipListSet<>();
   private final AtomicInteger clusterFormat = new AtomicInteger(FormatVersion.V1);
+  private volatile boolean drained;
 
   public NodeDirectory(NodeConfig config) {
     this.config = config;
@@ -107,6 +108,15 @@ public final class NodeDirectory {
     } else {
       downNodeIds.remove(nodeId);
     }
+  }
+
+  /** Returns whether the catalog lists this node in a state in which it should lead no log. */
+  public boolean isDrained() {
+    return drained;
+  }
+
+  public void setDrained(boolean drained) {
+    this.drained = drained;
   }
 
   /** Forgets a node that has left the cluster. */

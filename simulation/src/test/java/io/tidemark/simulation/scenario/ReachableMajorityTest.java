@@ -9,7 +9,9 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeState;
 import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.network.MessageRule;
@@ -103,6 +105,19 @@ class ReachableMajorityTest extends Scenario {
     SimulatedNode fast = leader == nodeB ? nodeC : nodeB;
     assertThat(callNode(leader, new LogRequest.TransferLeadership(logId, fast.getNodeId(), 0, true)))
         .isEqualTo(Response.DONE);
+  }
+
+  @Test
+  void drainedNodeDoesNotAskASlowLeaderForTheLeadership() {
+    cluster.awaitResult(cluster.getClient().getAsyncClient()
+        .callAnyNode(new NodeRequest.SetNodeState(nodeB.getNodeId(), NodeState.DRAINED, "operator"), TIMEOUT));
+    long term = getStatus(nodeA).term();
+    cluster.getNetwork().delayOutput(nodeA.getNodeId(), ofMillis(250));
+
+    appendFor(ofSeconds(20));
+
+    assertThat(getStatus(cluster.awaitLeader(logId)).term()).isEqualTo(term + 1);
+    assertThat(isLeader(nodeB)).isFalse();
   }
 
   @Test
