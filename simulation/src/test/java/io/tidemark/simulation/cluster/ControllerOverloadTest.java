@@ -13,12 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * The controller shares an event loop with the metadata log. Simulated tasks take no time, so these tests count what it
  * starts in one iteration of that loop, and the iterations that it waits for.
  */
+@Tag("long")
 class ControllerOverloadTest {
   private static final Duration ITERATION_TIME = Duration.ofMillis(20);
   private static final int NODE_COUNT = 15;
