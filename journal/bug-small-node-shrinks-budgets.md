@@ -17,7 +17,7 @@ The property found one more eviction. While a growth waited for a new controller
 So must a log most of whose voters are smaller. A loss of up to 1/16 is followed, since equal disks differ.
 
 One of 13 runs of the original script still counted 701 deleted records. Without any repair, the same load loses 410 to 651 records within 4 s of its last
-append, because the surplus follows the write rate; the script probably took its baseline before that.
+append, because [the surplus followed the write rate](bug-surplus-cuts-other-logs.md); the script probably took its baseline before that.
 
 **Cost.** The small node's disk can fill. A spare may still be exceeded by 1/64, now only if no other node has room: a log at 95% cannot shrink.
 

@@ -37,5 +37,8 @@ public final class Limits {
   /** Ends the message of a {@code LIMIT_EXCEEDED} that passes by itself. Old clients know no better code for that. */
   public static final String UPLOAD_LIMIT_ADVICE = "retry when one has finished";
 
+  /** Ends the message of an {@code OVERLOADED} for a creation that has waited for other logs to release space. */
+  public static final String SPACE_WAIT_ADVICE = "check that each has a leader with 'log status'";
+
   private Limits() {}
 }

@@ -5,6 +5,7 @@ import static io.tidemark.storage.fs.FileSystem.BLOCK_BYTES;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.storage.fs.FileHandle;
+import io.tidemark.storage.fs.UnreadableBlockException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -19,30 +20,36 @@ final class BlockWriter {
   private final ByteBufAllocator allocator;
   /** The file's bytes from the last block boundary up to {@link #position}. */
   private final byte[] partialBlock = new byte[BLOCK_BYTES];
+  private final Runnable onUnreadableBlock;
   private long position;
 
   /**
    * Fails if the bytes before {@code position} in its block are unreadable, because the next write would erase them.
    */
   BlockWriter(FileHandle file, ByteBufAllocator allocator, long position) throws IOException {
-    this(file, allocator);
+    this(file, allocator, () -> {});
     this.position = position;
     if (position % BLOCK_BYTES != 0) {
       file.read(ByteBuffer.wrap(partialBlock), Blocks.alignDown(position));
     }
   }
 
-  private BlockWriter(FileHandle file, ByteBufAllocator allocator) {
+  private BlockWriter(FileHandle file, ByteBufAllocator allocator, Runnable onUnreadableBlock) {
+    this.onUnreadableBlock = onUnreadableBlock;
     this.file = file;
     this.allocator = allocator;
   }
 
-  /** Returns a writer that replaces an unreadable block. The other frames in that block then need a repair too. */
-  static BlockWriter createForRepair(FileHandle file, ByteBufAllocator allocator, long position) throws IOException {
-    BlockWriter writer = new BlockWriter(file, allocator);
+  /**
+   * Returns a writer that replaces an unreadable block, after running {@code onUnreadableBlock}. The other frames in
+   * that block then need a repair too.
+   */
+  static BlockWriter createForRepair(FileHandle file, ByteBufAllocator allocator, long position,
+      Runnable onUnreadableBlock) throws IOException {
+    BlockWriter writer = new BlockWriter(file, allocator, onUnreadableBlock);
     writer.position = position;
     if (position % BLOCK_BYTES != 0) {
-      file.readOrZeroFill(ByteBuffer.wrap(writer.partialBlock), Blocks.alignDown(position));
+      writer.readBlockOrZeroFill(Blocks.alignDown(position));
     }
     return writer;
   }
@@ -55,6 +62,15 @@ final class BlockWriter {
   /** Writes the parts and preserves the rest of the last block. */
   void overwriteBytes(List<ByteBuffer> parts) throws IOException {
     writeBytes(parts, true);
+  }
+
+  private void readBlockOrZeroFill(long blockPosition) throws IOException {
+    try {
+      file.read(ByteBuffer.wrap(partialBlock), blockPosition);
+    } catch (UnreadableBlockException _) {
+      onUnreadableBlock.run();
+      file.readOrZeroFill(ByteBuffer.wrap(partialBlock), blockPosition);
+    }
   }
 
   private void writeBytes(List<ByteBuffer> parts, boolean preserveRest) throws IOException {
@@ -81,7 +97,7 @@ final class BlockWriter {
       if (partialBytes > 0) {
         Arrays.fill(partialBlock, (byte) 0);
         if (preserveRest) {
-          file.readOrZeroFill(ByteBuffer.wrap(partialBlock), Blocks.alignDown(endPosition));
+          readBlockOrZeroFill(Blocks.alignDown(endPosition));
         }
         buffer.get(buffer.position() - partialBytes, partialBlock, 0, partialBytes);
         buffer.put(partialBlock, partialBytes, BLOCK_BYTES - partialBytes);

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -87,10 +88,10 @@ final class LogWriter implements Closeable {
         }
         case WriteOperation.Reserve(long endPosition, Runnable onReserved) -> reserveSpace(endPosition, onReserved);
         case WriteOperation.Trim _ -> trimLastSegment();
-        case WriteOperation.Repair(List<Entry> entries) -> {
+        case WriteOperation.Repair(List<Entry> entries, LongConsumer onUnreadableBlock) -> {
           // The appender's copy of its partial block may hold the damaged bytes.
           finishSegment();
-          new SegmentRepair(context, directory, saltGenerator).rewriteEntries(entries, tail);
+          new SegmentRepair(context, directory, saltGenerator, onUnreadableBlock).rewriteEntries(entries, tail);
         }
       }
     }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -189,7 +190,8 @@ public final class ReplicaStore implements LogStorage {
 
   /**
    * Durably rewrites consecutive entries from a peer, which are committed and match this replica's log. Entries outside
-   * the stored log are ignored. The storage retains the entries as long as it needs.
+   * the stored log are ignored. The storage retains the entries as long as it needs. Other entries that are erased with
+   * an unreadable block are reported as damaged.
    */
   public void repairEntries(List<Entry> entries, Runnable onDone) {
     for (int i = 1; i < entries.size(); i++) {
@@ -199,8 +201,14 @@ public final class ReplicaStore implements LogStorage {
     }
     entries.forEach(Entry::retain);
     // A queued truncation must come first: until then the file may hold other entries at these indexes.
-    flushRouter.addOperation(new WriteOperation.Repair(List.copyOf(entries)));
-    flushRouter.flush(onDone);
+    AtomicLong suspectIndex = new AtomicLong(Long.MAX_VALUE);
+    flushRouter.addOperation(
+        new WriteOperation.Repair(List.copyOf(entries), index -> suspectIndex.accumulateAndGet(index, Math::min)));
+    long nextIndex = entries.isEmpty() ? 0 : Math.min(entries.getLast().getIndex() + 1, queuedTail.getIndex());
+    flushRouter.flush(() -> {
+      verifyEntries(suspectIndex.get(), nextIndex);
+      onDone.run();
+    });
   }
 
   /** Durably rewrites a checkpoint that was saved or installed earlier. Any other checkpoint is ignored. */
@@ -230,6 +238,13 @@ public final class ReplicaStore implements LogStorage {
    */
   public void close(Runnable onClosed) {
     scope.close(context.maintenanceExecutor(), List.of(flushRouter, blobStore), onClosed);
+  }
+
+  private void verifyEntries(long fromIndex, long toIndex) {
+    long maxIndex = Math.min(toIndex, queuedTail.getIndex());
+    if (fromIndex <= maxIndex) {
+      reader.scrub(fromIndex, maxIndex, Blocks.MAX_TRANSFER_BYTES, nextIndex -> verifyEntries(nextIndex, maxIndex));
+    }
   }
 
   private void recordDeletion(long startPosition) {

@@ -13,13 +13,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /**
  * Rewrites committed frames in place, recreating a segment's file and header as needed. It runs on the write queue,
  * because a frame may share a block with the end of the log.
+ *
+ * @param onUnreadableBlock receives the first index of a segment in which frames next to the rewritten ones or to the
+ *        header may have been erased
  */
-record SegmentRepair(StorageContext context, LogDirectory directory, RandomGenerator saltGenerator) {
+record SegmentRepair(StorageContext context, LogDirectory directory, RandomGenerator saltGenerator,
+    LongConsumer onUnreadableBlock) {
   /** Durably rewrites those of the consecutive entries that are within the log that ends at {@code tail}. */
   void rewriteEntries(List<Entry> entries, LogTail tail) throws IOException {
     Map<Segment, List<Entry>> entriesBySegment = new LinkedHashMap<>();
@@ -43,16 +48,18 @@ record SegmentRepair(StorageContext context, LogDirectory directory, RandomGener
 
   private void rewriteFrames(Segment segment, List<Entry> entries) throws IOException {
     Path path = directory.getPath(segment);
+    Runnable reportSegment = () -> onUnreadableBlock.accept(segment.getStartIndex() + 1);
     try (FileHandle file = context.fileSystem().openFile(path, OpenOption.CREATE, OpenOption.DIRECT)) {
       if (segment.readSalt(file, path).isEmpty()) {
         int salt = chooseSalt(segment, file, entries.getFirst());
-        new BlockWriter(file, context.allocator(), 0).overwriteBytes(List.of(segment.encodeHeader(salt)));
+        BlockWriter.createForRepair(file, context.allocator(), 0, reportSegment)
+            .overwriteBytes(List.of(segment.encodeHeader(salt)));
         segment.setSalt(salt);
       }
       List<ByteBuffer> parts = new ArrayList<>();
       entries.forEach(entry -> Segment.encodeFrame(entry, segment.getKnownSalt().orElseThrow(), parts));
       long position = segment.getFilePosition(entries.getFirst().header().getTailBefore());
-      BlockWriter.createForRepair(file, context.allocator(), position).overwriteBytes(parts);
+      BlockWriter.createForRepair(file, context.allocator(), position, reportSegment).overwriteBytes(parts);
       file.flush();
     }
   }

@@ -6,6 +6,7 @@ import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.StateCheckpoint;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** An element of a replica's write queue. It holds one reference to each of its entries. */
 sealed interface WriteOperation {
@@ -29,7 +30,7 @@ sealed interface WriteOperation {
   /** Frees the unused space of the last segment. */
   record Trim() implements WriteOperation {}
 
-  record Repair(List<Entry> entries) implements WriteOperation {}
+  record Repair(List<Entry> entries, LongConsumer onUnreadableBlock) implements WriteOperation {}
 
   record Flush(Runnable onDurable) implements WriteOperation {}
 
@@ -38,7 +39,7 @@ sealed interface WriteOperation {
       entry.release();
     } else if (this instanceof WriteBack(ByteBuf frames)) {
       frames.release();
-    } else if (this instanceof Repair(List<Entry> entries)) {
+    } else if (this instanceof Repair(List<Entry> entries, LongConsumer _)) {
       entries.forEach(Entry::release);
     }
   }

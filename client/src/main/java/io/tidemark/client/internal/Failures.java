@@ -2,6 +2,7 @@ package io.tidemark.client.internal;
 
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import java.util.concurrent.CompletionException;
@@ -56,6 +57,11 @@ public final class Failures {
   /** Returns whether the request that ended with {@code failure} may have taken effect nevertheless. */
   static boolean isAmbiguous(Failure failure) {
     return failure.code() == ErrorCode.NOT_LEADER || failure.code() == ErrorCode.OUTCOME_UNKNOWN;
+  }
+
+  /** Returns whether the controller has ended an attempt to create a log, after waiting seconds for space. */
+  static boolean isSpaceWait(Failure failure) {
+    return failure.code() == ErrorCode.OVERLOADED && failure.message().endsWith(Limits.SPACE_WAIT_ADVICE);
   }
 
   static Failure createClosedFailure() {

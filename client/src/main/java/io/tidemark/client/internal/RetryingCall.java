@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * {@link CommandStamps}. Subclasses choose the nodes.
  */
 abstract class RetryingCall implements Operation {
+  /** Exceeds the time for which the controller lets one attempt of a creation wait for space. */
+  private static final long SPACE_WAIT_NANOS = Duration.ofSeconds(3).toNanos();
+
   final ClientContext context;
   final Alarm retryAlarm;
 
@@ -34,6 +37,7 @@ abstract class RetryingCall implements Operation {
   private @Nullable Message stampQuery;
   private @Nullable Message unstampedRequest;
   private @Nullable Exchange attempt;
+  private long startNanos;
   private long startFrameCount;
   private boolean mayHaveArrived;
   private String lastProblem = "";
@@ -55,9 +59,13 @@ abstract class RetryingCall implements Operation {
 
   abstract void handleTransientFailure(Failure failure);
 
-  /** Returns whether another attempt follows {@code failure}. */
+  /**
+   * Returns whether another attempt follows {@code failure}. A wait for space is not repeated if the timeout could
+   * interrupt it, which would leave its outcome unknown.
+   */
   boolean isRetried(Failure failure) {
-    return Failures.isTransient(failure);
+    return Failures.isTransient(failure) && !(Failures.isSpaceWait(failure)
+        && timeout.toNanos() - (context.loop.getNanoTime() - startNanos) < SPACE_WAIT_NANOS);
   }
 
   /** Called when a node has answered the query, so that it gets the request too. */
@@ -84,6 +92,7 @@ abstract class RetryingCall implements Operation {
     request = requestFactory.get();
     stampQuery = CommandStamps.findQuery(request);
     unstampedRequest = request;
+    startNanos = context.loop.getNanoTime();
     startFrameCount = context.connections.getFrameCount();
     timeoutAlarm.scheduleIfIdle(timeout.toNanos());
     sendAttempt();

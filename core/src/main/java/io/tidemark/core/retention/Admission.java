@@ -60,18 +60,30 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   private Optional<Failure> checkUpload(Command.BeginSnapshot begin, long pinnedBytes) {
     SnapshotCatalog snapshots = data.snapshots;
     long spareBytes = data.getSnapshotBytes() - snapshots.getStoredBytes() - snapshots.getUploadBytes();
-    if (mustAwaitOpenUpload(begin, spareBytes)) {
-      return Optional.of(Failure.of(ErrorCode.OVERLOADED,
-          "log '" + data.getLogName()
-              + "' has room for this snapshot only once another upload of its kind has ended"));
+    String kind = begin.kind().isEmpty() ? SnapshotInfo.DEFAULT_KIND : begin.kind();
+    if (!mustAwaitOpenUpload(begin, spareBytes)) {
+      return checkUploadSize(begin, kind, pinnedBytes, spareBytes);
     }
+    // Waiting shortens the timeout of the open uploads, so only an upload that would then be accepted may wait.
+    long releasedBytes = snapshots.listUploadsOf(kind).stream().mapToLong(SnapshotCatalog.Upload::sizeBytes).sum();
+    long maxBytes = SnapshotCommands.computeAvailableBytes(data, kind, snapshots.getUploadBytes() - releasedBytes);
+    if (begin.sizeBytes() > maxBytes) {
+      return Optional.of(SnapshotCommands.createUploadTooLarge(data, begin.sizeBytes(), maxBytes));
+    }
+    return checkUploadSize(begin, kind, pinnedBytes, spareBytes + releasedBytes)
+        .or(() -> Optional.of(Failure.of(ErrorCode.OVERLOADED, "log '" + data.getLogName()
+            + "' has room for this snapshot only once another upload of its kind has ended")));
+  }
+
+  /** {@code spareBytes} is the part of {@code pinnedBytes} that is reserved for snapshots and free for this one. */
+  private Optional<Failure> checkUploadSize(Command.BeginSnapshot begin, String kind, long pinnedBytes,
+      long spareBytes) {
     long availableBytes = data.budget.getPercentage(UPLOAD_LIMIT_PERCENT) - pinnedBytes + spareBytes
         + data.listExpendableSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum();
-    String kind = begin.kind().isEmpty() ? SnapshotInfo.DEFAULT_KIND : begin.kind();
     if (isHoldingKind(kind)) {
       // The use already includes the room for this replacement, so the disks have it whatever the budget has become.
       availableBytes = Math.max(availableBytes,
-          Math.min(spareBytes, snapshots.findNewest(kind).map(SnapshotCatalog::getStoredSize).orElse(0L)));
+          Math.min(spareBytes, data.snapshots.findNewest(kind).map(SnapshotCatalog::getStoredSize).orElse(0L)));
     }
     if (begin.sizeBytes() > Math.max(0, availableBytes)) {
       return Optional.of(SnapshotCommands.createUploadTooLarge(data, begin.sizeBytes(), availableBytes));
@@ -83,15 +95,17 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
             + "publish it at a later offset and after the kinds that hold the floor, or raise max-bytes"));
   }
 
-  /** A snapshot that is larger than all others also enlarges the room that the next upload needs. */
+  /** A snapshot that is larger than the one it replaces keeps a part of the room that the next upload needs. */
   private boolean leavesRoomForReplacement(Command.BeginSnapshot begin, String kind) {
     List<SnapshotInfo> essential = data.listEssentialSnapshots();
+    Optional<SnapshotInfo> replaced = data.snapshots.findNewest(kind);
     // The limit on one snapshot has its own check and message.
     if (begin.sizeBytes() > data.budget.getSnapshotBytes()
-        || begin.sizeBytes() <= essential.stream().mapToLong(SnapshotCatalog::getStoredSize).max().orElse(0)) {
+        || begin.sizeBytes() <= replaced.map(SnapshotCatalog::getStoredSize).orElse(0L)) {
       return true;
     }
-    long pinnedOffset = isHoldingKind(kind)
+    // Kinds whose snapshots hold the floor together must not wait for each other.
+    long pinnedOffset = replaced.isPresent() && isHoldingKind(kind)
         ? begin.offset()
         : data.listLimits().stream()
             .filter(
@@ -100,7 +114,8 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
     long otherBytes = data.getUsedBytes(segments, Math.max(data.floorOffset, pinnedOffset), endBytePosition)
         - data.getSnapshotBytes() + essential.stream().filter(snapshot -> !snapshot.kind().equals(kind))
             .mapToLong(SnapshotCatalog::getStoredSize).sum();
-    return otherBytes + 2 * begin.sizeBytes() <= data.budget.getPercentage(UPLOAD_LIMIT_PERCENT);
+    long roomBytes = essential.stream().mapToLong(SnapshotCatalog::getStoredSize).reduce(begin.sizeBytes(), Math::max);
+    return otherBytes + begin.sizeBytes() + roomBytes <= data.budget.getPercentage(UPLOAD_LIMIT_PERCENT);
   }
 
   /** The open upload may be abandoned, and the room for both must not cause a cut, an eviction or a refusal. */

@@ -40,12 +40,14 @@ final class RetentionData {
   private record Image(long floorOffset, LogSettings settings, long budgetBytes, long fencingToken, boolean canGrow,
       boolean deleted, long originTimeMillis, Optional<Refusal> refusal, List<ConsumerRecord> consumers,
       SnapshotCatalog.Image snapshots, DecisionLog.Image decisions, int formatVersion, long generationId,
-      List<String> unregisteredNames) {}
+      List<String> unregisteredNames, List<Long> abortedUploadIds) {}
 
   final LogDescriptor descriptor;
   final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
   /** The last names that were unregistered and are not in use again, oldest first. Their readers may still run. */
   final SequencedSet<String> unregisteredNames;
+  /** The last uploads that ended without a snapshot, oldest first; empty in format 1. */
+  final SequencedSet<Long> abortedUploadIds;
   final SnapshotCatalog snapshots;
   final DecisionLog decisions;
   /** The rules by which entries are applied. A rule that format 1 lacks must not be used before this is raised. */
@@ -75,6 +77,7 @@ final class RetentionData {
     formatVersion = FormatVersion.fromField(image.formatVersion());
     generationId = image.generationId();
     unregisteredNames = new LinkedHashSet<>(image.unregisteredNames());
+    abortedUploadIds = new LinkedHashSet<>(image.abortedUploadIds());
     floorOffset = image.floorOffset();
     budget = new Budget(image.budgetBytes(), image.settings());
     fencingToken = image.fencingToken();
@@ -88,7 +91,7 @@ final class RetentionData {
     return new RetentionData(descriptor,
         new Image(0, descriptor.initialSettings(), descriptor.initialBudgetBytes(), 0, false, false, 0,
             Optional.empty(), List.of(), new SnapshotCatalog.Image(List.of(), List.of()), DecisionLog.Image.EMPTY,
-            FormatVersion.V1, 0, List.of()));
+            FormatVersion.V1, 0, List.of(), List.of()));
   }
 
   static RetentionData decode(LogDescriptor descriptor, byte[] bytes) {
@@ -98,7 +101,7 @@ final class RetentionData {
   Supplier<byte[]> captureState() {
     Image image = new Image(floorOffset, budget.settings(), budget.totalBytes(), fencingToken, canGrow, deleted,
         originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage(),
-        formatVersion, generationId, List.copyOf(unregisteredNames));
+        formatVersion, generationId, List.copyOf(unregisteredNames), List.copyOf(abortedUploadIds));
     return () -> CODEC.encode(image);
   }
 
@@ -189,12 +192,13 @@ final class RetentionData {
 
   /**
    * Returns {@code usedBytes} with room for a first snapshot that is in proportion to the rest, as at the refusal
-   * threshold. The room itself follows the budget, so it must not keep a budget from shrinking.
+   * threshold. The room itself follows the budget, so it must not keep a budget from shrinking. No upload can use room
+   * beyond the budget, so that must not be taken from other logs.
    */
   long scaleFirstSnapshotRoom(long usedBytes) {
     long roomBytes = getSnapshotBytes() - snapshots.getReservedBytes();
     long otherBytes = usedBytes - roomBytes;
-    return otherBytes + Math.min(roomBytes, otherBytes / 70 * 25);
+    return otherBytes + Math.clamp(budget.totalBytes() - otherBytes, 0, Math.min(roomBytes, otherBytes / 70 * 25));
   }
 
   /** Returns whether a kind is declared, and nothing can be cut or evicted until the log has its first snapshot. */

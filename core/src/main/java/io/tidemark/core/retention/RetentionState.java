@@ -178,6 +178,12 @@ public final class RetentionState {
     return data.deleted;
   }
 
+  /** Returns whether an upload that has begun is neither open nor known to be aborted. Format 1 cannot tell. */
+  public boolean mayHavePublished(long snapshotId) {
+    return data.formatVersion >= FormatVersion.V2 && data.snapshots.findUpload(snapshotId).isEmpty()
+        && !data.abortedUploadIds.contains(snapshotId);
+  }
+
   public SnapshotCatalog getSnapshots() {
     return data.snapshots;
   }

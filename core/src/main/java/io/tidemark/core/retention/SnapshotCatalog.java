@@ -138,18 +138,22 @@ public final class SnapshotCatalog {
     return essential;
   }
 
-  /** Removes snapshots below the floor, and then older ones that exceed the count per kind or the byte budget. */
+  /**
+   * Removes snapshots below the floor, and then older ones that exceed the count per kind or the byte budget. One at
+   * the checkpoint of a consumer that restores from another kind is exempt from the count, and goes last.
+   */
   void removeObsolete(long floorOffset, Budget budget, Collection<ConsumerRecord> consumers, int formatVersion) {
     snapshots.removeIf(snapshot -> snapshot.offset() < floorOffset);
     Set<SnapshotInfo> essential = new HashSet<>(listEssential(consumers, formatVersion));
+    Set<SnapshotInfo> checkpointed = formatVersion >= FormatVersion.V2 ? findCheckpointed(consumers) : Set.of();
     Map<String, Integer> countsByKind = new HashMap<>();
     for (SnapshotInfo snapshot : listSnapshots().reversed()) {
       if (countsByKind.merge(snapshot.kind(), 1, Integer::sum) > budget.settings().snapshotsPerKind()
-          && !essential.contains(snapshot)) {
+          && !essential.contains(snapshot) && !checkpointed.contains(snapshot)) {
         snapshots.remove(snapshot);
       }
     }
-    for (SnapshotInfo snapshot : listSnapshots()) {
+    for (SnapshotInfo snapshot : snapshots.stream().sorted(Comparator.comparing(checkpointed::contains)).toList()) {
       if (getStoredSize(snapshot) > 0 && !essential.contains(snapshot)) {
         if (getReservedBytes() <= budget.getSnapshotBytes()) {
           return;
@@ -157,6 +161,16 @@ public final class SnapshotCatalog {
         snapshots.remove(snapshot);
       }
     }
+  }
+
+  /** Returns the newest snapshot of each kind at each checkpoint of a registered consumer. */
+  private Set<SnapshotInfo> findCheckpointed(Collection<ConsumerRecord> consumers) {
+    Set<Long> offsets = consumers.stream().filter(ConsumerRecord::isRegistered)
+        .map(ConsumerRecord::getCheckpointOffset).collect(Collectors.toSet());
+    Map<Map.Entry<String, Long>, SnapshotInfo> newest = new HashMap<>();
+    snapshots.stream().filter(snapshot -> offsets.contains(snapshot.offset()))
+        .forEach(snapshot -> newest.put(Map.entry(snapshot.kind(), snapshot.offset()), snapshot));
+    return new HashSet<>(newest.values());
   }
 
   static long getStoredSize(SnapshotInfo snapshot) {

@@ -22,6 +22,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
   static final int MAX_UPLOAD_COUNT = 16;
   static final int MAX_KIND_COUNT = 128;
 
+  private static final int MAX_ABORTED_UPLOAD_COUNT = 4 * MAX_UPLOAD_COUNT;
   /** With the limits on consumers and sessions, this keeps a state checkpoint within one frame of 64 MiB. */
   private static final int MAX_MANIFESTS_LENGTH = 8 << 20;
   /** What a manifest counts besides its URI. */
@@ -34,7 +35,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
       throw new RefusedException(ErrorCode.LIMIT_EXCEEDED, "log '" + data.getLogName() + "' has the maximum of "
           + MAX_UPLOAD_COUNT + " open snapshot uploads; " + Limits.UPLOAD_LIMIT_ADVICE);
     }
-    long availableBytes = computeAvailableBytes(kind);
+    long availableBytes = computeAvailableBytes(data, kind, data.snapshots.getUploadBytes());
     if (command.sizeBytes() > availableBytes) {
       throw new RefusedException(createUploadTooLarge(data, command.sizeBytes(), availableBytes));
     }
@@ -45,6 +46,12 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
   }
 
   Response abortUpload(long snapshotId) {
+    if (data.formatVersion >= FormatVersion.V2 && data.snapshots.findUpload(snapshotId).isPresent()) {
+      data.abortedUploadIds.add(snapshotId);
+      if (data.abortedUploadIds.size() > MAX_ABORTED_UPLOAD_COUNT) {
+        data.abortedUploadIds.removeFirst();
+      }
+    }
     data.snapshots.removeUpload(snapshotId);
     return Response.DONE;
   }
@@ -57,10 +64,11 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
     SnapshotCatalog.Upload upload = data.snapshots.findUpload(command.snapshotId())
         .orElseThrow(() -> new RefusedException(ErrorCode.UNKNOWN_SNAPSHOT, "the upload of snapshot "
             + command.snapshotId() + " to log '" + data.getLogName() + "' was aborted; publish the snapshot again"));
-    data.snapshots.removeUpload(upload.snapshotId());
     if (upload.offset() < data.floorOffset) {
+      abortUpload(upload.snapshotId());
       return ReadFailures.createBelowFloor(data, upload.offset(), upload.kind());
     }
+    data.snapshots.removeUpload(upload.snapshotId());
     return publishSnapshot(new SnapshotInfo(upload.snapshotId(), SnapshotInfo.Form.STORED, upload.kind(),
         upload.offset(), upload.sizeBytes(), command.sha256(), "", entry.timeMillis(), upload.actor()));
   }
@@ -90,10 +98,10 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
         + "; raise max-bytes, or store it elsewhere and publish it with --uri");
   }
 
-  /** Returns the largest upload of {@code kind} that the limits on stored snapshots admit. */
-  private long computeAvailableBytes(String kind) {
+  /** Returns the largest upload of {@code kind} that the limits admit beside open ones of {@code uploadBytes}. */
+  static long computeAvailableBytes(RetentionData data, String kind, long uploadBytes) {
     long maxBytes = data.budget.getSnapshotBytes();
-    long heldBytes = data.snapshots.getUploadBytes()
+    long heldBytes = uploadBytes
         + data.listEssentialSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum();
     if (data.formatVersion < FormatVersion.V2) {
       return Math.clamp(2 * maxBytes - heldBytes, 0, maxBytes);

@@ -15,7 +15,8 @@ import java.util.function.IntToLongFunction;
  * <p>
  * Every log first keeps what it needs of the budget that it has, so that the growth of one log never pushes another
  * toward eviction. What is left goes to logs below their {@code max-bytes}, then to sharing logs below their need, and
- * the surplus to all sharing logs by write rate. A smaller budget causes cuts, so no log shrinks for a creation or a
+ * the surplus to all sharing logs by write rate, except that none loses records for a surplus that another is not about
+ * to fill. A smaller budget causes cuts, so no log shrinks for a creation or a
  * {@code max-bytes} that cannot be granted in full.
  */
 public final class SpaceDivision {
@@ -27,6 +28,10 @@ public final class SpaceDivision {
 
   /** A budget that is needed is one of which the pinned bytes take this much, which is below the eviction threshold. */
   private static final double TARGET_UTILIZATION = 0.8;
+  /** With a budget of this multiple of its use, a log is just below the default {@code retain-bytes}. */
+  private static final double UNCUT_BUDGET_FACTOR = 1.7;
+  /** With this multiple, the use can grow by half before a cut. */
+  private static final double GROWING_BUDGET_FACTOR = 2.5;
   /** A log also needs room for its appends of this long, unless those of all logs exceed a fraction of the space. */
   private static final int LOOKAHEAD_SECONDS = 10;
   private static final int LOOKAHEAD_SPACE_DIVISOR = 4;
@@ -49,15 +54,16 @@ public final class SpaceDivision {
    *
    * @param maxBytes the setting; 0 for a log that shares space
    * @param occupiedBytes what the log may take until a command changes it: at least its budget and its use
+   * @param usedBytes the use, including the records that nothing pins
    * @param peakPinnedBytes the highest recent value of {@code pinnedBytes}
    */
   public record Claim(String name, List<Integer> voters, long maxBytes, long budgetBytes, long occupiedBytes,
-      long pinnedBytes, long peakPinnedBytes, long appendBytesPerSecond, Certainty certainty) {
-    /** Describes a log whose figures are complete. */
+      long usedBytes, long pinnedBytes, long peakPinnedBytes, long appendBytesPerSecond, Certainty certainty) {
+    /** Describes a log whose figures are complete, and all of whose use is pinned. */
     public Claim(String name, List<Integer> voters, long maxBytes, long budgetBytes, long occupiedBytes,
         long pinnedBytes, long peakPinnedBytes, long appendBytesPerSecond) {
-      this(name, voters, maxBytes, budgetBytes, occupiedBytes, pinnedBytes, peakPinnedBytes, appendBytesPerSecond,
-          Certainty.COMPLETE);
+      this(name, voters, maxBytes, budgetBytes, occupiedBytes, pinnedBytes, pinnedBytes, peakPinnedBytes,
+          appendBytesPerSecond, Certainty.COMPLETE);
     }
 
     boolean isCreation() {
@@ -158,12 +164,12 @@ public final class SpaceDivision {
     Arrays.setAll(targetBytes, index -> Math.min(claims.get(index).budgetBytes(), neededBytes[index]));
     relieveOvercommittedNodes();
     fillDeficitsInOrder(false);
-    fillSharedDeficitsEvenly();
+    fillSharedDeficitsEvenly(index -> neededBytes[index]);
     fillDeficitsInOrder(true);
     long[] surplus = computeRoom(index -> targetBytes[index]);
     long[] potentialBytes = new long[claims.size()];
     Arrays.setAll(potentialBytes, index -> targetBytes[index] + findMinimum(index, node -> surplus[node]));
-    distributeSurplus(surplus, sharedCounts);
+    distributeSurplus(computeShares(surplus, sharedCounts));
     long[] nextBytes = computeNextSteps();
     List<Allocation> allocations = new ArrayList<>();
     for (int index = 0; index < claims.size(); index++) {
@@ -248,10 +254,11 @@ public final class SpaceDivision {
     }
   }
 
-  /** Gives each sharing log what it lacks, or the same fraction of it if a node has too little. */
-  private void fillSharedDeficitsEvenly() {
+  /** Gives each sharing log what it lacks of a goal, or the same fraction of that if a node has too little. */
+  private void fillSharedDeficitsEvenly(IntToLongFunction getGoalBytes) {
     long[] deficits = new long[claims.size()];
-    Arrays.setAll(deficits, index -> claims.get(index).isShared() ? neededBytes[index] - targetBytes[index] : 0);
+    Arrays.setAll(deficits,
+        index -> claims.get(index).isShared() ? Math.max(0, getGoalBytes.applyAsLong(index) - targetBytes[index]) : 0);
     long[] room = computeRoom(index -> targetBytes[index]);
     long[] totals = sumByNode(index -> deficits[index]);
     for (int index = 0; index < claims.size(); index++) {
@@ -261,8 +268,25 @@ public final class SpaceDivision {
     }
   }
 
-  /** A quarter of the surplus is divided equally, and the rest by write rate. */
-  private void distributeSurplus(long[] surplus, long[] sharedCounts) {
+  /**
+   * Gives each log the part of its share that it is about to fill. The remainder first lets other logs keep the budgets
+   * that their records need, and only then completes the shares.
+   */
+  private void distributeSurplus(long[] shareBytes) {
+    Arrays.setAll(targetBytes,
+        index -> Math.clamp(scaleUse(index, GROWING_BUDGET_FACTOR), targetBytes[index], shareBytes[index]));
+    for (double factor : List.of(UNCUT_BUDGET_FACTOR, GROWING_BUDGET_FACTOR)) {
+      fillSharedDeficitsEvenly(index -> Math.min(claims.get(index).budgetBytes(), scaleUse(index, factor)));
+    }
+    fillSharedDeficitsEvenly(index -> shareBytes[index]);
+  }
+
+  private long scaleUse(int index, double factor) {
+    return (long) (claims.get(index).usedBytes() * factor);
+  }
+
+  /** Returns the targets with the surplus added: a quarter of it divided equally, and the rest by write rate. */
+  private long[] computeShares(long[] surplus, long[] sharedCounts) {
     long meanRate = (long) claims.stream().filter(Claim::isShared).mapToLong(Claim::appendBytesPerSecond).average()
         .orElse(0);
     // The constant keeps the traffic of checkpoints and budget commands from deciding between idle logs.
@@ -270,9 +294,10 @@ public final class SpaceDivision {
         ? (64 << 10) + meanRate + 3 * claims.get(index).appendBytesPerSecond()
         : 0;
     long[] totals = sumByNode(getWeight);
+    long[] shareBytes = targetBytes.clone();
     for (int index = 0; index < claims.size(); index++) {
       long weight = getWeight.applyAsLong(index);
-      targetBytes[index] += findMinimum(index, node -> {
+      shareBytes[index] += findMinimum(index, node -> {
         long bytes = scale(surplus[node], weight, totals[node]);
         if (expectsCreations) {
           return bytes / 2;
@@ -280,6 +305,7 @@ public final class SpaceDivision {
         return sharedCounts[node] >= MIN_LOG_COUNT_FOR_POOL ? bytes - bytes / 5 : bytes;
       });
     }
+    return shareBytes;
   }
 
   /** Grows a log only into space that is free now, and shrinks logs only on nodes that lack such space. */

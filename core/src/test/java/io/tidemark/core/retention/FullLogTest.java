@@ -4,12 +4,14 @@ import static io.tidemark.core.retention.RetentionFixture.BUDGET_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.RetentionExplanation;
+import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -208,6 +210,42 @@ class FullLogTest {
 
     assertThat(checkCommand(0, new Command.BeginSnapshot(0, "index", sizeBytes))).isPresent();
     assertThat(checkCommand(0, new Command.BeginSnapshot(BUDGET_RECORD_COUNT / 10, "index", sizeBytes))).isEmpty();
+  }
+
+  @Test
+  void firstSnapshotOfASecondKindWaitsForTheReplacementThatNeedsItsRoom() {
+    long sizeBytes = BUDGET_BYTES * 22 / 100;
+    log.registerConsumer("ledger", 0, false, "ledger");
+    log.publishStored(0, "ledger", sizeBytes);
+    log.appendRecords(BUDGET_RECORD_COUNT * 45 / 100);
+    log.registerConsumer("search", 0, false, "search");
+    long endOffset = log.tail.getEndOffset();
+
+    assertThat(checkCommand(0, new Command.BeginSnapshot(endOffset, "search", sizeBytes))).isPresent();
+
+    log.publishStored(endOffset, "ledger", sizeBytes);
+    log.moveCheckpoint("ledger", endOffset);
+    assertThat(checkCommand(0, new Command.BeginSnapshot(endOffset, "search", sizeBytes))).isEmpty();
+  }
+
+  @Test
+  void uploadThatCanNeverFitDoesNotWaitForAnOpenOne() {
+    log.applyCommand(new Command.BeginSnapshot(0, "ledger", BUDGET_BYTES / 8));
+
+    assertThat(checkCommand(0, new Command.BeginSnapshot(0, "ledger", BUDGET_BYTES / 4))).map(Failure::code)
+        .contains(ErrorCode.OVERLOADED);
+    assertThat(checkCommand(0, new Command.BeginSnapshot(0, "ledger", BUDGET_BYTES / 3))).map(Failure::code)
+        .contains(ErrorCode.DISK_FULL);
+  }
+
+  @Test
+  void snapshotAtTheCheckpointOfAConsumerOfAnotherKindIsKept() {
+    log.appendRecords(80);
+    log.registerConsumer("indexer", 8, false, "index");
+
+    IntStream.rangeClosed(1, 10).forEach(step -> log.publishStored(8L * step, "ledger", BUDGET_BYTES / 13));
+
+    assertThat(log.state.getSnapshots().listSnapshots()).extracting(SnapshotInfo::offset).containsExactly(8L, 80L);
   }
 
   private Optional<Failure> checkCommand(long laterBytes, Command command) {

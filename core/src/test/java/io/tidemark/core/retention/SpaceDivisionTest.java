@@ -61,6 +61,23 @@ class SpaceDivisionTest {
         .isGreaterThan(8 * claims.getFirst().appendBytesPerSecond());
   }
 
+  @Test
+  void idleLogLosesRecordsOnlyOnceABusyLogFillsItsShare() {
+    Claim idle = createUnpinnedClaim(70 * GIB, 30 * GIB, 0);
+
+    assertThat(SpaceDivision.divideSpace(List.of(idle, createUnpinnedClaim(30 * GIB, GIB, 1 << 20)), CAPACITIES))
+        .extracting(Allocation::nextBytes).containsExactly(70 * GIB, 30 * GIB);
+    assertThat(SpaceDivision.divideSpace(List.of(idle, createUnpinnedClaim(30 * GIB, 18 * GIB, 1 << 20)), CAPACITIES))
+        .extracting(Allocation::targetBytes).containsExactly(55 * GIB, 45 * GIB);
+    assertThat(SpaceDivision.divideSpace(List.of(createUnpinnedClaim(55 * GIB, 30 * GIB, 0),
+        createUnpinnedClaim(45 * GIB, 27 * GIB, 1 << 20)), CAPACITIES).getFirst().nextBytes()).isLessThan(35 * GIB);
+  }
+
+  private static Claim createUnpinnedClaim(long budgetBytes, long usedBytes, long appendBytesPerSecond) {
+    return new Claim("", List.of(1), 0, budgetBytes, budgetBytes, usedBytes, 0, 0, appendBytesPerSecond,
+        SpaceDivision.Certainty.COMPLETE);
+  }
+
   @Property(tries = 3000, seed = "1")
   void stepsNeverOvercommitNodeNorSqueezeLogAndThenStop(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
@@ -114,7 +131,7 @@ class SpaceDivisionTest {
   void logWithAnUnknownPeakGivesUpOnlyWhatACreationNeeds() {
     List<Integer> voters = List.of(1);
     List<SpaceDivision.Claim> claims = List.of(
-        new SpaceDivision.Claim("orders", voters, 0, 100 << 20, 100 << 20, 0, 0, 0,
+        new SpaceDivision.Claim("orders", voters, 0, 100 << 20, 100 << 20, 0, 0, 0, 0,
             SpaceDivision.Certainty.PEAK_UNKNOWN),
         new SpaceDivision.Claim("events", voters, 0, 140 << 20, 140 << 20, 0, 0, 500_000),
         new SpaceDivision.Claim("tiny", voters, 1 << 20, 0, 0, 0, 0, 0));

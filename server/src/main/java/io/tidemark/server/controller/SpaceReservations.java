@@ -4,6 +4,7 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.core.retention.Budget;
 import io.tidemark.core.retention.SpaceDivision;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
 import java.util.ArrayDeque;
@@ -87,7 +88,7 @@ final class SpaceReservations {
     listWaitingRequests().stream().filter(request -> nanoTime - request.startNanos() > WAIT_TIMEOUT_NANOS)
         .forEach(request -> failRequest(request, TidemarkException.of(ErrorCode.OVERLOADED,
             "other logs have not yet released space for log " + Names.quote(request.name())
-                + "; check that each has a leader with 'log status'")));
+                + "; " + Limits.SPACE_WAIT_ADVICE)));
   }
 
   void failRequest(Request request, TidemarkException exception) {

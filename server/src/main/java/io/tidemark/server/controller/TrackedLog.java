@@ -220,7 +220,7 @@ final class TrackedLog {
   SpaceDivision.Claim toClaim(List<Integer> nodeIds, long shortageBytes, long nanoTime) {
     if (isUnavailable()) {
       long bytes = getOccupiedBytes();
-      return new SpaceDivision.Claim(entry.getName(), nodeIds, bytes, bytes, bytes, 0, 0, 0,
+      return new SpaceDivision.Claim(entry.getName(), nodeIds, bytes, bytes, bytes, 0, 0, 0, 0,
           SpaceDivision.Certainty.UNAVAILABLE);
     }
     long releasedBytes = usage.maxBytes() == 0 ? 0 : Math.min(shortageBytes, getExcessBytes());
@@ -229,7 +229,7 @@ final class TrackedLog {
         : Math.max(usage.budgetBytes() - releasedBytes,
             SpaceDivision.computeRequiredBytes(0, usage.budgetBytes(), usage.pinnedBytes()));
     return new SpaceDivision.Claim(entry.getName(), nodeIds, maxBytes, usage.budgetBytes(), getOccupiedBytes(),
-        usage.pinnedBytes(), peakPinnedBytes, usage.appendBytesPerSecond(),
+        usage.usedBytes(), usage.pinnedBytes(), peakPinnedBytes, usage.appendBytesPerSecond(),
         nanoTime - peakUnknownUntilNanos < 0 ? SpaceDivision.Certainty.PEAK_UNKNOWN : SpaceDivision.Certainty.COMPLETE);
   }
 }

@@ -7,6 +7,7 @@ import io.tidemark.core.replica.Proposal;
 import io.tidemark.core.retention.LeaderCommand;
 import io.tidemark.core.retention.RetentionPlanner;
 import io.tidemark.core.retention.RetentionState;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -94,7 +95,7 @@ final class PlannerDriver {
     boolean isFormatCurrent =
         replica.getState().getFormatVersion() >= replica.context().nodeDirectory().getClusterFormat();
     if (refusal.isPresent() && isFormatCurrent) {
-      if (request.command() instanceof Command.BeginSnapshot begin) {
+      if (request.command() instanceof Command.BeginSnapshot begin && refusal.get().code() == ErrorCode.OVERLOADED) {
         uploads.markCompetingUploads(begin.kind());
       }
       responder.respond(refusal.get());

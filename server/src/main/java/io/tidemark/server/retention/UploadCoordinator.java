@@ -2,6 +2,7 @@ package io.tidemark.server.retention;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.consensus.Leader;
+import io.tidemark.core.replica.CommandHistory;
 import io.tidemark.core.retention.LeaderCommand;
 import io.tidemark.core.retention.SnapshotCatalog;
 import io.tidemark.protocol.ErrorCode;
@@ -43,13 +44,19 @@ final class UploadCoordinator {
     Optional<SnapshotInfo> published = replica.getState().getSnapshots().findSnapshot(request.snapshotId());
     if (published.isPresent()) {
       responder.respond(new Response.SnapshotPublished(published.get()));
+    } else if (replica.findReadyLeader() == null || request.snapshotId() > replica.getVisibleTail().getIndex()) {
+      // A leader that has not applied the start of the upload has been replaced.
+      responder.respond(replica.context().replica().createNotLeaderFailure());
+    } else if (replica.getState().mayHavePublished(request.snapshotId())) {
+      responder.respond(CommandHistory.createExpiry("snapshot " + request.snapshotId() + " of log '"
+          + replica.context().descriptor().name() + "' was published and removed since, or aborted long ago"));
     } else {
       findReplication(request.snapshotId(), responder)
           .ifPresent(replication -> replication.finishUpload(request.sha256(), responder));
     }
   }
 
-  /** Shortens the timeout of the open uploads of {@code kind}, for which a later one is waiting. */
+  /** Applies a shorter timeout to the open uploads of {@code kind}, for which a later one is waiting. */
   void markCompetingUploads(String kind) {
     updateReplications();
     replica.getState().getSnapshots().listUploadsOf(kind).stream().map(upload -> replications.get(upload.snapshotId()))

@@ -55,7 +55,7 @@ final class UploadReplication {
   private final List<Responder> finishResponders = new ArrayList<>();
   private long nextPosition;
   private long activityNanos;
-  private long idleTimeoutNanos = IDLE_TIMEOUT_NANOS;
+  private boolean superseded;
   private String sha256 = "";
   private boolean manifestProposed;
   private @Nullable Response outcome;
@@ -73,12 +73,17 @@ final class UploadReplication {
 
   /** Returns whether the upload has failed, or its client has been silent for too long. */
   boolean isAbandoned() {
-    return outcome instanceof Failure || pendingChunks.isEmpty() && finishResponders.isEmpty()
-        && replica.getNanoTime() - activityNanos > idleTimeoutNanos;
+    return outcome instanceof Failure || superseded || isSilentFor(IDLE_TIMEOUT_NANOS);
   }
 
+  /** Called at each attempt of an upload that waits for this one, so one that has given up has no effect. */
   void markCompeting() {
-    idleTimeoutNanos = COMPETING_IDLE_TIMEOUT_NANOS;
+    superseded |= isSilentFor(COMPETING_IDLE_TIMEOUT_NANOS);
+  }
+
+  private boolean isSilentFor(long durationNanos) {
+    return pendingChunks.isEmpty() && finishResponders.isEmpty()
+        && replica.getNanoTime() - activityNanos > durationNanos;
   }
 
   void writeChunk(long position, ByteBuf chunk, Responder responder) {

@@ -3,7 +3,9 @@ package io.tidemark.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.internal.Failures;
 import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.ControllerRequest;
@@ -44,6 +46,71 @@ class BudgetDivisionTest extends ControllerScenario {
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
+  }
+
+  @Test
+  void writeRateOfOneLogCutsNoOtherWhileTheDisksHaveRoom() {
+    startCluster(3, Map.of("disk-capacity", "64MiB"));
+    List<Response.LogLocation> logs = IntStream.range(0, 4)
+        .mapToObj(index -> cluster.createLog("log-" + index, POSITION_POLICY)).toList();
+
+    for (Response.LogLocation log : logs) {
+      for (int step = 0; step < 8; step++) {
+        appendBytes(log, 512 << 10);
+        cluster.runFor(Duration.ofMillis(250));
+      }
+      cluster.runFor(Duration.ofSeconds(15));
+    }
+
+    assertThat(logs).extracting(this::getFloorOffset).containsOnly(0L);
+  }
+
+  /** A known issue: a cut does not wait for the controller to raise the budget. */
+  @Test
+  void expectedToFailBurstIntoAnIdleLogIsNotCutWhileTheDisksHaveRoom() {
+    startCluster(3, SMALL_DISKS);
+    Response.LogLocation log = cluster.createLog("orders", POSITION_POLICY);
+    Response.LogLocation busy = cluster.createLog("events", POSITION_POLICY);
+    appendBytes(busy, 2 << 20);
+
+    appendBytes(log, (int) (observeBudget(log) * 3 / 4));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    long floorOffset = getFloorOffset(log);
+    assertThatThrownBy(() -> assertThat(floorOffset).isZero()).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void roomForAFirstSnapshotTakesNoSpaceBeyondMaxBytes() {
+    startCluster(3, SMALL_DISKS);
+    Response.LogLocation fixed = cluster.createLog("payments", Map.of("max-bytes", "16MiB"));
+    appendBytes(fixed, 14 << 20);
+    long budgetBytes = observeBudget(cluster.createLog("orders", POSITION_POLICY));
+
+    commitCommand(fixed, new Command.RegisterConsumer("projection", 0, false, "balances", ""));
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
+  }
+
+  @Test
+  void creationThatWaitsForSpaceUntilItsTimeoutFailsWithoutEffect() {
+    startCluster(3, SMALL_DISKS);
+    observeBudget(cluster.createLog("payments", POSITION_POLICY));
+    MessageRule delay = cluster.getNetwork().addRule(frame -> frame.message() instanceof LogRequest.Control control
+        && control.command() instanceof Command.SetBudget);
+
+    Response response = cluster.awaitResult(cluster.getClient().getAsyncClient()
+        .createLog("refunds", Map.of("max-bytes", "16MiB"), Duration.ofSeconds(10))
+        .<Response>thenApply(location -> location).exceptionally(Failures::unwrapFailure));
+
+    assertThat(response).isInstanceOfSatisfying(Failure.class, failure -> {
+      assertThat(failure.code()).as(failure.message()).isEqualTo(ErrorCode.OVERLOADED);
+      assertThat(failure.message()).contains("have not yet released space").doesNotContain("no majority");
+    });
+    delay.remove();
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(getBudget(cluster.createLog("refunds", Map.of("max-bytes", "2MiB")))).isEqualTo(2 << 20);
   }
 
   @Test
@@ -331,6 +398,11 @@ class BudgetDivisionTest extends ControllerScenario {
       }
     });
     return lowestBudgetBytes;
+  }
+
+  private long getFloorOffset(Response.LogLocation log) {
+    return ((Response.Offsets) cluster.awaitResult(cluster.getClient().queryLog(log, new Query.GetOffsets())))
+        .floorOffset();
   }
 
   private long getBudget(Response.LogLocation log) {

@@ -102,6 +102,20 @@ class StorageDamageTest {
     assertThat(fixture.restartProcess().tail().getIndex()).isGreaterThanOrEqualTo(ENTRY_COUNT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, 14", "5, 16"})
+  void repairReportsTheNeighborThatItErases(int frameCount, long neighborIndex) {
+    fixture.disk.markUnreadable(fixture.listFiles(".segment").get(1),
+        (long) frameCount * FRAME_BYTES + 100, 3);
+
+    fixture.awaitCompletion(onDone -> fixture.store.repairEntries(entries.subList(14, 15), onDone));
+    while (fixture.runTask()) {
+      assertThat(fixture.failures).isEmpty();
+    }
+
+    assertThat(fixture.damagedEntries).contains(neighborIndex);
+  }
+
   @Test
   void scrubFindsCheckpointThatIsIntactOnlyInPageCache() {
     fixture.disk.flipBitOnDevice(fixture.listFiles(".checkpoint").getFirst(), 20);
@@ -243,7 +257,7 @@ class StorageDamageTest {
       nextIndex =
           fixture.<Long>awaitResult(onResult -> fixture.store.scrub(fromIndex, ENTRY_COUNT, 100_000, onResult::accept));
       assertThat(nextIndex).isGreaterThan(fromIndex);
-      for (long index : fixture.damagedEntries) {
+      for (long index : List.copyOf(fixture.damagedEntries)) {
         fixture.awaitCompletion(onDone -> fixture.store.repairEntries(List.of(entries.get((int) index - 1)), onDone));
       }
       for (long index : fixture.damagedCheckpoints) {

@@ -3,8 +3,10 @@ package io.tidemark.simulation.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.internal.AsyncClient;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.SnapshotInfo;
@@ -66,6 +68,25 @@ class SnapshotContentionTest {
     assertThat(
         cluster.awaitResult(cluster.getClient().uploadSnapshot(small, 0, "state", new byte[1 << 20])).sizeBytes())
         .isEqualTo(1 << 20);
+  }
+
+  @Test
+  void uploadKeepsItsTimeoutOnceNoOtherWaitsForIt() {
+    Response.LogLocation small = cluster.createLog("payments", Map.of("max-bytes", "4MiB"));
+    AsyncClient client = cluster.getClient().getAsyncClient();
+    var begin = new Command.BeginSnapshot(0, "state", 1 << 20);
+    long snapshotId =
+        ((Response.UploadOpened) cluster.awaitResult(cluster.getClient().commitCommand(small, begin))).snapshotId();
+    var competitor = client.commitCommand(small, begin, Duration.ofSeconds(1));
+
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(competitor).isCompletedExceptionally();
+    // An open upload refuses the finish for its missing chunks.
+    assertThat(cluster.awaitResult(client.callNode(cluster.awaitLeader(small.logId()).getInfo(),
+        new LogRequest.FinishSnapshot(small.logId(), snapshotId, ""), Duration.ofSeconds(1))))
+        .isInstanceOfSatisfying(Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID_ARGUMENT));
   }
 
   private SnapshotInfo uploadSnapshot(String kind, int sizeBytes) {

@@ -7,6 +7,7 @@ import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.codec.FrameCodec;
 import io.tidemark.protocol.message.Message;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -26,14 +27,21 @@ final class OutboundQueue {
   private static final int SPLIT_BYTES = 256 << 10;
   /** What a queued buffer retains besides its bytes: its spare capacity, its objects and its queue entry. */
   private static final int BUFFER_OVERHEAD_BYTES = 512;
+  /** Further buffers of a frame are views of records, whose number the quota for reads bounds. They are not charged. */
+  private static final int MAX_CHARGED_BUFFERS_PER_FRAME = 2;
+
+  private record Batch(List<ByteBuf> buffers, BitSet chargedIndexes) {}
 
   private final ByteBufAllocator allocator;
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong writtenBytes = new AtomicLong();
   private final Runnable onWriteCompleted;
-  /** The buffers that have been passed to the channel and not written. Used only on the channel's loop. */
+  /** The charged buffers that have been passed to the channel and not written. Used only on the channel's loop. */
   private int pendingBufferCount;
   private List<ByteBuf> buffers = new ArrayList<>();
+  /** The indexes in {@code buffers} of those that count {@link #BUFFER_OVERHEAD_BYTES}. */
+  private BitSet chargedIndexes = new BitSet();
+  private int chargedCount;
   /** The last of the buffers if it may take another frame. Frames without payload share one buffer. */
   private @Nullable ByteBuf headerBuffer;
   private boolean closed;
@@ -54,7 +62,7 @@ final class OutboundQueue {
       payload.forEach(ByteBuf::release);
       return false;
     }
-    boolean wasEmpty = buffers.isEmpty();
+    int startIndex = buffers.size();
     addFrameStart(requestId, message, payload);
     for (ByteBuf buffer : payload) {
       if (buffer.isReadable()) {
@@ -65,7 +73,8 @@ final class OutboundQueue {
         buffer.release();
       }
     }
-    return wasEmpty;
+    chargeFrame(startIndex);
+    return startIndex == 0;
   }
 
   /** Appends bytes that are already framed, under the same rules as {@link #addFrame}. */
@@ -74,19 +83,21 @@ final class OutboundQueue {
       bytes.forEach(ByteBuf::release);
       return false;
     }
-    boolean wasEmpty = buffers.isEmpty();
+    int startIndex = buffers.size();
     for (ByteBuf buffer : bytes) {
       queuedBytes.addAndGet(buffer.readableBytes());
       buffers.add(buffer.slice());
     }
     headerBuffer = null;
-    return wasEmpty;
+    chargeFrame(startIndex);
+    return startIndex == 0;
   }
 
   /** Writes all frames, which count as queued until the socket has accepted them. Call it on the channel's loop. */
   void flushTo(Channel channel, Consumer<Throwable> onFailure) {
-    List<ByteBuf> drainedBuffers = drainBuffers();
-    pendingBufferCount += drainedBuffers.size();
+    Batch batch = drainBuffers();
+    List<ByteBuf> drainedBuffers = batch.buffers();
+    pendingBufferCount += batch.chargedIndexes().cardinality();
     long untrackedBytes = 0;
     int untrackedCount = 0;
     for (int index = 0; index < drainedBuffers.size(); index++) {
@@ -96,7 +107,7 @@ final class OutboundQueue {
         untrackedBytes = 0;
       }
       untrackedBytes += buffer.readableBytes();
-      untrackedCount++;
+      untrackedCount += batch.chargedIndexes().get(index) ? 1 : 0;
       if (untrackedBytes < WRITE_PROGRESS_BYTES && index < drainedBuffers.size() - 1) {
         channel.write(buffer, channel.voidPromise());
       } else {
@@ -116,7 +127,7 @@ final class OutboundQueue {
   /** Drops the queued frames and all later ones. */
   void discardFrames() {
     close();
-    for (ByteBuf buffer : drainBuffers()) {
+    for (ByteBuf buffer : drainBuffers().buffers()) {
       queuedBytes.addAndGet(-buffer.readableBytes());
       buffer.release();
     }
@@ -128,7 +139,7 @@ final class OutboundQueue {
 
   /** Estimates the memory that the queued frames retain. Call it on the channel's loop. */
   synchronized long estimateHeldBytes() {
-    return queuedBytes.get() + (long) (buffers.size() + pendingBufferCount) * BUFFER_OVERHEAD_BYTES;
+    return queuedBytes.get() + (long) (chargedCount + pendingBufferCount) * BUFFER_OVERHEAD_BYTES;
   }
 
   /** Returns the total size of the completed writes. */
@@ -136,11 +147,19 @@ final class OutboundQueue {
     return writtenBytes.get();
   }
 
-  private synchronized List<ByteBuf> drainBuffers() {
-    List<ByteBuf> drainedBuffers = buffers;
+  private void chargeFrame(int startIndex) {
+    int count = Math.min(buffers.size() - startIndex, MAX_CHARGED_BUFFERS_PER_FRAME);
+    chargedIndexes.set(startIndex, startIndex + count);
+    chargedCount += count;
+  }
+
+  private synchronized Batch drainBuffers() {
+    Batch batch = new Batch(buffers, chargedIndexes);
     buffers = new ArrayList<>();
+    chargedIndexes = new BitSet();
+    chargedCount = 0;
     headerBuffer = null;
-    return drainedBuffers;
+    return batch;
   }
 
   private void writeWithProgress(Channel channel, ByteBuf buffer, long completedBytes, int completedCount,

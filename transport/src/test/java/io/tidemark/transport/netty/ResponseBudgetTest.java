@@ -2,10 +2,15 @@ package io.tidemark.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.transport.ResponseBudget;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ResponseBudgetTest extends LoopbackTest {
@@ -57,6 +62,20 @@ class ResponseBudgetTest extends LoopbackTest {
 
       assertThat(server.listener().closeReason.get()).contains("left responses unread");
     }
+  }
+
+  @Test
+  void chargesAResponseOfManyRecordBuffersAsOneOfFewBuffers() {
+    OutboundQueue queue = new OutboundQueue(UnpooledByteBufAllocator.DEFAULT, () -> {});
+    EmbeddedChannel channel = new EmbeddedChannel();
+
+    queue.addBytes(Stream.generate(() -> Unpooled.wrappedBuffer(new byte[80])).limit(1_000).toList());
+    queue.addFrame(1, Response.DONE, Stream.generate(() -> Unpooled.wrappedBuffer(new byte[80])).limit(1_000).toList());
+    assertThat(queue.estimateHeldBytes() - queue.getQueuedBytes()).isBetween(1L, 4_096L);
+
+    queue.flushTo(channel, ignored -> {});
+    assertThat(queue.estimateHeldBytes()).isZero();
+    channel.finishAndReleaseAll();
   }
 
   private ResponseBudget.Account openAccount(String name) {
