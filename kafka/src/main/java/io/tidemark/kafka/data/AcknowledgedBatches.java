@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * What one connection knows of its producer's earlier batches in each log: the latest consecutive ones that it has
@@ -16,6 +17,8 @@ final class AcknowledgedBatches {
   private record Batch(ProducerHeader header, long baseOffset) {}
 
   private final Map<Long, List<Batch>> runsByLogId = new HashMap<>();
+  /** The first batch of each run, which keeps only its last ones. */
+  private final Map<Long, ProducerHeader> runStartsByLogId = new HashMap<>();
   private final Map<Long, ProducerHeader> earliestUnacknowledgedByLogId = new HashMap<>();
   /** kafkajs never uses the sequence 2^31 - 1, and only it may continue at 0 in its place. */
   private boolean hasUsedLastSequence;
@@ -39,11 +42,9 @@ final class AcknowledgedBatches {
       return 0;
     }
     ProducerHeader first = run.getFirst().header();
-    // A batch before the run went to another connection, and may still be unanswered.
     boolean follows = header.epoch() == first.epoch()
         ? !hasUsedLastSequence
-        : first.sequence() == 0 || run.size() == ProducerTable.WINDOW_BATCHES
-            || header.firstTimestamp() > first.firstTimestamp();
+        : excludesEarlierBatches(Objects.requireNonNull(runStartsByLogId.get(logId)), run.getLast().header(), header);
     return follows ? run.getLast().baseOffset() + run.getLast().header().recordCount() : 0;
   }
 
@@ -73,7 +74,21 @@ final class AcknowledgedBatches {
     } else if (run.size() == ProducerTable.WINDOW_BATCHES) {
       run.removeFirst();
     }
+    if (run.isEmpty()) {
+      runStartsByLogId.put(logId, header);
+    }
     run.add(new Batch(header, baseOffset));
+  }
+
+  /**
+   * A batch before the run went to another connection, and may still be unanswered, however long the run is. If the
+   * timestamps are send times, none of its records is newer than the run's start. A record outside the times of the
+   * last batch is either newer than all, which the log accepts by itself, or shows that they are not send times.
+   */
+  private static boolean excludesEarlierBatches(ProducerHeader runStart, ProducerHeader last, ProducerHeader header) {
+    long timestamp = header.firstTimestamp();
+    return runStart.sequence() == 0 || timestamp > runStart.firstTimestamp() && timestamp >= last.firstTimestamp()
+        && timestamp <= Math.max(last.firstTimestamp(), last.maxTimestamp());
   }
 
   private static boolean isSuccessor(ProducerHeader header, ProducerHeader previous) {

@@ -75,9 +75,14 @@ public final class ListOffsetsHandler {
     TimestampScan scan = new TimestampScan(index, logId, partition.value());
     CompletableFuture<Response> search = lastScan.thenCompose(_ -> scan.searchLog(caller));
     lastScan = search;
-    return search.thenApply(response -> response instanceof Failure failure
-        ? translateFailure(request, partition.topic(), failure)
-        : new Result(KafkaError.NONE, scan.getFoundTimestamp(), scan.getFoundOffset()));
+    return search.thenCompose(response -> switch (response) {
+      // A cut has overtaken the scan. The append times show whether it has removed a match.
+      case Failure failure when failure.code() == ErrorCode.BELOW_FLOOR -> findOffset(request, partition);
+      case Failure failure -> CompletableFuture.completedFuture(translateFailure(request, partition.topic(), failure));
+      default ->
+          CompletableFuture
+              .completedFuture(new Result(KafkaError.NONE, scan.getFoundTimestamp(), scan.getFoundOffset()));
+    });
   }
 
   private Result translateFailure(Request request, String topic, Failure failure) {

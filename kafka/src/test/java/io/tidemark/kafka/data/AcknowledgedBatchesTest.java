@@ -1,8 +1,10 @@
 package io.tidemark.kafka.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.record.ProducerHeader;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AcknowledgedBatchesTest {
@@ -27,6 +29,31 @@ class AcknowledgedBatchesTest {
 
     assertThat(batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 11))).isZero();
     assertThat(batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 13))).isEqualTo(74);
+  }
+
+  @Test
+  void excludesABatchOfAnotherConnectionHoweverManyFollowedIt() {
+    IntStream.rangeClosed(2, 9).forEach(number -> batches.addBatch(LOG_ID, createHeader(0, number, number), number));
+
+    assertThat(batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 1))).isZero();
+    assertThat(batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 9))).isEqualTo(10);
+  }
+
+  @Test
+  void excludesABatchOfAnotherConnectionThatIsNewerThanThoseAfterIt() {
+    batches.addBatch(LOG_ID, createHeader(0, 2, 50), 72);
+
+    assertThat(batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 100))).isZero();
+  }
+
+  /** A known issue: the batch with sequence 1 may have had the timestamp 100, and be unanswered elsewhere. */
+  @Test
+  void expectedToFailExcludesABatchOfAnotherConnectionWithTheTimestampOfTheLast() {
+    batches.addBatch(LOG_ID, createHeader(0, 2, 50), 72);
+    batches.addBatch(LOG_ID, createHeader(0, 3, 100), 73);
+    long endOffset = batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 100));
+
+    assertThatThrownBy(() -> assertThat(endOffset).isZero()).isInstanceOf(AssertionError.class);
   }
 
   private static ProducerHeader createHeader(int epoch, int sequence, long timestamp) {
