@@ -16,6 +16,9 @@ is refused until its connection has read the committed offset.
 **Cost.** A fetch no longer waits for an offset beyond the end. A power loss of most replicas looks like a restore: a reader with `assign`
 whose next commit includes newer records is refused until it calls `committed()`, which automatic commits hide.
 
+An independent model-run test found that an idle connection keeps its position in the deleted log, and stops a reader that returns to it. Expiring
+positions was rejected: a reader that only paused would skip records, which is worse than an error.
+
 **Still open.** The first fetch on a new connection, after the log has grown past the position. For librdkafka 2.0.2 and kafkajs no fix is
 possible: they know neither leader epochs nor topic ids, so the request equals that of a reader that seeks to that offset. kafka-clients and
 later librdkafka could detect it through Metadata 9, OffsetForLeaderEpoch and an epoch in each batch. That was not tried. It needs epochs that

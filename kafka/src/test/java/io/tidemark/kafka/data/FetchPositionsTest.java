@@ -1,8 +1,11 @@
 package io.tidemark.kafka.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +26,16 @@ class FetchPositionsTest {
     assertThat(positions.checkOffset(TOPIC, 90, NEW_LOG)).isNotNull();
     assertThat(positions.isInGracePeriod(TOPIC)).isFalse();
     assertThat(positions.checkOffset(TOPIC, 10, NEW_LOG)).isNull();
+  }
+
+  /** A known issue: the reader may have started over on another connection, and have reached 60 in the new log. */
+  @Test
+  void expectedToFailAcceptsAReaderThatReturnsAfterReadingTheNewLogElsewhere() {
+    positions.recordPosition(TOPIC, 1, 100);
+    nowNanos += Duration.ofHours(1).toNanos();
+    Failure failure = positions.checkOffset(TOPIC, 60, NEW_LOG);
+
+    assertThatThrownBy(() -> assertThat(failure).isNull()).isInstanceOf(AssertionError.class);
   }
 
   @Test
