@@ -39,12 +39,14 @@ final class ClientConnection implements ConnectionListener {
   private final MetadataService metadata;
   private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
   private final OpenRequestLimit.Account openRequests;
+  private final ValidationQueue validationQueue;
   private boolean moveRequested;
 
   ClientConnection(ReplicaManager replicas, MetadataService metadata) {
     this.replicas = replicas;
     this.metadata = metadata;
     openRequests = replicas.getResources().getOpenRequestLimit().openAccount();
+    validationQueue = new ValidationQueue(replicas.getResources());
   }
 
   @Override
@@ -69,10 +71,12 @@ final class ClientConnection implements ConnectionListener {
           metadata.explainMissingReplica(request.logId(), responder);
         } else if (request instanceof LogRequest.Append append) {
           moveToIngestLoop(connection, append.logId());
-          submitAppend(replica, append, payload, responder);
+          validationQueue.submitBatch(connection::getEventLoop, payload, responder,
+              () -> submitAppend(replica, append, payload, responder));
         } else if (request instanceof LogRequest.Produce produce) {
           moveToIngestLoop(connection, produce.logId());
-          ProducerBatches.submitBatch(replica, produce, payload, responder);
+          validationQueue.submitBatch(connection::getEventLoop, payload, responder,
+              () -> ProducerBatches.submitBatch(replica, produce, payload, responder));
         } else if (request instanceof LogRequest.Subscribe subscribe) {
           openSubscription(replica, connection, requestId, subscribe);
         } else if (request instanceof LogRequest.ReadSnapshotChunk read) {
@@ -90,6 +94,7 @@ final class ClientConnection implements ConnectionListener {
   @Override
   public void onClosed(Connection connection, String reason) {
     List.copyOf(subscriptions.values()).forEach(Subscription::close);
+    validationQueue.close();
     openRequests.close();
   }
 

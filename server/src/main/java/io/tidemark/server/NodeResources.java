@@ -6,6 +6,8 @@ import io.tidemark.protocol.Limits;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.MemoryQuota;
 import io.tidemark.transport.ResponseBudget;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Divides a node's memory and descriptors among their uses, for all listeners and logs together. What is not assigned
@@ -24,6 +26,7 @@ public final class NodeResources {
   private final MemoryQuota httpRecordQuota;
   private final ResponseBudget responseBudget;
   private final OpenRequestLimit openRequestLimit;
+  private final Map<EventLoop, DecompressionScheduler> schedulersByLoop = new ConcurrentHashMap<>();
 
   public NodeResources(ResourceLimits limits, EventLoop timerLoop) {
     this.limits = limits;
@@ -55,6 +58,10 @@ public final class NodeResources {
   /** Returns the direct memory for the other responses that native and Kafka clients have yet to take. */
   public ResponseBudget getResponseBudget() {
     return responseBudget;
+  }
+
+  DecompressionScheduler getDecompressionScheduler(EventLoop loop) {
+    return schedulersByLoop.computeIfAbsent(loop, DecompressionScheduler::new);
   }
 
   OpenRequestLimit getOpenRequestLimit() {

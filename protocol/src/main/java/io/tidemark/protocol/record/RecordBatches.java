@@ -52,6 +52,11 @@ public final class RecordBatches {
     return getBaseOffset(buffer, index) + getRecordCount(buffer, index);
   }
 
+  /** Returns whether the batch at the reader index, which may be invalid, claims to be compressed. */
+  public static boolean isCompressed(ByteBuf buffer) {
+    return buffer.readableBytes() >= HEADER_BYTES && buffer.getShort(buffer.readerIndex() + ATTRIBUTES_INDEX) != 0;
+  }
+
   /** Returns how the batch's records are compressed. */
   public static Compression getCompression(ByteBuf buffer, int index) {
     return Compression.fromAttributes(buffer.getShort(index + ATTRIBUTES_INDEX));
