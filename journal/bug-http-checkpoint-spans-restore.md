@@ -15,8 +15,8 @@ An upload learns the history id of its offset with its first attempt, and later 
 
 Sending the history id as the epoch was rejected: the header precedes the records, so each election would fence every following reader.
 
-**Cost.** A power loss of a majority looks like a restore, so HTTP readers read their last batch again. One that uses `from` and no epoch
-stays fenced until it gives one. A projection without a stored history makes one query per change of leader.
+**Cost.** A power loss of a majority looks like a restore, so HTTP readers with an epoch read their last batch again; see also
+[readers without one](bug-power-loss-fences-http-readers.md). A projection without a stored history makes one query per change of leader.
 
 **Not fixable.** A plain reader that resumes with a bare offset sends the same request as one that means the new record at that offset.
 The examples store no offset. A snapshot that is computed before a restore and first uploaded after it is such a bare offset too.

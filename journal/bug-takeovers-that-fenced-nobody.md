@@ -15,7 +15,7 @@ fences it. A read that failed to record its progress now tries again with its ne
 
 **Not fixable.** Without an epoch, a checkpoint is an identity, a name and an offset. Once a successor of that identity has read as far, both
 readers send the same bytes to the same state, so refusing one refuses both, and with them every reader of 0.1.0 after a rewind. The first
-checkpoint of a name that the log has never seen is also what an operator or a new reader with `from` sends. A read with `from` is not
-recorded, since any unrelated read would then excuse a replaced reader; such a reader can give an epoch.
+checkpoint of a name that the log has never seen is also what an operator or a new reader with `from` sends. A read with `from` counts
+[only after a refusal](bug-power-loss-fences-http-readers.md), since any unrelated read would otherwise excuse a replaced reader.
 
 **Test.** `OwnershipTest`.

@@ -8,6 +8,8 @@
 
 **Fix.** `SnapshotKindCheck` also refuses a registration or an opening by which one limited publisher declares the kind of another's
 consumer. A user that may not publish can still restore another team's kind, and an admin can register a consumer with any kind.
-The check precedes the commit, so of two simultaneous registrations both can pass; the first to publish then gets the kind.
+The check precedes the commit, so the request carries a digest of the consumers that had the kind. If that has changed when the log applies
+the request, it gets `OVERLOADED`, which is not remembered, and the client's retry is checked again.
 
-**Test.** `AccessControlTest.deniesTheSnapshotKindOfAnotherTeamsConsumer`, `sharesAKindBetweenItsPublisherAndUsersThatOnlyRestore`.
+**Test.** `AccessControlTest.deniesTheSnapshotKindOfAnotherTeamsConsumer`, `acceptsOneOfTwoTeamsThatDeclareAKindAtOnce`,
+`sharesAKindBetweenItsPublisherAndUsersThatOnlyRestore`.

@@ -1,20 +1,20 @@
 package io.tidemark.api;
 
-import io.tidemark.client.AppendSession;
 import io.tidemark.client.NewRecord;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NumberHistory;
 import io.tidemark.protocol.record.RecordDigests;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Confirms that consecutive records whose numbers a session has passed were stored, before they are reported as
- * duplicates. A record is confirmed by an equal one in the log, or, with its whole run, by the run's digest.
+ * duplicates. A record is confirmed by an equal one in the log, or, with its whole run, by the run's digest. Input
+ * whose first offset is unknown is matched from its last record backward, because repeated input is usually recent.
  */
 public final class DuplicateCheck implements AutoCloseable {
-  private static final long MIN_SEARCH_RECORDS = 1024;
-  private static final int SEARCH_GROWTH_FACTOR = 8;
+  private static final int MAX_DEFERRED_COUNT = 1 << 18;
 
   private final NumberHistory history;
   private final long lastNumber;
@@ -29,12 +29,22 @@ public final class DuplicateCheck implements AutoCloseable {
   private long pendingCount;
   private long firstPendingLine;
   private boolean awaitsDigest;
+  /** The contents of the last pending records, which are searched for together. */
+  private long[] deferredDigests = new long[16];
+  private int deferredCount;
+  private long currentNumber;
+  private long currentLine;
+  private boolean hasFoundDeferred;
 
-  /** {@code session} has stored nothing since it was opened; {@code getOffsets} returns the bounds of its log. */
-  public DuplicateCheck(AppendSession session, RecordSearch.Source source, Supplier<Response.Offsets> getOffsets) {
+  /**
+   * {@code history} and {@code lastNumber} are those of a session that has stored nothing since it was opened;
+   * {@code getOffsets} returns the bounds of its log.
+   */
+  public DuplicateCheck(NumberHistory history, long lastNumber, RecordSearch.Source source,
+      Supplier<Response.Offsets> getOffsets) {
     this.getOffsets = getOffsets;
-    history = session.getNumberHistory();
-    lastNumber = session.getLastNumber();
+    this.history = history;
+    this.lastNumber = lastNumber;
     search = new RecordSearch(source);
   }
 
@@ -47,24 +57,39 @@ public final class DuplicateCheck implements AutoCloseable {
     if (pendingCount++ == 0) {
       firstPendingLine = lineNumber;
     }
-    boolean isConfirmed =
-        history.isTracked(number) ? checkTracked(number, record, lineNumber)
-            : checkUntracked(number, record, lineNumber);
-    long confirmedCount = isConfirmed ? pendingCount : 0;
-    pendingCount -= confirmedCount;
-    return confirmedCount;
+    currentNumber = number;
+    currentLine = lineNumber;
+    boolean isConfirmed = history.isTracked(number)
+        ? checkTracked(number, record, lineNumber)
+        : deferRecord(record, getLastUntrackedNumber());
+    return isConfirmed ? takePendingCount() : 0;
   }
 
-  /** Throws an {@link OperationFailure} unless all records are confirmed. Call it after the last one. */
-  public void requireAllConfirmed() {
-    if (pendingCount > 0) {
+  /**
+   * Confirms the remaining records, and returns their count. Call it after the last one.
+   *
+   * @throws OperationFailure if one of them is not confirmed
+   */
+  public long confirmRemaining() {
+    if (pendingCount > 0 && (deferredCount == 0 || !matchDeferred())) {
       throw createUnverified();
     }
+    return takePendingCount();
   }
 
   @Override
   public void close() {
     search.close();
+  }
+
+  private long takePendingCount() {
+    long count = pendingCount;
+    pendingCount = 0;
+    return count;
+  }
+
+  private long getLastUntrackedNumber() {
+    return history.runs().isEmpty() ? lastNumber : history.firstTrackedNumber() - 1;
   }
 
   private boolean checkTracked(long number, NewRecord record, long lineNumber) {
@@ -73,6 +98,9 @@ public final class DuplicateCheck implements AutoCloseable {
     if (number == run.firstNumber()) {
       coversRunStart = true;
       digest = 0;
+    }
+    if (!coversRunStart && run.getMinOffset(number) < run.getMaxOffset(number)) {
+      return deferRecord(record, run.lastNumber());
     }
     digest += RecordDigests.computeDigest(number, record.key(), record.value(), record.headers());
     RecordSearch.Result result = awaitsDigest
@@ -98,31 +126,53 @@ public final class DuplicateCheck implements AutoCloseable {
     return result == RecordSearch.Result.FOUND;
   }
 
-  /** Format 1 recorded no offsets. A repeated record is usually recent, so the search widens from the end. */
-  private boolean checkUntracked(long number, NewRecord record, long lineNumber) {
+  private boolean deferRecord(NewRecord record, long lastDeferredNumber) {
+    if (deferredCount == deferredDigests.length) {
+      deferredDigests = Arrays.copyOf(deferredDigests, 2 * deferredCount);
+    }
+    deferredDigests[deferredCount++] = RecordSearch.computeDigest(record);
+    return (currentNumber == lastDeferredNumber || deferredCount == MAX_DEFERRED_COUNT) && matchDeferred();
+  }
+
+  /** Returns whether the deferred records are confirmed. Deleted ones without a digest are, by a later record. */
+  private boolean matchDeferred() {
+    long[] digests = Arrays.copyOf(deferredDigests, deferredCount);
+    deferredCount = 0;
+    NumberHistory.Run run = history.findRun(currentNumber).orElse(null);
+    RecordSearch.Match match = run == null
+        ? matchUntracked(digests)
+        : search.matchBackward(digests, run.getMinOffset(currentNumber - digests.length + 1),
+            run.getMaxOffset(currentNumber) + 1);
+    int foundCount = digests.length - match.missingCount();
+    if (match.missingCount() > 0) {
+      if (!match.isTruncated() || hasFoundDeferred || search.hasOnlyMissingRecord(digests, match)) {
+        long number = currentNumber - foundCount;
+        throw run == null
+            ? createGap(number, currentLine - foundCount)
+            : createConflict("another record under number " + number, currentLine - foundCount);
+      }
+      if (run != null && run.digest() != 0) {
+        throw createUnverified();
+      }
+    }
+    hasFoundDeferred = foundCount > 0;
+    return hasFoundDeferred;
+  }
+
+  /** Format 1 recorded no offsets. Each later number has taken an offset, unless the session skipped it. */
+  private RecordSearch.Match matchUntracked(long[] digests) {
     if (offsets == null) {
       offsets = getOffsets.get();
     }
-    long floorOffset = offsets.floorOffset();
     long endOffset = history.runs().isEmpty() ? offsets.endOffset() : history.runs().getFirst().firstOffset();
-    long laterCount = (history.runs().isEmpty() ? lastNumber : history.firstTrackedNumber() - 1) - number;
-    if (floorOffset > 0 && laterCount >= endOffset - floorOffset) {
-      return false;
+    long likelyEndOffset = endOffset - (getLastUntrackedNumber() - currentNumber);
+    if (offsets.floorOffset() > 0 && likelyEndOffset <= offsets.floorOffset()) {
+      return new RecordSearch.Match(digests.length, offsets.floorOffset(), true);
     }
-    long lowestOffset = Math.max(floorOffset, foundEndOffset);
-    long distance = foundEndOffset > 0 ? endOffset : Math.min(laterCount, endOffset) + MIN_SEARCH_RECORDS;
-    for (long upperOffset = endOffset; upperOffset > lowestOffset; distance *= SEARCH_GROWTH_FACTOR) {
-      long lowerOffset = Math.max(lowestOffset, endOffset - distance);
-      RecordSearch.Result result = findRecord(record, lowerOffset, upperOffset - 1);
-      if (result != RecordSearch.Result.ABSENT) {
-        return result == RecordSearch.Result.FOUND;
-      }
-      upperOffset = lowerOffset;
-    }
-    if (floorOffset == 0 || foundEndOffset > 0) {
-      throw createGap(number, lineNumber);
-    }
-    return false;
+    RecordSearch.Match match = search.matchBackward(digests, 0, likelyEndOffset);
+    return match.missingCount() == 0 || likelyEndOffset == endOffset
+        ? match
+        : search.matchBackward(digests, 0, endOffset);
   }
 
   private RecordSearch.Result findRecord(NewRecord record, long minOffset, long maxOffset) {

@@ -8,19 +8,24 @@ import io.tidemark.client.RecordBatch;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.record.Header;
+import io.tidemark.protocol.record.RecordDigests;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Looks for given records in one log. Searches that move forward share one reader. */
 public final class RecordSearch implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
-  /** Bounds the time of one search, and of all that find nothing together. */
+  /** Bounds the time of one forward search, and of all that find nothing together. */
   private static final long MAX_SCANNED_RECORDS = 1 << 22;
+  private static final int MIN_WINDOW_RECORDS = 1 << 10;
+  private static final int MAX_WINDOW_RECORDS = 1 << 18;
 
   /** Opens the readers of a search, and accounts for their memory. */
   public interface Source {
@@ -39,6 +44,15 @@ public final class RecordSearch implements AutoCloseable {
     /** A part of the range is deleted, may not be read, or is too long. */
     UNKNOWN
   }
+
+  /**
+   * The result of a backward search.
+   *
+   * @param missingCount the length of the prefix that was not found
+   * @param firstOffset the offset of the first record that was found, or the end of the range
+   * @param isTruncated whether the start of the range is deleted or may not be read
+   */
+  record Match(int missingCount, long firstOffset, boolean isTruncated) {}
 
   private final Source source;
   private @Nullable LogReader reader;
@@ -59,28 +73,48 @@ public final class RecordSearch implements AutoCloseable {
 
   /** Finds the first record with the content of {@code expected} from {@code minOffset} to {@code maxOffset}. */
   Result findRecord(NewRecord expected, long minOffset, long maxOffset) {
-    if (minOffset < firstReadableOffset) {
-      return Result.UNKNOWN;
-    }
-    long lastOffset = Math.min(maxOffset, minOffset + remainingScanCount);
-    try {
-      for (long offset = minOffset; offset <= lastOffset; offset++) {
-        if (hasEqualContent(expected, readRecord(offset))) {
-          return Result.FOUND;
+    return scanForward(stored -> hasEqualContent(expected, stored), minOffset, maxOffset);
+  }
+
+  static long computeDigest(NewRecord record) {
+    return RecordDigests.computeDigest(0, record.key(), record.value(), record.headers());
+  }
+
+  /** Finds the longest suffix of {@code digests} that occurs in order from {@code minOffset} to {@code endOffset}. */
+  Match matchBackward(long[] digests, long minOffset, long endOffset) {
+    int missingCount = digests.length;
+    long firstOffset = endOffset;
+    long upperOffset = endOffset;
+    int windowSize = Math.max(MIN_WINDOW_RECORDS, digests.length);
+    while (missingCount > 0 && upperOffset > Math.max(minOffset, firstReadableOffset)) {
+      long lowerOffset = Math.max(Math.max(minOffset, firstReadableOffset), upperOffset - windowSize);
+      long[] stored;
+      try {
+        stored = LongStream.range(lowerOffset, upperOffset).map(offset -> computeDigest(readRecord(offset))).toArray();
+      } catch (TidemarkException e) {
+        skipUnreadable(e);
+        continue;
+      }
+      for (int index = stored.length - 1; index >= 0 && missingCount > 0; index--) {
+        if (stored[index] == digests[missingCount - 1]) {
+          missingCount--;
+          firstOffset = lowerOffset + index;
         }
       }
-      remainingScanCount -= Math.max(0, lastOffset - minOffset);
-      return lastOffset == maxOffset ? Result.ABSENT : Result.UNKNOWN;
-    } catch (BelowFloorException e) {
-      firstReadableOffset = e.getFloorOffset();
-    } catch (TidemarkException e) {
-      if (e.getCode() != ErrorCode.ACCESS_DENIED) {
-        throw e;
-      }
-      firstReadableOffset = Long.MAX_VALUE;
+      upperOffset = lowerOffset;
+      windowSize = Math.min(MAX_WINDOW_RECORDS, 2 * windowSize);
     }
-    close();
-    return Result.UNKNOWN;
+    return new Match(missingCount, firstOffset, minOffset < firstReadableOffset);
+  }
+
+  /** Returns whether the log has a record that equals only a missing one, so that the cut does not explain all. */
+  boolean hasOnlyMissingRecord(long[] digests, Match match) {
+    long[] missing = Arrays.stream(digests, 0, match.missingCount()).sorted().toArray();
+    long[] found = Arrays.stream(digests, match.missingCount(), digests.length).sorted().toArray();
+    return found.length > 0 && scanForward(stored -> {
+      long digest = computeDigest(stored);
+      return Arrays.binarySearch(missing, digest) >= 0 && Arrays.binarySearch(found, digest) < 0;
+    }, firstReadableOffset, match.firstOffset() - 1) == Result.FOUND;
   }
 
   @Override
@@ -90,6 +124,41 @@ public final class RecordSearch implements AutoCloseable {
       reader.close();
       reader = null;
     }
+  }
+
+  private Result scanForward(Predicate<LogRecord> isExpected, long minOffset, long maxOffset) {
+    if (minOffset < firstReadableOffset) {
+      return Result.UNKNOWN;
+    }
+    long lastOffset = Math.min(maxOffset, minOffset + remainingScanCount);
+    try {
+      for (long offset = minOffset; offset <= lastOffset; offset++) {
+        if (isExpected.test(readRecord(offset))) {
+          return Result.FOUND;
+        }
+      }
+      remainingScanCount -= Math.max(0, lastOffset - minOffset);
+      return lastOffset == maxOffset ? Result.ABSENT : Result.UNKNOWN;
+    } catch (TidemarkException e) {
+      skipUnreadable(e);
+      return Result.UNKNOWN;
+    }
+  }
+
+  /** Notes which records are deleted or may not be read, and throws any other {@code failure}. */
+  private void skipUnreadable(TidemarkException failure) {
+    if (failure instanceof BelowFloorException belowFloor) {
+      firstReadableOffset = belowFloor.getFloorOffset();
+    } else if (failure.getCode() == ErrorCode.ACCESS_DENIED) {
+      firstReadableOffset = Long.MAX_VALUE;
+    } else {
+      throw failure;
+    }
+    close();
+  }
+
+  private static long computeDigest(LogRecord record) {
+    return RecordDigests.computeDigest(0, record.key(), record.value(), record.headers());
   }
 
   private LogRecord readRecord(long offset) {

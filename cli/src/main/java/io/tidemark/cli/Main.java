@@ -33,7 +33,8 @@ public final class Main {
     // Options of these types have their own converters, and picocli would load the classes by reflection.
     System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
     // Unlike System.out, this stream reports a failed write.
-    var output = new Output(new FileOutputStream(FileDescriptor.out), System.err, hasJsonOption(arguments));
+    var output = new Output(BlockingStreams.createOutput(new FileOutputStream(FileDescriptor.out).getChannel()),
+        System.err, hasJsonOption(arguments));
     int exitStatus = executeCommand(output, arguments);
     Preloader.awaitCompletion();
     System.exit(exitStatus);

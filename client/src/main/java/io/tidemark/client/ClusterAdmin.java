@@ -73,10 +73,14 @@ public final class ClusterAdmin {
 
   /**
    * Returns the logs whose replicas on a node do not count toward quorums yet, or lag, and all of them while its JVM
-   * warms up; none means that it is ready.
+   * warms up; none means that it is ready. A silent node without replicas has one problem, with an empty log name.
    */
   public List<LogProblem> checkReadiness(int nodeId) {
-    return new NodeChecks(client).checkReadiness(nodeId);
+    NodeChecks checks = new NodeChecks(client);
+    List<LogProblem> problems = checks.checkReadiness(nodeId);
+    return problems.isEmpty() && findNode(nodeId).filter(found -> checks.answersPing(found.node())).isEmpty()
+        ? List.of(new LogProblem("", "node " + nodeId + " does not answer"))
+        : problems;
   }
 
   /** Returns the moves that are under way, with the work and the time that remain. */

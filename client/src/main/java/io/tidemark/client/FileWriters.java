@@ -19,10 +19,15 @@ final class FileWriters {
     if (!Files.isDirectory(PROCESS_DIRECTORY.resolve("self/fd"))) {
       return;
     }
+    int linkCount = (int) Files.getAttribute(file, "unix:nlink");
+    if (linkCount == 0) {
+      // A file without a name exists only while it is open, usually in the mode in which it was written.
+      return;
+    }
     Path realFile = file.toRealPath();
     try (DirectoryStream<Path> processes = Files.newDirectoryStream(PROCESS_DIRECTORY, "[0-9]*")) {
       for (Path process : processes) {
-        if (isWriter(process, realFile)) {
+        if (isWriter(process, realFile, linkCount > 1)) {
           throw new IOException("process " + process.getFileName() + " has it open for writing, so it may be "
               + "incomplete; close it first");
         }
@@ -30,10 +35,10 @@ final class FileWriters {
     }
   }
 
-  private static boolean isWriter(Path process, Path realFile) {
+  private static boolean isWriter(Path process, Path realFile, boolean hasOtherNames) {
     try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(process.resolve("fd"))) {
       for (Path descriptor : descriptors) {
-        if (isWritableDescriptor(descriptor, realFile)) {
+        if (isWritableDescriptor(descriptor, realFile, hasOtherNames)) {
           return true;
         }
       }
@@ -45,9 +50,9 @@ final class FileWriters {
   }
 
   /** Names are compared first, because following every link could block on an unrelated file system. */
-  private static boolean isWritableDescriptor(Path descriptor, Path realFile) {
+  private static boolean isWritableDescriptor(Path descriptor, Path realFile, boolean hasOtherNames) {
     try {
-      return Files.readSymbolicLink(descriptor).endsWith(realFile.getFileName())
+      return (hasOtherNames || Files.readSymbolicLink(descriptor).endsWith(realFile.getFileName()))
           && Files.getPosixFilePermissions(descriptor, LinkOption.NOFOLLOW_LINKS)
               .contains(PosixFilePermission.OWNER_WRITE)
           && Files.isSameFile(descriptor, realFile);

@@ -4,6 +4,7 @@ import io.tidemark.client.internal.LogStatusQuery;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.time.Duration;
 import java.util.Comparator;
@@ -120,6 +121,10 @@ final class NodeChecks {
     return problems.isEmpty() && isWarmingUp(nodeId, logs)
         ? logs.stream().map(log -> new LogProblem(log.name(), "node " + nodeId + " is warming up")).toList()
         : problems;
+  }
+
+  boolean answersPing(NodeInfo node) {
+    return client.await(client.async.callNode(node, new NodeRequest.Ping(), client.timeout)) instanceof Response.Done;
   }
 
   private boolean isWarmingUp(int nodeId, List<Response.LogLocation> logs) {

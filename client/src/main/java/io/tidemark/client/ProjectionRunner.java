@@ -157,7 +157,7 @@ public final class ProjectionRunner {
     while (stopSignal.getCount() > 0 && !consumer.isAtEnd()) {
       RecordBatch batch = consumer.poll(POLL_TIMEOUT);
       if (!batch.isEmpty() && history.isUnstoredChange(consumer.getHistory())) {
-        confirmHistory(registration, consumer.getHistory());
+        registration.confirmHistory(consumer.getHistory());
       }
       applyRecords(batch, consumer.getHistory());
       boolean isSnapshotDue = hasElapsed(snapshotNanos, options.snapshotInterval());
@@ -173,17 +173,6 @@ public final class ProjectionRunner {
       publishSnapshot();
     }
     moveCheckpoint(consumer);
-  }
-
-  private static void confirmHistory(ProjectionConsumer registration, String batchHistory) {
-    try {
-      registration.confirmHistory(batchHistory);
-    } catch (TidemarkException e) {
-      // A full log may refuse the command. The next checkpoint has the same effect.
-      if (e.getCode() != ErrorCode.DISK_FULL) {
-        throw e;
-      }
-    }
   }
 
   private void applyRecords(RecordBatch batch, String batchHistory) {

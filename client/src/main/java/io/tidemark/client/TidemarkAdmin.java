@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 
 /**
@@ -83,7 +84,16 @@ public final class TidemarkAdmin {
 
   /** Deletes a log and its records. Fails with the code LOG_IN_USE while consumers are registered. */
   public void deleteLog(String logName) {
-    client.await(client.async.deleteLog(client.resolveConfirmedLog(logName), client.timeout));
+    deleteLog(logName, logId -> {});
+  }
+
+  /**
+   * Like {@link #deleteLog(String)}, unless {@code checkLogId} throws for the id of the only log that it can delete.
+   */
+  public void deleteLog(String logName, LongConsumer checkLogId) {
+    Response.LogLocation location = client.resolveConfirmedLog(logName);
+    checkLogId.accept(location.logId());
+    client.await(client.async.deleteLog(location, client.timeout));
   }
 
   /** Returns a log's settings and byte budget. */
@@ -181,9 +191,8 @@ public final class TidemarkAdmin {
     Response.LogLocation location = client.resolveLog(logName);
     Response.StartPoint start = client.queryLog(location,
         new Query.FindStart(Arguments.requireConsumerName(consumerName)), Response.StartPoint.class);
-    // A leader of 0.1.0 sends no read epoch, and checks none.
-    return start.consumer().map(found -> new ConsumerRead(client, location, consumerName,
-        start.readEpoch() == 0 ? found.epoch() : start.readEpoch(), start.needsRecordedRead()));
+    return start.consumer()
+        .map(found -> new ConsumerRead(command -> client.commitCommand(location, command, Response.Done.class), start));
   }
 
   /** Moves a consumer's checkpoint back, and fences its running instance. */

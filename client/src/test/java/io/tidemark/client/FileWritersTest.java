@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -29,5 +31,38 @@ class FileWritersTest {
       FileWriters.requireNone(namesake);
     }
     FileWriters.requireNone(file);
+  }
+
+  @Test
+  void refusesAHardLinkOfAFileThatIsOpenForWriting(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("state.bin");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      output.write(1);
+      Path link = Files.createLink(directory.resolve("latest"), file);
+
+      assertThatThrownBy(() -> FileWriters.requireNone(link)).hasMessageContaining("open for writing");
+    }
+  }
+
+  @Test
+  void acceptsTheDescriptorOfAnUnlinkedFile(@TempDir Path directory) throws IOException {
+    Path file = directory.toRealPath().resolve("state.bin");
+    try (OutputStream output = Files.newOutputStream(file);
+        Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+      output.write(1);
+      Path descriptor = descriptors.filter(link -> isLinkTo(link, file)).findAny().orElseThrow();
+      Files.delete(file);
+
+      assertThatCode(() -> FileWriters.requireNone(descriptor)).doesNotThrowAnyException();
+    }
+  }
+
+  private static boolean isLinkTo(Path link, Path file) {
+    try {
+      return Files.readSymbolicLink(link).equals(file);
+    } catch (IOException e) {
+      // Another thread has closed the descriptor.
+      return false;
+    }
   }
 }

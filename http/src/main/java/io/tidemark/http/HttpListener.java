@@ -9,6 +9,7 @@ import io.tidemark.http.operations.ClusterRoutes;
 import io.tidemark.http.operations.ConsumerRoutes;
 import io.tidemark.http.operations.LogRoutes;
 import io.tidemark.http.operations.MemoryBudget;
+import io.tidemark.http.operations.OffsetReads;
 import io.tidemark.http.operations.ReadRoute;
 import io.tidemark.http.operations.RecordMemory;
 import io.tidemark.http.operations.RetentionRoutes;
@@ -74,11 +75,12 @@ public final class HttpListener implements AutoCloseable {
   List<Route> listApiRoutes() {
     var memory = new MemoryBudget(node.getResources().getHttpRequestBytes());
     var recordMemory = new RecordMemory(node.getResources());
+    var offsetReads = new OffsetReads();
     return Stream.of(new MonitoringRoutes(config, node).listRoutes(), ClusterRoutes.listRoutes(),
-        LogRoutes.listRoutes(), ConsumerRoutes.listRoutes(), new SnapshotRoutes(memory).listRoutes(),
+        LogRoutes.listRoutes(), ConsumerRoutes.listRoutes(offsetReads), new SnapshotRoutes(memory).listRoutes(),
         RetentionRoutes.listRoutes(),
         List.of(new AppendRoute(memory, recordMemory, () -> connectClient(node.getNetwork())).getRoute(),
-            new ReadRoute(memory, recordMemory).getRoute(),
+            new ReadRoute(memory, recordMemory, offsetReads).getRoute(),
             StaticRoutes.getDescriptionRoute()))
         .flatMap(List::stream).toList();
   }

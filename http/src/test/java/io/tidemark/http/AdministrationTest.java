@@ -41,6 +41,18 @@ class AdministrationTest {
   }
 
   @Test
+  void repeatedDeletionWithAnIdSparesANewLogOfTheName() {
+    String creation = "{'log':'recreated'}";
+    String deletion = "logs/recreated?log_id=" + api.send("POST", "logs", creation).getJson().get("log_id").asLong();
+    api.send("DELETE", deletion, "").assertSuccess();
+    api.send("POST", "logs", creation).assertSuccess();
+
+    api.send("DELETE", deletion, "").assertFailure(404, "UNKNOWN_LOG");
+
+    api.send("DELETE", "logs/recreated", "").assertSuccess();
+  }
+
+  @Test
   void evictsNeitherInADryRunNorWhenThatIsMisspelled() {
     String evict = log + "/consumers/indexer/evict";
     api.send("POST", log + "/consumers", "{'name':'indexer','from':0}").assertSuccess();

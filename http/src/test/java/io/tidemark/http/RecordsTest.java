@@ -193,6 +193,40 @@ class RecordsTest {
   }
 
   @Test
+  void acceptsACheckpointAfterARewindOnceItsReaderHasReadAgainFromThatOffset() {
+    String consumer = "logs/" + logName + "/consumers/audit/";
+    api.send("POST", records, "[{'value':'a'},{'value':'b'},{'value':'c'}]").assertSuccess();
+    api.send("POST", "logs/" + logName + "/consumers", "{'name':'audit','from':1}").assertSuccess();
+    api.send("POST", consumer + "rewind", "{'offset':0}").assertSuccess();
+    assertThat(readValues("?from=0")).hasSize(3);
+    api.send("POST", consumer + "checkpoint", "{'offset':3}").assertFailure(409, "CONSUMER_FENCED");
+
+    assertThat(readValues("?from=0&limit=1")).containsExactly("a");
+    assertThat(readValues("?from=2")).containsExactly("c");
+    api.send("POST", consumer + "checkpoint", "{'offset':3}").assertFailure(409, "CONSUMER_FENCED");
+    api.send("POST", consumer + "checkpoint", "{'offset':1}").assertSuccess();
+    assertThat(readValues("?from=1")).containsExactly("b", "c");
+    api.send("POST", consumer + "checkpoint", "{'offset':3}").assertSuccess();
+  }
+
+  @Test
+  void confirmsTheRetainedPartOfAMergedRunAfterACut() {
+    String numbered = records + "?session=s&first_number=";
+    for (int number = 0; number < 60; number++) {
+      api.send("POST", numbered + number, "{'value':'v" + number + "'}").assertSuccess();
+      api.send("POST", records, "{'value':'unrelated'}").assertSuccess();
+    }
+    for (int number = 1; number < 12; number++) {
+      api.send("POST", "logs/" + logName + "/external-snapshots", "{'offset':" + 2 * number + ",'uri':'file:/state'}")
+          .assertSuccess();
+      api.send("POST", "logs/" + logName + "/retention/trim", "{}").assertSuccess();
+
+      api.send("POST", numbered + number, "{'value':'v" + number + "'}").assertSuccess();
+      assertThat(api.send("POST", numbered + number, "{'value':'other'}").status()).isEqualTo(409);
+    }
+  }
+
+  @Test
   void continuesAfterANumberThatAnotherHolderOfTheSessionStored() {
     api.send("POST", records + "?session=s&first_number=0", "{'value':'a'}").assertSuccess();
     try (TidemarkClient client = NODE.getNode().connectNativeClient()) {

@@ -182,8 +182,9 @@ public final class NodeCommands {
         }
         List<LogProblem> problems = admin.checkReadiness(nodeId);
         return problems.stream().findFirst().map(
-            first -> problems.size() + " replicas are not ready, such as '" + first.logName() + "': "
-                + first.problem());
+            first -> first.logName().isEmpty() ? first.problem()
+                : problems.size() + " replicas are not ready, such as '" + first.logName() + "': "
+                    + first.problem());
       });
       getOutput().printResult(new JsonObject().put("node_id", nodeId).put("ready", true),
           "Node " + nodeId + " is ready.");

@@ -68,27 +68,24 @@ public final class AppendCommand extends LogCommand {
   private void submitLines(TidemarkClient client, AppendSession session) {
     var reader = new LineReader(System.in, lineFormat.getMaxLineBytes(session.getMaxRecordBytes()));
     long storedNumber = session.getLastNumber();
-    var duplicates = new DuplicateCheck(session, offset -> client.openReader(logName, ReadOptions.fromOffset(offset)),
+    var duplicates = new DuplicateCheck(session.getNumberHistory(), storedNumber,
+        offset -> client.openReader(logName, ReadOptions.fromOffset(offset)),
         () -> client.getAdmin().getOffsets(logName));
     try {
       for (long lineIndex = 0; true; lineIndex++) {
         byte[] line = reader.readLine();
         if (line == null) {
-          duplicates.requireAllConfirmed();
+          addDuplicates(duplicates.confirmRemaining());
           addResult(CompletableFuture.completedFuture(END_OF_INPUT));
           return;
         } else if (firstNumber == null) {
           addResult(session.append(lineFormat.parseLine(line)));
         } else if (firstNumber + lineIndex > storedNumber) {
-          duplicates.requireAllConfirmed();
+          addDuplicates(duplicates.confirmRemaining());
           duplicates.close();
           addResult(session.append(firstNumber + lineIndex, lineFormat.parseLine(line)));
         } else {
-          long confirmedCount =
-              duplicates.checkRecord(firstNumber + lineIndex, lineFormat.parseLine(line), lineIndex + 1);
-          for (long index = 0; index < confirmedCount; index++) {
-            addResult(CompletableFuture.completedFuture(ALREADY_STORED));
-          }
+          addDuplicates(duplicates.checkRecord(firstNumber + lineIndex, lineFormat.parseLine(line), lineIndex + 1));
         }
       }
     } catch (LineReader.LineTooLongException _) {
@@ -104,12 +101,18 @@ public final class AppendCommand extends LogCommand {
   }
 
   /** An earlier line that is still unconfirmed fails first, because results are in the order of the lines. */
-  private static CompletableFuture<Long> failLine(DuplicateCheck duplicates, AppendException failure) {
+  private CompletableFuture<Long> failLine(DuplicateCheck duplicates, AppendException failure) {
     try {
-      duplicates.requireAllConfirmed();
+      addDuplicates(duplicates.confirmRemaining());
       return CompletableFuture.failedFuture(failure);
-    } catch (OperationFailure e) {
+    } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private void addDuplicates(long lineCount) {
+    for (long index = 0; index < lineCount; index++) {
+      addResult(CompletableFuture.completedFuture(ALREADY_STORED));
     }
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.cli.stream;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidemark.cli.BlockingStreams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -62,7 +63,7 @@ final class LineReader {
       buffer = Arrays.copyOf(buffer, 2 * buffer.length);
       view = Unpooled.wrappedBuffer(buffer);
     }
-    int readBytes = input.read(buffer, dataEnd, buffer.length - dataEnd);
+    int readBytes = BlockingStreams.readBytes(input, buffer, dataEnd, buffer.length - dataEnd);
     endOfInput = readBytes < 0;
     dataEnd += Math.max(0, readBytes);
   }

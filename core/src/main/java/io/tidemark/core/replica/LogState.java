@@ -167,11 +167,12 @@ final class LogState implements StateMachine {
         }
         yield response;
       }
-      case Command.RetentionCommand command -> commands.findAnswer(request.token(), 0).orElseGet(() -> {
-        Response response = retention.applyCommand(header, request.actor(), command);
-        commands.addAnswer(request.token(), response, header.index());
-        return response;
-      });
+      case Command.RetentionCommand command -> commands.findAnswer(request.token(), 0)
+          .or(() -> retention.checkDeclarers(request)).orElseGet(() -> {
+            Response response = retention.applyCommand(header, request.actor(), command);
+            commands.addAnswer(request.token(), response, header.index());
+            return response;
+          });
     };
   }
 }

@@ -5,7 +5,6 @@ import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
-import io.tidemark.core.retention.LeaderCommand;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.core.session.ProducerTable;
 import io.tidemark.core.session.SessionTable;
@@ -161,7 +160,7 @@ final class Sequencer {
   private void proposeFormat(int formatVersion) {
     if (proposedFormatVersion < formatVersion && leader.canAppend()) {
       proposedFormatVersion = formatVersion;
-      byte[] payload = RetentionState.encodeLeaderCommand(new LeaderCommand.RaiseFormat(formatVersion));
+      byte[] payload = RetentionState.encodeLeaderCommand(state.getRetention().createFormatCommand(formatVersion));
       appendEntry(EntryType.LEADER_COMMAND, 0, leader.allocateFrame(payload.length).writeBytes(payload));
     }
   }

@@ -128,7 +128,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
 
   private boolean canReleaseSpace(Command command) {
     return switch (command) {
-      case Command.Checkpoint checkpoint -> findHolder(checkpoint.name())
+      case Command.Checkpoint checkpoint -> confirmsHistory(checkpoint) || findHolder(checkpoint.name())
           .filter(holder -> checkpoint.offset() > holder.getCheckpointOffset()).isPresent();
       case Command.OpenConsumer open -> findHolder(open.name()).isPresent();
       case Command.RecordRead read -> findHolder(read.name()).isPresent();
@@ -139,6 +139,14 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
       case Command.SessionCommand _ -> false;
       default -> true;
     };
+  }
+
+  /** A projection needs one such checkpoint after a power loss, before it applies a record. */
+  private boolean confirmsHistory(Command.Checkpoint checkpoint) {
+    ConsumerRecord consumer = data.consumers.get(checkpoint.name());
+    return consumer != null && consumer.isRegistered() && consumer.getOwnership().restoredEndOffset().isPresent()
+        && checkpoint.historyId() != 0 && checkpoint.epoch() == consumer.epoch()
+        && checkpoint.offset() == consumer.getCheckpointOffset();
   }
 
   /** Returns the consumer if it is registered, and it or the snapshot that it restores from needs the first segment. */

@@ -80,7 +80,11 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     }
     requireReadable(data, entry, command.offset(), consumer.snapshotKind());
     if (command.offset() > previousOffset) {
-      data.putConsumer(confirmHistory(updateHolder(consumer, command))
+      // A reader of a discarded history has the kept records too, so a checkpoint of those confirms nothing.
+      boolean confirmsHistory = command.readEpoch() != Command.Checkpoint.UNKNOWN_EPOCH
+          || command.offset() > consumer.getOwnership().restoredEndOffset().orElse(0L);
+      ConsumerRecord held = updateHolder(consumer, command);
+      data.putConsumer((confirmsHistory ? confirmHistory(held) : held)
           .withProgress(ConsumerRecord.Progress.createAt(entry, command.offset())));
       if (data.snapshots.hasSnapshotAt(previousOffset)) {
         data.removeObsoleteSnapshots();

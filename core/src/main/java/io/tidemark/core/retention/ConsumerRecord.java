@@ -33,14 +33,23 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
 
   /** Returns whether a checkpoint without an epoch may come from a reader that has been replaced. */
   boolean mayHaveReplacedReader() {
-    return getOwnership().holder() == Ownership.Holder.INSTANCE || getOwnership().restoredEndOffset().isPresent()
-        || getCheckpointOffset() < getOwnership().takeoverEndOffset();
+    return hasPendingTakeover() || getOwnership().restoredEndOffset().isPresent();
+  }
+
+  /** Returns the end of the records that a possible restore has kept, if nothing else has replaced a reader. */
+  Optional<Long> findKeptEndOffset() {
+    return getOwnership().restoredEndOffset().filter(_ -> !hasPendingTakeover());
   }
 
   /** Returns whether {@code actor}, which has not opened the consumer, may checkpoint without an epoch. */
   boolean acceptsWithoutEpoch(long offset, String actor) {
-    return !mayHaveReplacedReader()
+    return !mayHaveReplacedReader() || offset <= findKeptEndOffset().orElse(-1L)
         || actor.equals(getOwnership().readActor()) && offset <= getOwnership().readEndOffset();
+  }
+
+  private boolean hasPendingTakeover() {
+    return getOwnership().holder() == Ownership.Holder.INSTANCE
+        || getCheckpointOffset() < getOwnership().takeoverEndOffset();
   }
 
   ConsumerRecord withOwnership(Ownership newOwnership) {

@@ -3,6 +3,7 @@ package io.tidemark.core.retention;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.message.Response;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * A retention command that a leader proposes from its local facts. It is stored in the log, so its encoding is a disk
@@ -63,5 +64,13 @@ public sealed interface LeaderCommand {
 
   /** Applies all later entries by the rules of a newer format. An older release stops at this entry. */
   @WireTag(8)
-  record RaiseFormat(int formatVersion) implements LeaderCommand {}
+  record RaiseFormat(int formatVersion, Optional<PossibleRestore> restore) implements LeaderCommand {
+    /** Names no restore. */
+    public RaiseFormat(int formatVersion) {
+      this(formatVersion, Optional.empty());
+    }
+  }
+
+  /** The first entry of a term that may have followed a restore, which format 1 could not record. */
+  record PossibleRestore(long index, long endOffset) {}
 }

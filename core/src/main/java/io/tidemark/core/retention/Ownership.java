@@ -50,7 +50,7 @@ record Ownership(Holder holder, long takeoverEpoch, long takeoverEndOffset, Epoc
   }
 
   Ownership withPossibleRestore(long endOffset) {
-    return new Ownership(holder, takeoverEpoch, takeoverEndOffset, epochUse, "", 0,
+    return new Ownership(holder, takeoverEpoch, takeoverEndOffset, epochUse, readActor, readEndOffset,
         restoredEndOffset.or(() -> Optional.of(endOffset)));
   }
 

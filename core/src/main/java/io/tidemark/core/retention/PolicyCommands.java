@@ -133,9 +133,18 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
       // A backup of format 1 passes this point again after each restore, at another time.
       data.generationId = entry.timeMillis();
       data.updateOwnerships(ownership -> ownership.withHolder(Ownership.Holder.UNKNOWN));
+      command.restore().ifPresent(this::recordRestore);
     }
     data.formatVersion = Math.max(data.formatVersion, command.formatVersion());
     return Response.DONE;
+  }
+
+  /** A consumer that has been opened or has passed the restored end since may hold records of the new history. */
+  private void recordRestore(LeaderCommand.PossibleRestore restore) {
+    data.consumers.replaceAll((_, consumer) -> consumer.epoch() < restore.index()
+        && consumer.getCheckpointOffset() <= restore.endOffset()
+            ? consumer.withOwnership(consumer.getOwnership().withPossibleRestore(restore.endOffset()))
+            : consumer);
   }
 
   private void changeBudget(long budgetBytes, LogSettings settings) {

@@ -37,6 +37,8 @@ public final class RetentionState {
   private final RetentionData data;
   /** Local to the leader and not replicated: tells the planner how much room the waiting appends need. */
   private long blockedBytePosition;
+  /** Not replicated, because nodes of format 1 lack it: the entry that raises the format carries it. */
+  private Optional<LeaderCommand.PossibleRestore> unrecordedRestore = Optional.empty();
 
   private RetentionState(RetentionData data) {
     this.data = data;
@@ -103,6 +105,20 @@ public final class RetentionState {
     });
   }
 
+  /** Returns a retriable failure if the right to declare the request's kind was checked against other consumers. */
+  public Optional<Failure> checkDeclarers(LogRequest.Control request) {
+    if (request.declarersDigest() == 0 || data.formatVersion < FormatVersion.V2) {
+      return Optional.empty();
+    }
+    String kind = request.getDeclaredKind();
+    long digest = LogRequest.Control.computeDeclarersDigest(
+        data.consumers.values().stream().filter(found -> found.snapshotKind().equals(kind)).map(ConsumerRecord::name));
+    return digest == request.declarersDigest()
+        ? Optional.empty()
+        : Optional.of(Failure.of(ErrorCode.OVERLOADED,
+            "the consumers with snapshot kind '" + kind + "' changed during this command; retry it"));
+  }
+
   /** Applies a committed entry of records. The first one dates the lag of holders in the first segment. */
   public void applyData(EntryHeader entry) {
     if (entry.firstOffset() == 0) {
@@ -115,7 +131,14 @@ public final class RetentionState {
     if (data.formatVersion >= FormatVersion.V2) {
       data.generationId = historyId;
       data.updateOwnerships(ownership -> ownership.withPossibleRestore(entry.firstOffset()));
+    } else {
+      unrecordedRestore = Optional.of(new LeaderCommand.PossibleRestore(entry.index(), entry.firstOffset()));
     }
+  }
+
+  /** Returns the command that raises the log's format to {@code formatVersion}. */
+  public LeaderCommand createFormatCommand(int formatVersion) {
+    return new LeaderCommand.RaiseFormat(formatVersion, unrecordedRestore);
   }
 
   /** Applies a committed {@link LeaderCommand}, without moving the indexes of {@code payload}. */
@@ -226,7 +249,8 @@ public final class RetentionState {
         consumer.map(found -> found.getOwnership().epochUse()).orElse(EpochUse.EXCLUSIVE),
         consumer.filter(ConsumerRecord::mayHaveReplacedReader).isPresent(),
         consumer.map(data::computeReadEpoch).orElse(0L),
-        consumer.flatMap(found -> found.getOwnership().restoredEndOffset()));
+        consumer.flatMap(found -> found.getOwnership().restoredEndOffset()),
+        consumer.flatMap(ConsumerRecord::findKeptEndOffset));
   }
 
   /**

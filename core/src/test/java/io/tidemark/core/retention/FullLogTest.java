@@ -4,6 +4,7 @@ import static io.tidemark.core.retention.RetentionFixture.BUDGET_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
@@ -36,6 +37,20 @@ class FullLogTest {
     assertThat(List.of(new Command.RegisterConsumer("indexer", 0, false, "index", ""),
         new Command.OpenConsumer("indexer"), new Command.RewindConsumer("indexer", 0)))
         .allMatch(command -> checkCommand(300 << 10, command).isEmpty());
+  }
+
+  @Test
+  void projectionConfirmsItsHistoryOnceAfterTheReserveIsUsed() {
+    log.registerConsumer("audit", 0, false, "");
+    log.appendRecords(BUDGET_RECORD_COUNT);
+    long offset = log.tail.getEndOffset();
+    var registered = (Response.ConsumerResult) log.registerConsumer("ledger", offset, false, "");
+    log.state.applyPossibleRestore(log.appendEntry(EntryType.TERM_START, 0, 40), 1);
+    var confirmation = new Command.Checkpoint("ledger", registered.consumer().epoch(), offset, 0, 1);
+
+    assertThat(checkCommand(300 << 10, confirmation)).isEmpty();
+    log.applyCommand(confirmation);
+    assertThat(checkCommand(300 << 10, confirmation)).isPresent();
   }
 
   @Test

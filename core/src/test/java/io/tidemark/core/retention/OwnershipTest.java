@@ -175,13 +175,56 @@ class OwnershipTest {
     for (long historyId = 1; historyId <= 2; historyId++) {
       long discardedEpoch = getReadEpoch();
       log.state = RetentionState.decode(log.descriptor, backup);
+      long newEndOffset = log.appendEntry(EntryType.REJOIN, 0, 40).firstOffset() + 1;
       applyPossibleRestore(historyId);
+      log.appendUnplanned(1);
 
-      assertFenced(checkpointAsReader(100, discardedEpoch));
-      assertFenced(checkpointAsReader(100, UNKNOWN_EPOCH));
+      assertFenced(checkpointAsReader(newEndOffset, discardedEpoch));
+      assertFenced(checkpointAsReader(newEndOffset, UNKNOWN_EPOCH));
       assertThat(checkpointAsReader(60, getReadEpoch())).isEqualTo(Response.DONE);
-      assertFenced(checkpointAsReader(100, UNKNOWN_EPOCH));
+      assertFenced(checkpointAsReader(newEndOffset, UNKNOWN_EPOCH));
     }
+  }
+
+  @Test
+  void readerWithoutAnEpochCheckpointsOnlyTheRecordsThatAPowerLossHasKept() {
+    startInFormat2();
+    applyPossibleRestore(1);
+
+    assertThat(checkpointAsReader(100, UNKNOWN_EPOCH)).isEqualTo(Response.DONE);
+
+    log.appendUnplanned(10);
+    assertFenced(checkpointAsReader(101, UNKNOWN_EPOCH));
+  }
+
+  @Test
+  void powerLossKeepsTheFenceOfARewindAndTheReadThatFollowedIt() {
+    startInFormat2();
+    log.applyCommand(new Command.RewindConsumer("audit", 0));
+    log.applyCommand(new Command.RecordRead("audit", getReadEpoch(), 10));
+    applyPossibleRestore(1);
+
+    assertFenced(checkpointAsReader(11, UNKNOWN_EPOCH));
+    assertThat(checkpointAsReader(10, UNKNOWN_EPOCH)).isEqualTo(Response.DONE);
+    assertFenced(checkpointAsReader(11, UNKNOWN_EPOCH));
+  }
+
+  @Test
+  void raisingTheFormatRecordsARestoreForTheConsumersThatHaveNotContinued() {
+    startInFormat1();
+    log.registerConsumer("opened", 50, false, "");
+    log.registerConsumer("advanced", 50, false, "");
+    applyPossibleRestore(1);
+    log.appendUnplanned(10);
+    log.applyCommand(new Command.OpenConsumer("opened"));
+    log.moveCheckpoint("advanced", 105);
+
+    raiseFormat();
+
+    assertFenced(checkpointAsReader(110, UNKNOWN_EPOCH));
+    assertThat(findStart("audit").restoredEndOffset()).contains(100L);
+    assertThat(findStart("opened").restoredEndOffset()).isEmpty();
+    assertThat(findStart("advanced").restoredEndOffset()).isEmpty();
   }
 
   @Test
@@ -236,7 +279,11 @@ class OwnershipTest {
   }
 
   private Response.StartPoint findStart() {
-    return (Response.StartPoint) log.state.findStart("audit",
+    return findStart("audit");
+  }
+
+  private Response.StartPoint findStart(String consumerName) {
+    return (Response.StartPoint) log.state.findStart(consumerName,
         LogExtent.approximateAt(log.appendEntry(EntryType.REJOIN, 0, 40)));
   }
 
@@ -249,7 +296,7 @@ class OwnershipTest {
   }
 
   private void raiseFormat() {
-    log.applyLeaderCommand(new LeaderCommand.RaiseFormat(FormatVersion.V2));
+    log.applyLeaderCommand(log.state.createFormatCommand(FormatVersion.V2));
   }
 
   private Response checkpointAsReader(long offset, long readEpoch) {

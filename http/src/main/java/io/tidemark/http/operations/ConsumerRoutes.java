@@ -4,10 +4,14 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tidemark.api.JsonObject;
 import io.tidemark.api.Results;
 import io.tidemark.api.TextArguments;
+import io.tidemark.client.ConsumerRead;
 import io.tidemark.client.ConsumerRegistration;
+import io.tidemark.client.ReadOptions;
+import io.tidemark.client.TidemarkException;
 import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.Route;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Response;
 import java.util.List;
 import java.util.OptionalLong;
@@ -16,13 +20,13 @@ import java.util.OptionalLong;
 public final class ConsumerRoutes {
   private ConsumerRoutes() {}
 
-  public static List<Route> listRoutes() {
+  public static List<Route> listRoutes(OffsetReads offsetReads) {
     return List.of(
         Route.of("GET /api/v1/logs/{log}/consumers", ConsumerRoutes::listConsumers),
         Route.of("POST /api/v1/logs/{log}/consumers", ConsumerRoutes::registerConsumer)
             .withFields("name", "from", "evictable", "snapshot_kind", "owner"),
         Route.of("DELETE /api/v1/logs/{log}/consumers/{name}", ConsumerRoutes::unregisterConsumer),
-        Route.of("POST /api/v1/logs/{log}/consumers/{name}/checkpoint", ConsumerRoutes::moveCheckpoint)
+        Route.of("POST /api/v1/logs/{log}/consumers/{name}/checkpoint", call -> moveCheckpoint(call, offsetReads))
             .withFields("offset", "epoch"),
         Route.of("POST /api/v1/logs/{log}/consumers/{name}/rewind", ConsumerRoutes::rewindConsumer)
             .withFields("offset"),
@@ -48,11 +52,38 @@ public final class ConsumerRoutes {
     call.sendObject(Results.convertUnregistration(call.getLogName(), getConsumerName(call)));
   }
 
-  private static void moveCheckpoint(Call call) {
+  private static void moveCheckpoint(Call call, OffsetReads offsetReads) {
     long offset = call.getArguments().requireNumber("offset");
     OptionalLong epoch = call.getArguments().findNumber("epoch").map(OptionalLong::of).orElse(OptionalLong.empty());
-    call.getAdmin().checkpointConsumer(call.getLogName(), getConsumerName(call), offset, epoch);
-    call.sendObject(Results.convertCheckpoint(call.getLogName(), getConsumerName(call), offset));
+    String name = getConsumerName(call);
+    try {
+      call.getAdmin().checkpointConsumer(call.getLogName(), name, offset, epoch);
+    } catch (TidemarkException e) {
+      if (e.getCode() != ErrorCode.CONSUMER_FENCED || epoch.isPresent()) {
+        throw e;
+      }
+      ConsumerRead read = call.getAdmin().beginConsumerRead(call.getLogName(), name).orElseThrow(() -> e);
+      var readerKey = new OffsetReads.ReaderKey(call.getLogName(), call.getIdentity());
+      var fence = new OffsetReads.Fence(name, read.getEpoch(), read.getCheckpointOffset(), read.findKeptEndOffset());
+      long coveredEndOffset = offsetReads.findCoveredEndOffset(readerKey, fence, range -> isCurrent(call, range));
+      if (offset < read.getCheckpointOffset() || offset > coveredEndOffset) {
+        throw e;
+      }
+      call.getAdmin().checkpointConsumer(call.getLogName(), name, offset, OptionalLong.of(read.getEpoch()));
+    }
+    call.sendObject(Results.convertCheckpoint(call.getLogName(), name, offset));
+  }
+
+  private static boolean isCurrent(Call call, OffsetReads.Range range) {
+    ReadOptions end = ReadOptions.fromOffset(range.endOffset()).history(range.history());
+    try (var _ = call.getClient().openReader(call.getLogName(), end)) {
+      return true;
+    } catch (TidemarkException e) {
+      return switch (e.getCode()) {
+        case HISTORY_DIVERGED, OFFSET_OUT_OF_RANGE, BELOW_FLOOR, UNKNOWN_LOG -> false;
+        default -> throw e;
+      };
+    }
   }
 
   private static void rewindConsumer(Call call) {

@@ -3,15 +3,18 @@ package io.tidemark.http.operations;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tidemark.api.Results;
 import io.tidemark.api.TextArguments;
+import io.tidemark.client.TidemarkException;
 import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.Route;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.LogSettings;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /** The operations of {@code tidemark log}. */
 public final class LogRoutes {
@@ -22,7 +25,7 @@ public final class LogRoutes {
         Route.of("GET /api/v1/logs", LogRoutes::listLogs).withQuery("search", "after", "limit"),
         Route.of("POST /api/v1/logs", LogRoutes::createLog).withFields("log", "settings"),
         Route.of("GET /api/v1/logs/{log}", LogRoutes::getStatus),
-        Route.of("DELETE /api/v1/logs/{log}", LogRoutes::deleteLog),
+        Route.of("DELETE /api/v1/logs/{log}", LogRoutes::deleteLog).withQuery("log_id"),
         Route.of("GET /api/v1/logs/{log}/settings", LogRoutes::getSettings),
         Route.of("PATCH /api/v1/logs/{log}/settings", LogRoutes::updateSettings).withFields("settings"),
         Route.of("POST /api/v1/logs/{log}/transfer-leadership", LogRoutes::transferLeadership).withFields("node"));
@@ -59,7 +62,17 @@ public final class LogRoutes {
   }
 
   private static void deleteLog(Call call) {
-    call.getAdmin().deleteLog(call.getLogName());
+    Optional<Long> expectedId = call.getArguments().findNumber("log_id");
+    call.getAdmin().deleteLog(call.getLogName(), logId -> {
+      if (expectedId.filter(expected -> expected != logId).isPresent()) {
+        throw TidemarkException.of(ErrorCode.UNKNOWN_LOG,
+            "log '" + call.getLogName() + "' has log_id=" + logId + ", not " + expectedId.get());
+      }
+      // A client that has given up may have deleted the log through another node, and created it again.
+      if (!call.getExchange().pollConnection()) {
+        throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT, "the client closed the connection before the deletion");
+      }
+    });
     call.sendObject(Results.convertDeletedLog(call.getLogName()));
   }
 

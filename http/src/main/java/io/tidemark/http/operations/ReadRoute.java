@@ -30,8 +30,10 @@ public final class ReadRoute {
 
   private final MemoryBudget memory;
   private final RecordMemory recordMemory;
+  private final OffsetReads offsetReads;
 
-  public ReadRoute(MemoryBudget memory, RecordMemory recordMemory) {
+  public ReadRoute(MemoryBudget memory, RecordMemory recordMemory, OffsetReads offsetReads) {
+    this.offsetReads = offsetReads;
     this.recordMemory = recordMemory;
     this.memory = memory;
   }
@@ -48,6 +50,7 @@ public final class ReadRoute {
     long remainingCount = arguments.findNumber("limit").orElse(Long.MAX_VALUE);
     ReadOptions options = selectStart(arguments).follow(follow).local(arguments.isSet("local"))
         .node(arguments.findValue("node", TextArguments::parseNodeId).orElse(0));
+    boolean hasStartOffset = arguments.findValue("from", TextArguments::parseStartOffset).orElse(-1L) >= 0;
     // The epoch is read before the checkpoint, so a rewind in between fences this reader and no other.
     Optional<ConsumerRead> consumer =
         arguments.findText("consumer").flatMap(name -> call.getAdmin().beginConsumerRead(call.getLogName(), name));
@@ -64,8 +67,12 @@ public final class ReadRoute {
           }
           RecordBatch batch = reader.poll(POLL_TIMEOUT);
           long endOffset = reader.getNextOffset() - Math.max(0, batch.size() - remainingCount);
-          consumer.filter(_ -> !batch.isEmpty()).ifPresent(read -> read.recordDelivery(endOffset));
           if (!batch.isEmpty()) {
+            consumer.ifPresent(read -> read.recordDelivery(endOffset));
+            if (hasStartOffset) {
+              offsetReads.recordDelivery(new OffsetReads.ReaderKey(call.getLogName(), call.getIdentity()),
+                  new OffsetReads.Range(batch.firstOffset(), endOffset, reader.getHistory()));
+            }
             try (var _ = recordMemory.reserveHeap(batch, call.getExchange())) {
               remainingCount -= writeRecords(batch, remainingCount, lines, base64);
             }

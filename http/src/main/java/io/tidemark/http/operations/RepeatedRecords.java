@@ -26,12 +26,13 @@ record RepeatedRecords(IdlePool<String, TidemarkClient> nodeClients, RecordMemor
       return;
     }
     try (var lease = nodeClients.acquireLease("");
-        var check = new DuplicateCheck(opened, createSource(lease.getValue(), logName, exchange),
+        var check = new DuplicateCheck(opened.getNumberHistory(), opened.getLastNumber(),
+            createSource(lease.getValue(), logName, exchange),
             () -> lease.getValue().getAdmin().getOffsets(logName))) {
       for (int index = 0; index < records.size(); index++) {
         check.checkRecord(firstNumber + index, records.get(index), index + 1L);
       }
-      check.requireAllConfirmed();
+      check.confirmRemaining();
     }
   }
 

@@ -1,12 +1,17 @@
 package io.tidemark.protocol.message;
 
+import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.LogPosition;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A request to one replica of a log. Each names its response; any may be answered with a {@link Failure}. */
 public sealed interface LogRequest extends Message {
@@ -71,12 +76,40 @@ public sealed interface LogRequest extends Message {
    * @param actor who asks, for the decision records
    * @param firstIndex the {@link Response.ReplicaReport#nextIndex} that the sender saw before the first attempt, or 0.
    *        A log that has forgotten a token from this index on refuses the command
+   * @param declarersDigest 0, or {@link #computeDeclarersDigest} of the consumers that had the command's snapshot kind
+   *        when the leader checked the sender's right to declare it. If they have changed, the sender must retry
    */
   @WireTag(21)
-  record Control(long logId, long token, String actor, Command command, long firstIndex) implements LogRequest {
+  record Control(long logId, long token, String actor, Command command, long firstIndex, long declarersDigest)
+      implements
+        LogRequest {
     /** Creates a request without {@code firstIndex}. */
     public Control(long logId, long token, String actor, Command command) {
       this(logId, token, actor, command, 0);
+    }
+
+    /** Creates a request as a client sends it. */
+    public Control(long logId, long token, String actor, Command command, long firstIndex) {
+      this(logId, token, actor, command, firstIndex, 0);
+    }
+
+    /** Returns this request with {@code digest} as its {@code declarersDigest}. */
+    public Control withDeclarersDigest(long digest) {
+      return new Control(logId, token, actor, command, firstIndex, digest);
+    }
+
+    /** Returns the snapshot kind that the command gives to a consumer, or an empty string. */
+    public String getDeclaredKind() {
+      if (command instanceof Command.OpenConsumer open) {
+        return open.options().map(Command.ConsumerOptions::snapshotKind).orElse("");
+      }
+      return command instanceof Command.RegisterConsumer register ? register.snapshotKind() : "";
+    }
+
+    /** Returns a nonzero digest of {@code consumerNames}, whatever their order. */
+    public static long computeDeclarersDigest(Stream<String> consumerNames) {
+      byte[] names = consumerNames.sorted().collect(Collectors.joining(" ")).getBytes(StandardCharsets.UTF_8);
+      return ByteBuffer.wrap(Checksums.createSha256().digest(names)).getLong() | 1;
     }
   }
 

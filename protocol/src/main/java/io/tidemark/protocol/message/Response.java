@@ -179,11 +179,19 @@ public sealed interface Response extends Message
    * @param readEpoch what a reader that does not open the consumer gives with its checkpoints
    * @param restoredEndOffset the end of the log when it may have been restored, if nobody has opened or checkpointed
    *        the consumer since
+   * @param keptEndOffset the same, unless a takeover has also replaced the consumer's reader
    */
   @WireTag(96)
   record StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
       EpochUse epochUse, boolean needsRecordedRead, long readEpoch,
-      Optional<Long> restoredEndOffset) implements Response {}
+      Optional<Long> restoredEndOffset, Optional<Long> keptEndOffset) implements Response {
+    /** Names no kept records. */
+    public StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
+        EpochUse epochUse, boolean needsRecordedRead, long readEpoch, Optional<Long> restoredEndOffset) {
+      this(consumer, floorOffset, snapshot, epochUse, needsRecordedRead, readEpoch, restoredEndOffset,
+          Optional.empty());
+    }
+  }
 
   /** {@code historyId} is that of the records below the snapshot's offset, or 0. */
   @WireTag(116)

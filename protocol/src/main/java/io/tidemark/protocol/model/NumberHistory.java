@@ -18,6 +18,8 @@ public record NumberHistory(List<Run> runs, long firstTrackedNumber) {
   private static final int MAX_RUN_COUNT = 20;
   /** The newest batches are the likeliest to be repeated, so they are not merged. */
   private static final int UNMERGED_RUN_COUNT = 6;
+  /** So are the newest inputs, so their starts are the last to be merged. */
+  private static final int RECENT_START_COUNT = 6;
 
   /**
    * Records with ascending numbers, between which the log may have those of other sessions.
@@ -44,15 +46,18 @@ public record NumberHistory(List<Run> runs, long firstTrackedNumber) {
           hasGaps || next.hasGaps || next.firstNumber != lastNumber + 1, startsSession);
     }
 
-    /** Ranks what a merge would lose: numbers, then a digest, then the start of an input. */
-    private int rankMergeLoss(Run next) {
+    /** Ranks what a merge would lose: numbers, a digest, the start of a recent input, that of an older one. */
+    private int rankMergeLoss(Run next, long firstRecentNumber) {
       if (mergeWith(next).hasGaps) {
-        return hasGaps && next.hasGaps ? 0 : 3;
+        return hasGaps && next.hasGaps ? 0 : 4;
       }
       if ((digest == 0) != (next.digest == 0)) {
-        return 2;
+        return 3;
       }
-      return next.startsSession ? 1 : 0;
+      if (!next.startsSession) {
+        return 0;
+      }
+      return next.firstNumber >= firstRecentNumber ? 2 : 1;
     }
   }
 
@@ -78,7 +83,10 @@ public record NumberHistory(List<Run> runs, long firstTrackedNumber) {
 
   /** Gaps absorb the oldest runs. Otherwise the shortest pair is merged, which keeps searches within a run short. */
   private static int chooseMergeIndex(List<Run> runs) {
-    Comparator<Integer> byLoss = Comparator.comparingInt(index -> runs.get(index).rankMergeLoss(runs.get(index + 1)));
+    long firstRecentNumber = runs.stream().filter(Run::startsSession).map(Run::firstNumber)
+        .sorted(Comparator.reverseOrder()).skip(RECENT_START_COUNT - 1).findFirst().orElse(0L);
+    Comparator<Integer> byLoss =
+        Comparator.comparingInt(index -> runs.get(index).rankMergeLoss(runs.get(index + 1), firstRecentNumber));
     return IntStream.range(0, runs.size() - UNMERGED_RUN_COUNT - 1).boxed().min(byLoss.thenComparingLong(index -> {
       Run merged = runs.get(index).mergeWith(runs.get(index + 1));
       return merged.hasGaps() ? index : merged.lastOffset() - merged.firstOffset();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,6 +46,17 @@ class NumberHistoryTest {
     }
     if (gapProbability == 0) {
       assertThat(history.runs()).filteredOn(NumberHistory.Run::startsSession).hasSize(4);
+    }
+  }
+
+  @Test
+  void keepsTheStartOfTheLastInput() {
+    NumberHistory history = NumberHistory.EMPTY;
+    for (long number = 0; number < 400; number++) {
+      history = history.withBatch(number - 1,
+          new NumberHistory.Run(number, number, number, number, 1, false, number % 10 == 0));
+
+      assertThat(history.runs()).extracting(NumberHistory.Run::firstNumber).contains(number - number % 10);
     }
   }
 }

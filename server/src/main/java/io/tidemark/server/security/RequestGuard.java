@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -96,14 +97,14 @@ final class RequestGuard implements ConnectionListener {
       metadata.explainMissingReplica(logId.orElseThrow(), responder);
     } else {
       Permission permission = Permissions.forMessage(message, logName.get());
-      Runnable passOnLater = () -> connection.getEventLoop().dispatch(() -> {
+      Consumer<Message> passOnLater = allowed -> connection.getEventLoop().dispatch(() -> {
         if (!closed) {
-          target.onMessage(connection, requestId, Actors.replaceActor(message, identity.getActor()),
+          target.onMessage(connection, requestId, Actors.replaceActor(allowed, identity.getActor()),
               Unpooled.EMPTY_BUFFER);
         }
       });
       if (Permissions.isChange(message) && security.needsConfirmation(identity, permission)) {
-        authorizeChange(message, permission, responder, passOnLater);
+        authorizeChange(message, permission, responder, () -> passOnLater.accept(message));
         return;
       }
       if (!checkPermission(permission, responder)) {
@@ -112,7 +113,7 @@ final class RequestGuard implements ConnectionListener {
       var kindCheck = new SnapshotKindCheck(security, metadata, identity, logName.get());
       Optional<SnapshotKindCheck.KindUse> kind = kindCheck.findCheckedKind(message);
       if (kind.isPresent()) {
-        awaitRefusal(() -> kindCheck.checkKind(logId.orElseThrow(), kind.get()), responder, passOnLater);
+        awaitCheck(() -> kindCheck.checkKind((LogRequest.Control) message, kind.get()), responder, passOnLater);
         return;
       }
       switch (message) {
@@ -147,20 +148,25 @@ final class RequestGuard implements ConnectionListener {
 
   /** Runs {@code onAllowed}, on any thread, or answers the request. */
   private void authorizeChange(Message request, Permission permission, Responder responder, Runnable onAllowed) {
-    awaitRefusal(() -> security.authorize(identity, permission, Permissions.isCatalogChange(request)), responder,
-        onAllowed);
+    awaitCheck(() -> security.authorize(identity, permission, Permissions.isCatalogChange(request))
+        .thenApply(refusal -> refusal.isPresent() ? refusal.get() : request), responder, _ -> onAllowed.run());
   }
 
-  private void awaitRefusal(Supplier<CompletableFuture<Optional<Failure>>> check, Responder responder,
-      Runnable onAllowed) {
+  /** {@code check} completes with a {@link Failure}, or with the request that is allowed. */
+  private void awaitCheck(Supplier<CompletableFuture<Message>> check, Responder responder,
+      Consumer<Message> onAllowed) {
     boolean mayWait = pendingChangeCount.incrementAndGet() <= MAX_PENDING_CHANGES;
-    CompletableFuture<Optional<Failure>> refusal = mayWait
+    CompletableFuture<Message> result = mayWait
         ? check.get()
-        : CompletableFuture.completedFuture(Optional.of(Failure.of(ErrorCode.OVERLOADED,
-            "the connection has " + MAX_PENDING_CHANGES + " changes that wait for the metadata log; retry")));
-    refusal.thenAccept(failure -> {
+        : CompletableFuture.completedFuture(Failure.of(ErrorCode.OVERLOADED,
+            "the connection has " + MAX_PENDING_CHANGES + " changes that wait for the metadata log; retry"));
+    result.thenAccept(checked -> {
       pendingChangeCount.decrementAndGet();
-      failure.ifPresentOrElse(responder::respond, onAllowed);
+      if (checked instanceof Failure failure) {
+        responder.respond(failure);
+      } else {
+        onAllowed.accept(checked);
+      }
     });
   }
 

@@ -32,33 +32,38 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
     Optional<KindUse> use = switch (control.command()) {
       case Command.BeginSnapshot begin -> createPublication(begin.kind());
       case Command.PublishExternalSnapshot publish -> createPublication(publish.kind());
-      case Command.RegisterConsumer register -> createDeclaration(register.snapshotKind());
-      case Command.OpenConsumer open -> open.options().flatMap(options -> createDeclaration(options.snapshotKind()));
-      default -> Optional.empty();
+      default -> createDeclaration(control.getDeclaredKind());
     };
     return use.filter(_ -> isLimitedPublisher(identity));
   }
 
-  /** Completes with the refusal, if any. */
-  CompletableFuture<Optional<Failure>> checkKind(long logId, KindUse use) {
-    return metadata.queryReplica(logId, new Query.ListSnapshots())
-        .thenCombine(metadata.queryReplica(logId, new Query.ListConsumers()), (snapshots, consumers) -> {
+  /** Completes with the {@link Failure}, or with the request to pass on. */
+  CompletableFuture<Message> checkKind(LogRequest.Control request, KindUse use) {
+    return metadata.queryReplica(request.logId(), new Query.ListSnapshots())
+        .thenCombine(metadata.queryReplica(request.logId(), new Query.ListConsumers()), (snapshots, consumers) -> {
           if (!(snapshots instanceof Response.SnapshotList snapshotList)) {
-            return Optional.of((Failure) snapshots);
+            return (Failure) snapshots;
           }
           if (!(consumers instanceof Response.ConsumerList consumerList)) {
-            return Optional.of((Failure) consumers);
+            return (Failure) consumers;
           }
           List<ConsumerInfo> declarers =
               consumerList.consumers().stream().filter(consumer -> consumer.snapshotKind().equals(use.kind())).toList();
           if (isOwnKind(snapshotList.snapshots(), declarers, use.kind())
               || use.isDeclaration() && declarers.stream().anyMatch(this::isOwnConsumer)) {
-            return Optional.empty();
+            return request;
           }
           return declarers.stream()
               .filter(consumer -> !isOwnConsumer(consumer) && (!use.isDeclaration() || hasPublisher(consumer)))
-              .findFirst().map(consumer -> createRefusal(use, consumer));
+              .findFirst().<Message>map(consumer -> createRefusal(use, consumer))
+              .orElseGet(() -> use.isDeclaration() ? addDeclarers(request, declarers) : request);
         });
+  }
+
+  /** Another team's declaration may be committed between this check and the request. */
+  private static Message addDeclarers(LogRequest.Control request, List<ConsumerInfo> declarers) {
+    return request
+        .withDeclarersDigest(LogRequest.Control.computeDeclarersDigest(declarers.stream().map(ConsumerInfo::name)));
   }
 
   private static Optional<KindUse> createPublication(String kind) {

@@ -41,6 +41,7 @@ class WarmUpReadinessTest {
 
       warmUp.running = false;
       assertThat(admin.checkReadiness(1)).isEmpty();
+      assertThat(admin.checkReadiness(2)).containsExactly(new LogProblem("", "node 2 does not answer"));
     }
   }
 }

@@ -36,11 +36,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -133,6 +135,28 @@ class AccessControlTest {
     search.getSnapshots().publishSnapshot(logName, 0, "index", new byte[2]);
     cluster.admin.getSnapshots().publishSnapshot(logName, 0, "state", new byte[3]);
     payments.getSnapshots().publishSnapshot(logName, 0, "state", new byte[3]);
+  }
+
+  @Test
+  void acceptsOneOfTwoTeamsThatDeclareAKindAtOnce() throws IOException {
+    String logName = cluster.admin.getAdmin().createLog("simultaneous").name();
+    List<String> teams = List.of("billing", "ranking");
+    List<TidemarkClient> clients = new ArrayList<>();
+    for (String team : teams) {
+      addGrant(team, Right.SNAPSHOT, logName);
+      cluster.admin.getAccess().addGrant(new Grant(team, Right.CHECKPOINT, logName, team + "-*"));
+      clients.add(cluster.connectUser(team));
+    }
+    for (int round = 0; round < 5; round++) {
+      String kind = "kind" + round;
+      List<CompletableFuture<String>> results = IntStream.range(0, 2).mapToObj(index -> CompletableFuture
+          .supplyAsync(() -> clients.get(index).getAdmin().registerConsumer(logName,
+              new ConsumerRegistration(teams.get(index) + "-" + kind, 0, false, kind, "")), Thread::startVirtualThread)
+          .handle((_, error) -> error == null ? "OK" : ((TidemarkException) error.getCause()).getCode().name()))
+          .toList();
+
+      assertThat(results).extracting(CompletableFuture::join).containsExactlyInAnyOrder("OK", "ACCESS_DENIED");
+    }
   }
 
   @Test
