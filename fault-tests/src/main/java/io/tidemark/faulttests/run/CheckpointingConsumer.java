@@ -28,8 +28,10 @@ final class CheckpointingConsumer implements Worker {
         (time, opened) -> new Event.ConsumerOpen(time, consumerName, opened.getInfo().epoch(),
             opened.getInfo().checkpointOffset()));
     String readerId = client.createId();
+    // The end offset grows as records arrive, so it must be read before the recorded time.
+    long endOffset = instance.getEndOffset();
     client.history.writeEvent(new Event.ReaderOpen(client.history.measureInstant(), readerId, 0, true,
-        instance.getInfo().checkpointOffset(), instance.getNextOffset(), instance.getEndOffset()));
+        instance.getInfo().checkpointOffset(), instance.getNextOffset(), endOffset));
     try (LogConsumer replacedInstance = previousInstance) {
       previousInstance = instance;
       if (replacedInstance != null) {

@@ -94,9 +94,13 @@ final class RecordingClient implements AutoCloseable {
 
   /** {@code requestedOffset} is the start of {@code options}, or -1 if that is the floor or the end. */
   LogReader openReader(String readerId, ReadOptions options, long requestedOffset, int nodeId, boolean local) {
-    return recordResult(() -> client.openReader(logName, options.node(nodeId).local(local)),
-        (time, reader) -> new Event.ReaderOpen(time, readerId, nodeId, local, requestedOffset, reader.getNextOffset(),
-            reader.getEndOffset()));
+    long start = history.getTimeMicros();
+    LogReader reader = client.openReader(logName, options.node(nodeId).local(local));
+    // The end offset grows as records arrive, so it must be read within the recorded interval.
+    long endOffset = reader.getEndOffset();
+    history.writeEvent(new Event.ReaderOpen(history.measureSince(start), readerId, nodeId, local, requestedOffset,
+        reader.getNextOffset(), endOffset));
+    return reader;
   }
 
   /** Polls once, and records each record under the offset that it carries itself. */
