@@ -14,4 +14,6 @@ valid. A retry is a new request, and a close can be lost, so the optional `log_i
 
 **Test.** `AdministrationTest.repeatedDeletionWithAnIdSparesANewLogOfTheName`.
 
-**Still open.** The reproduction with a paused node and no `log_id` has not passed yet.
+The reproduction with a paused node and no `log_id` fails before the fix, and passed five of five runs with it.
+
+**Still open.** Without `log_id`, if the close does not reach the node, as behind a proxy that keeps its connection.

@@ -9,7 +9,7 @@ NODE_IDS = [1, 2, 3, 4, 5, 6]
 
 
 def check_behavior() -> tuple[bool, str]:
-    with start_cluster("--racks", 6, "--set", "rebalance-delay=off", node_count=6) as cluster:
+    with start_cluster("--set", "rebalance-delay=off", node_count=6) as cluster:
         cluster.call("log", "move", LOG, "--node", "1,2,3,4,5")
         cluster.run_command("stop")
         cluster.create_backup(NODE_IDS, "older")

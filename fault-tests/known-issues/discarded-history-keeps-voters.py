@@ -10,7 +10,7 @@ NODE_IDS = [1, 2, 3, 4, 5, 6, 7]
 
 
 def check_behavior() -> tuple[bool, str]:
-    with start_cluster("--racks", 7, "--set", "rebalance-delay=off", "--set", "leader-balance-interval=off",
+    with start_cluster("--set", "rebalance-delay=off", "--set", "leader-balance-interval=off",
                        node_count=7) as cluster:
         cluster.call("log", "move", LOG, "--node", "1,2,3,4,5")
         cluster.run_command("stop")
