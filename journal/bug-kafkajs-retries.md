@@ -13,10 +13,14 @@ Found by an independent model-run test of the Kafka clients. **Open:** the cause
 These follow from the source; no such response was built. [docs/kafka.md](../docs/kafka.md#settings) prescribes one `send()` per log, and
 `autoCommit` or `commitOffsetsIfNecessary`, which bypass that retrier.
 
-## The test driver still hides this
+## The test driver hid this
 
-The kafkajs driver calls `commitOffsets()`, and pauses and restarts its consumer when a commit crosses a rejoin. A driver that uses
-`commitOffsetsIfNecessary` instead was not adopted: on an overloaded machine `KafkaFaultsSuite` passed two of five runs with it, and in one
-failed run its commits did not move the checkpoint, for an unknown reason. No client runs under faults with its default timeouts.
+The kafkajs driver called `commitOffsets()`, and paused and restarted its consumer when a commit crossed a rejoin. It now commits with
+`commitOffsetsIfNecessary`, and never restarts the consumer. `-DkafkaDefaultTimeouts=true` runs `KafkaFaultsSuite` with the clients' own
+timeouts and retry limits.
+
+With the earlier driver the suite failed 2 of 7 runs, both with a `commitOffsets()` that never returned while the consumer held the floor. The
+present one failed three of five runs at a load average of 250: two by [a fault of the recorder](bug-recorder-times-end-offset-early.md), and one
+in which its checkpoint did not move, for an unknown reason.
 
 **Test.** The three `kafkajs-*` scripts in `fault-tests/known-issues/`, which are expected to fail.

@@ -43,47 +43,32 @@ async function produceRecords(kafka, settings, topic) {
 async function consumeRecords(kafka, settings, topic, groupId) {
   const consumer = kafka.consumer({ ...settings, groupId });
   let nextOffset = -1;
-  let isCommitPending = false;
-  let isPaused = false;
+  // Unlike consumer.commitOffsets(), this function of eachBatch never retries in a later generation.
+  let commitOffsets = null;
   consumer.on(consumer.events.GROUP_JOIN, () => {
     nextOffset = -1;
-    // kafkajs retries a pending commit in the new generation, which can move the floor past the position it fetches now.
-    isPaused = isCommitPending;
-    if (isPaused) {
-      consumer.pause([{ topic }]);
-    }
     console.log('assigned');
   });
-  consumer.on(consumer.events.STOP, () => { isPaused = false; });
+  consumer.on(consumer.events.STOP, () => { nextOffset = -1; });
   consumer.on(consumer.events.CRASH, ({ payload }) => payload.restart || exitWithError(payload.error));
   await consumer.connect();
   await consumer.subscribe({ topics: [topic] });
-  const runOptions = {
+  await consumer.run({
     autoCommit: false,
-    eachMessage: async ({ message }) => {
-      const headers = Object.entries(message.headers).flatMap(([name, value]) => [name, encodeBytes(value)]);
-      console.log(['record', message.offset, message.timestamp, encodeBytes(message.key), encodeBytes(message.value),
-        ...headers].join(' '));
-      nextOffset = Number(message.offset) + 1;
+    eachBatch: async ({ batch, commitOffsetsIfNecessary }) => {
+      commitOffsets = commitOffsetsIfNecessary;
+      for (const message of batch.messages) {
+        const headers = Object.entries(message.headers).flatMap(([name, value]) => [name, encodeBytes(value)]);
+        console.log(['record', message.offset, message.timestamp, encodeBytes(message.key), encodeBytes(message.value),
+          ...headers].join(' '));
+        nextOffset = Number(message.offset) + 1;
+      }
     },
-  };
-  await consumer.run(runOptions);
+  });
   for await (const offset of readline.createInterface({ input: process.stdin })) {
-    // commitOffsets() also resolves, without a request, while the consumer is restarting.
-    let isCommitted = false;
-    const removeListener = consumer.on(consumer.events.COMMIT_OFFSETS, () => { isCommitted = true; });
-    if (Number(offset) <= nextOffset) {
-      isCommitPending = true;
-      await consumer.commitOffsets([{ topic, partition: 0, offset }]).catch(() => {});
-      isCommitPending = false;
-    }
-    removeListener();
+    const isCommitted = Number(offset) <= nextOffset
+      && await commitOffsets({ topics: [{ topic, partitions: [{ partition: 0, offset }] }] }).then(() => true, () => false);
     console.log(isCommitted ? 'committed' : 'uncommitted');
-    if (isPaused) {
-      // A restart takes its position from the server, so the history still checks that answer.
-      await consumer.stop();
-      await consumer.run(runOptions);
-    }
   }
   await consumer.disconnect();
 }
