@@ -88,15 +88,20 @@ the first commit.
 
 One entry per bug found after release 0.1.0: who found it, how it showed, its cause, its fix and its test.
 
+- [Abandoned uploads reserved half of a budget](bug-abandoned-uploads-accumulate.md)
 - [An expired acks=0 producer lost records](bug-acks-zero-producer-expires.md)
 - [A voter was ready without the stored snapshots](bug-active-without-snapshot.md)
 - [Alerts resolved when a log's leader changed](bug-alerts-resolve-on-leader-change.md)
+- [Appends were acknowledged behind a log's deletion](bug-append-behind-deletion.md)
+- [An append erased acknowledged entries after two failed reads](bug-append-erases-unreadable-block.md)
+- [Decision archives of small logs were in no budget](bug-archives-exceed-capacity.md)
 - [Blocked log output hung nodes, and a blocked event loop stranded idle logs](bug-blocked-log-output.md)
 - [The catalog and the rights were not stored again after a full disk](bug-catalog-write-not-retried.md)
 - [A returning node filled its own disk](bug-catch-up-fills-disk.md)
 - [A renewed certificate without the node's host replaced the working one](bug-certificate-lacks-own-host.md)
 - [A checkpoint of a discarded history passed new records](bug-checkpoint-of-discarded-history.md)
 - [A checkpoint without an epoch passed unread records silently](bug-checkpoint-without-epoch.md)
+- [Closing a client only logged failed records](bug-client-close-hides-failure.md)
 - [`close()` hid failed records](bug-close-hides-failure.md)
 - [Closed standard streams became files of the JVM](bug-closed-standard-streams.md)
 - [A codec failure dropped a batch](bug-codec-failure-drops-batch.md)
@@ -104,104 +109,181 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [Another service's certificate was accepted as the user admin](bug-common-name-grants-admin.md)
 - [The console showed old state as current](bug-console-shows-stale-state.md)
 - [A stopped consumer's lag in seconds stayed near 0](bug-consumer-lag-seconds-frozen.md)
+- [A cut during a Kafka lookup by time failed it](bug-cut-fails-lookup-by-time.md)
 - [A cut-off node gave final answers from its old catalog](bug-cut-off-node-gives-final-answers.md)
 - [A cut's decision named a replica that held every deleted record](bug-decision-names-current-replica.md)
 - [Two decommissionings counted on one spare node](bug-decommissions-share-spare.md)
+- [Highly compressed batches caused elections](bug-decompression-causes-elections.md)
+- [A deletion without a leader deleted a log that had moved](bug-deletion-without-leader-deletes-moved-log.md)
 - [Idle connections halted nodes](bug-descriptor-limit-halts-nodes.md)
+- [A disk of a discarded history keeps that history's voters and tombstones](bug-discarded-history-keeps-placement.md)
 - [One restored voter returned the records of a discarded history](bug-disk-of-discarded-history.md)
 - [The division of space deleted records for claims that were never granted](bug-division-shrinks-in-vain.md)
 - [The documented way back to an older release could not work](bug-documented-downgrade.md)
 - [A snapshot download did not leave a hung or killed replica](bug-download-stays-on-failed-replica.md)
 - [`node drain` and `node moves` gave wrong answers](bug-drain-and-moves-answer-wrongly.md)
 - [A drained leader restarted its handover without end](bug-drained-leader-blocks-appends.md)
+- [A drained node asked a slow leader for the leadership](bug-drained-node-takes-leadership.md)
 - [A duplicate that advertised the real node's address kept running](bug-duplicate-node-keeps-running.md)
 - [A record was a "duplicate" of another record under its number](bug-duplicate-of-another-record.md)
 - [Skipped numbers were reported as duplicates](bug-duplicate-of-skipped-number.md)
+- [Two replicas with one name failed every scrape of their node](bug-equal-names-fail-metrics.md)
+- [An HTTP thread ended with a NullPointerException](bug-error-line-after-failed-close.md)
 - [An Error left a replica running with half-updated state](bug-errors-leave-partial-state.md)
 - [`read` sent escape sequences to the terminal](bug-escapes-reach-terminal.md)
 - [An evictable consumer caused `DISK_FULL`](bug-evictable-snapshot-holder.md)
 - [An evicted consumer failed the description of all Kafka groups](bug-evicted-group-breaks-describe.md)
+- [A consumer was evicted while the forecast said never](bug-eviction-without-forecast.md)
+- [An export could skip decisions that expired meanwhile](bug-export-skips-expired-decisions.md)
+- [A projection that could not start had already changed its consumer](bug-failed-start-changes-consumer.md)
+- [The full check left out faults that it had tests for](bug-fault-tests-left-out.md)
+- [A Kafka fetch of many small entries closed its connection](bug-fetch-of-small-entries-disconnects.md)
+- [A full log had no room for its first snapshot](bug-first-snapshot-has-no-room.md)
+- [Declaring a snapshot kind cut another log](bug-first-snapshot-room-cuts-other-log.md)
 - [A stalled disk exhausted direct memory](bug-flush-stall-exhausts-memory.md)
 - [`read --follow` ended if it started during an outage](bug-follow-ends-at-timeout.md)
 - [Formatting three replaced disks reused an acknowledged offset](bug-formatted-disks-outvote-data.md)
 - [Former voters elected a second leader after a restore of the metadata nodes](bug-former-voters-after-metadata-restore.md)
 - [A replica on a full disk looked healthy](bug-full-disk-looks-healthy.md)
+- [A full log refused to replace the snapshot that held its floor](bug-full-log-refuses-replacement.md)
 - [An interrupted deletion stayed half done, and left no decision](bug-half-deleted-log.md)
 - [A backup of hard links was overwritten](bug-hard-links-overwritten.md)
 - [The projection that held a full log could not start](bug-holder-cannot-start.md)
 - [HTTP 413 followed a stored prefix](bug-http-413-stores-prefix.md)
 - [HTTP appends waited for each other during an outage](bug-http-appends-queue.md)
+- [An HTTP checkpoint, an upload or a projection continued across a restore](bug-http-checkpoint-spans-restore.md)
 - [HTTP reported a stored record as definitely absent](bug-http-retry-reported-absent.md)
 - [A voter with a hung disk counted as healthy and as current](bug-hung-disk-looks-healthy.md)
+- [An upgraded log without appends refused Kafka commits](bug-idle-log-keeps-old-format.md)
 - [Incomplete requests exhausted memory](bug-incomplete-requests-exhaust-memory.md)
+- [Two elections counted as one long isolation](bug-isolation-joins-elections.md)
 - [Kafka records with acks=0 were discarded](bug-kafka-acks-zero.md)
 - [Kafka clients stayed on a node that could not serve them](bug-kafka-clients-stay-on-cut-off-node.md)
+- [A user with a Kafka group's name on another log could block the group](bug-kafka-group-blocked-by-other-team.md)
 - [A new Kafka group skipped cut records](bug-kafka-group-skips-after-cut.md)
 - [A user without a grant could block a Kafka group](bug-kafka-group-without-grant.md)
+- [A join let a new Kafka group overwrite an operator's registration](bug-kafka-join-adopts-registration.md)
+- [A Java member waits 305 s if the coordinator loses power during its join](bug-kafka-join-outlasts-power-loss.md)
+- [A Kafka lookup by time was approximate, or ended as a timeout](bug-kafka-lookup-approximate.md)
 - [Kafka consumers stopped on names and on missing logs](bug-kafka-names.md)
+- [A Kafka reader continued at a position of a deleted log, or of a discarded history](bug-kafka-position-of-discarded-history.md)
 - [A Kafka producer could not start](bug-kafka-producer-cannot-start.md)
 - [Kafka producers were fenced in ordinary use](bug-kafka-producer-fenced.md)
 - [Kafka readers undid an operator's rewind](bug-kafka-reader-undoes-rewind.md)
+- [A replaced Kafka reader reconnected, and its commit undid a rewind](bug-kafka-reconnected-reader-undoes-rewind.md)
 - [The sequence wrap accepted a gap](bug-kafka-sequence-wrap.md)
+- [A static member of librdkafka ended after a pause of the coordinator](bug-kafka-static-member-fenced.md)
 - [The Kafka listener gave outdated or wrong facts](bug-kafka-wrong-answers.md)
 - [kafkajs ended its process when it left a group](bug-kafkajs-exits-on-leave.md)
+- [kafkajs loses a `sendBatch()`, and exits or stalls in `commitOffsets()`](bug-kafkajs-retries.md)
 - [A large frame on a slow link looked like silence](bug-large-frame-looks-like-silence.md)
+- [A sharing log did not grow for a large record](bug-large-record-not-reported.md)
 - [A late or repeated command took effect](bug-late-command-takes-effect.md)
+- [A late CreateTopics could take effect](bug-late-create-topics.md)
+- [A late HTTP deletion removed a new log of the same name](bug-late-http-deletion.md)
+- [`log trust-disks` took effect after the command had given up](bug-late-trust-takes-effect.md)
 - [A leader that only clients could not reach kept leading](bug-leader-cut-off-from-clients.md)
 - [A leader stepped down while its voters caught up](bug-leader-steps-down-during-catch-up.md)
 - [A `local` follower stayed on an isolated replica](bug-local-follower-isolated.md)
+- [A `local` read returns records of a deleted log](bug-local-read-of-deleted-log.md)
 - [A log that was created during an outage stayed down](bug-log-created-during-outage.md)
 - [A restored or foreign catalog deleted healthy logs](bug-missing-catalog-entry-deletes-log.md)
 - [GET /moves answered 403](bug-moves-need-admin.md)
+- [A new producer epoch repeated a batch that a paused leader had not answered](bug-new-epoch-repeats-batch-of-former-leader.md)
 - [A new producer epoch stored records twice](bug-new-epoch-stores-twice.md)
 - [A new Kafka group undid an operator's checkpoint](bug-new-group-undoes-skip.md)
 - [Nodes at new addresses never found each other](bug-nodes-miss-new-addresses.md)
+- [`read` and `append` failed on non-blocking pipes](bug-non-blocking-pipes.md)
 - [Readers and projections continued at an offset of another history](bug-offsets-outlive-their-history.md)
+- [`node ok-to-stop` counted a voter that only receives](bug-ok-to-stop-counts-silent-voter.md)
+- [One restored node ended the clients of a live log](bug-one-node-denies-live-log.md)
+- [A cluster's only founder can answer for a second cluster](bug-only-founder-starts-second-cluster.md)
 - [The outbox recipe lost rows with concurrent writers](bug-outbox-row-ids.md)
 - [Overload and a missing codec were reported as an outage](bug-overload-and-codec-reported-as-outage.md)
+- [Logs were unwritable for long after a rack was paused](bug-paused-rack.md)
+- [A power loss or a rewind fenced an HTTP reader for good](bug-power-loss-fences-http-readers.md)
+- [A projection of a full log took a power loss for a restore](bug-power-loss-reported-as-restore.md)
+- [A Kafka producer stalled on a log that was created again](bug-producer-stalls-on-recreated-log.md)
 - [A projection's changed options were ignored](bug-projection-options-ignored.md)
 - [A replaced projection took its consumer back](bug-projection-replaced-instance-returns.md)
 - [A projection skipped or repeated records in a later run](bug-projection-start-offset.md)
+- [A new controller forgot a rack's outage](bug-rack-outage-forgotten.md)
 - [An unreadable block halted the node](bug-read-error-halts-node.md)
 - [A read from a future time returned earlier records](bug-read-from-future-time.md)
+- [Readers hung after a restore gave the cluster another UUID](bug-reader-hangs-on-other-uuid.md)
+- [A reader left a silent replica later after each fault](bug-reader-keeps-long-silence-limit.md)
+- [A reader of a log that a restore had discarded hung](bug-reader-of-discarded-log-hangs.md)
 - [Slow readers ended nodes](bug-readers-exhaust-memory.md)
+- [A killed node without replicas was ready](bug-ready-without-replicas.md)
+- [The fault tests' recorder reported a false violation of real-time order](bug-recorder-times-end-offset-early.md)
 - [Records used up the reserve for commands](bug-records-use-command-reserve.md)
 - [OffsetFetch returned 0 for a log that was created again](bug-recreated-log-committed-zero.md)
+- [One oversized record fenced a Kafka producer on its other logs](bug-refusal-fences-other-log.md)
+- [A creation that failed still cut another log](bug-refused-creation-still-cuts.md)
+- [A refused upload aborted another client's](bug-refused-upload-aborts-another.md)
+- [A repair erased neighboring entries without reporting them](bug-repair-erases-neighbor.md)
 - [An empty spare node did not replace a dead voter](bug-repair-never-finishes.md)
+- [A repair never left a node that had no room for a snapshot](bug-repair-stuck-on-snapshot.md)
+- [A retried upload could be published twice](bug-repeated-finish-publishes-twice.md)
+- [A replaced host could elect a stale leader](bug-replaced-host-after-unanimous-election.md)
+- [Replaying commands blocked an event loop](bug-replay-blocks-event-loop.md)
+- [A reader was told that a current replica does not exist](bug-replica-denied-from-old-location.md)
+- [Readers skipped records after the restore of a backup from 0.1.0](bug-restore-of-format-1-backup.md)
 - [Three restored disks lost records although their witnesses showed it](bug-restored-majority.md)
+- [A log that returned with an unknown budget overcommitted its nodes](bug-returning-log-overcommits.md)
 - [Whoever answered at an address was taken for the expected node](bug-reused-address-is-trusted.md)
 - [A revoked token created an admin token](bug-revoked-rights-still-applied.md)
 - [The scrub passed damaged copies that were intact in the page cache](bug-scrub-reads-page-cache.md)
+- [A second kind's snapshot took the room for replacing the first](bug-second-kind-takes-replacement-room.md)
 - [Session ids repeated after a restore, and acknowledged records were never stored](bug-session-ids-repeat-after-restore.md)
 - [A crash-looping producer harmed the sessions of others](bug-session-limits.md)
 - [The simulator excused lost entries of undamaged logs](bug-simulator-excuses-losses.md)
 - [A replica that never existed was marked as lost](bug-skipped-log-ids.md)
+- [A leader stepped down although its entry was still arriving](bug-slow-entry-deposes-leader.md)
+- [A leader with slow links kept leading](bug-slow-leader-keeps-leading.md)
 - [One small disk shrank the budget on four large ones](bug-small-disk-shrinks-budget.md)
+- [Several logs shrank to fit a smaller node](bug-small-node-shrinks-budgets.md)
+- [A snapshot at a consumer's checkpoint was removed](bug-snapshot-at-checkpoint-removed.md)
 - [A recovering voter never completed its copy of a snapshot](bug-snapshot-copy-restarts.md)
 - [`snapshot fetch` widened the permissions of its output file](bug-snapshot-fetch-permissions.md)
+- [The check for open snapshot files relied on their names](bug-snapshot-file-names.md)
 - [One team could publish another's snapshot kind](bug-snapshot-kind-owner.md)
+- [Half of a file was published while its writer was idle](bug-snapshot-of-open-file.md)
 - [A file that changed during its upload was published as a mixture](bug-snapshot-rewritten-during-upload.md)
 - [Accepted snapshots could not be replaced](bug-snapshots-cannot-be-replaced.md)
+- [Stalled readers and rising direct memory in long runs](bug-soak-observations.md)
 - [A renewed certificate still failed with UNAUTHENTICATED](bug-stale-refusals-fail-renewed-client.md)
 - [A delayed usage report cut another log](bug-stale-usage-report.md)
 - [A state checkpoint could exceed the largest frame](bug-state-checkpoint-too-large.md)
 - [HTTP readers that read slowly but steadily were disconnected](bug-steady-http-readers-disconnected.md)
+- [Native readers that read slowly but steadily were disconnected](bug-steady-readers-disconnected.md)
 - [A superseded run counted toward quorums](bug-superseded-run.md)
+- [One log's write rate cut other logs on mostly empty disks](bug-surplus-cuts-other-logs.md)
+- [Three takeovers of a consumer fenced nobody](bug-takeovers-that-fenced-nobody.md)
+- [A rebooted host served the records of a discarded history](bug-terms-repeat-after-restore.md)
+- [The stricter duplicate check refused true retries](bug-true-retries-refused.md)
 - [A just-started replica advised trust-disks](bug-trust-advice-on-healthy-cluster.md)
 - [A trusted replica could leave no decision](bug-trust-without-decision.md)
 - [Trusted disks outvoted a complete copy](bug-trusted-empty-disk.md)
+- [Two teams declared one snapshot kind](bug-two-teams-declare-one-kind.md)
 - [A log without a majority kept its neighbors from growing](bug-unavailable-log-freezes-budgets.md)
 - [Tools accepted ports that a node cannot use](bug-unchecked-listener-ports.md)
 - [State checkpoints and preallocated space filled the disks](bug-uncounted-files-fill-disk.md)
 - [A deleted log could not be deleted again after a restore of the metadata nodes](bug-undeletable-log-after-restore.md)
 - [After a change of controller, a small creation cut a third of another log](bug-unknown-peak-shrinks-too-far.md)
 - [Text with an unpaired surrogate was stored altered](bug-unpaired-surrogates.md)
+- [Unread responses ended a node](bug-unread-responses-exhaust-memory.md)
 - [Stock readers could not decode acknowledged batches](bug-unreadable-compressed-batches.md)
+- [A record that could not be compared was reported as a duplicate](bug-unverified-duplicates.md)
+- [The upgrade changed a backup of hard links](bug-upgrade-changes-hard-link-backup.md)
+- [A node that missed a deletion under 0.1.0 kept the replica after its upgrade](bug-upgrade-keeps-deleted-replica.md)
 - [Projections failed at the limit of 16 open uploads](bug-upload-limit-fails-projections.md)
 - [An evicted projection stopped although a snapshot of its kind covered the floor](bug-upload-names-other-kind.md)
 - [`retention verify` accepted an export without its first decisions](bug-verify-missing-first-decisions.md)
+- [A creation that waited for space reported an outage](bug-waiting-creation-reports-outage.md)
 - [Duplicates in the write-ahead log hid durable entries](bug-wal-duplicates.md)
 - [Replay of a full write-ahead log nearly exhausted the heap](bug-wal-replay-memory.md)
 - [Replay of the write-ahead log needed free space](bug-wal-replay-needs-space.md)
+- [A wrong clock won a tie, and stayed in the log](bug-wrong-clock-in-tie.md)
 - [A wrong clock exhausted memory and stayed in the log](bug-wrong-clock.md)
 - [Retention advice named the wrong holder or snapshot](bug-wrong-retention-advice.md)
