@@ -82,7 +82,7 @@ the first commit.
 | [97 Soak](97-soak.md) | A reader that stopped forever, ports in the ephemeral range, and freed memory in glibc's arenas |
 | [98 Separate machines again](98-separate-machines-again.md) | The relay switched too early, but the limit is the leader's machine and one stream |
 | [99 Final check](99-final-check.md) | Fault runs with native, Kafka and HTTP clients, two delays in recovery, and one failing seed |
-| [100 Cost of the fixes](100-cost-of-the-fixes.md) | Three alternating runs against release 0.1.0 |
+| [100 Cost of the fixes](100-cost-of-the-fixes.md) | Alternating runs against release 0.1.0 |
 
 ## Bugs
 
