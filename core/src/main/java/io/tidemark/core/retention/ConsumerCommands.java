@@ -81,8 +81,8 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     requireReadable(data, entry, command.offset(), consumer.snapshotKind());
     if (command.offset() > previousOffset) {
       // A reader of a discarded history has the kept records too, so a checkpoint of those confirms nothing.
-      boolean confirmsHistory = command.readEpoch() != Command.Checkpoint.UNKNOWN_EPOCH
-          || command.offset() > consumer.getOwnership().restoredEndOffset().orElse(0L);
+      boolean confirmsHistory = !isFromOperator(command) && (command.readEpoch() != Command.Checkpoint.UNKNOWN_EPOCH
+          || command.offset() > consumer.getOwnership().restoredEndOffset().orElse(0L));
       ConsumerRecord held = updateHolder(consumer, command);
       data.putConsumer((confirmsHistory ? confirmHistory(held) : held)
           .withProgress(ConsumerRecord.Progress.createAt(entry, command.offset())));
@@ -93,6 +93,10 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
       data.putConsumer(confirmHistory(consumer));
     }
     return Response.DONE;
+  }
+
+  private static boolean isFromOperator(Command.Checkpoint command) {
+    return command.epoch() == Command.Checkpoint.ANY_EPOCH && command.readEpoch() == 0;
   }
 
   private boolean acceptsFromReader(ConsumerRecord consumer, Command.Checkpoint command) {
@@ -117,8 +121,13 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
   }
 
   Response rewindConsumer(Command.RewindConsumer command) {
-    return storeConsumer(takeOver(moveBack(requireRegistered(data, command.name()), command.offset()),
-        Ownership.Holder.READER, EpochUse.AWAITING_READER));
+    ConsumerRecord consumer = requireRegistered(data, command.name());
+    ConsumerRecord rewound =
+        takeOver(moveBack(consumer, command.offset()), Ownership.Holder.READER, EpochUse.AWAITING_READER);
+    // A rewind does not reset a reader whose position is in a discarded history.
+    return storeConsumer(consumer.getOwnership().restoredEndOffset()
+        .map(endOffset -> rewound.withOwnership(rewound.getOwnership().withPossibleRestore(endOffset)))
+        .orElse(rewound));
   }
 
   Response reopenConsumer(Command.ReopenConsumer command) {

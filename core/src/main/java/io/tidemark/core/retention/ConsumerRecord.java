@@ -36,9 +36,13 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
     return hasPendingTakeover() || getOwnership().restoredEndOffset().isPresent();
   }
 
-  /** Returns the end of the records that a possible restore has kept, if nothing else has replaced a reader. */
+  /**
+   * Returns the end of the records that a possible restore has kept or an operator has skipped since, if nothing else
+   * has replaced a reader.
+   */
   Optional<Long> findKeptEndOffset() {
-    return getOwnership().restoredEndOffset().filter(_ -> !hasPendingTakeover());
+    return getOwnership().restoredEndOffset().filter(_ -> !hasPendingTakeover())
+        .map(endOffset -> Math.max(endOffset, getCheckpointOffset()));
   }
 
   /** Returns whether {@code actor}, which has not opened the consumer, may checkpoint without an epoch. */

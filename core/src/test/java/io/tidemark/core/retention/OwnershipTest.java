@@ -14,6 +14,8 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OwnershipTest {
   private final RetentionFixture log = RetentionFixture.createWithPositionPolicy();
@@ -207,6 +209,36 @@ class OwnershipTest {
     assertFenced(checkpointAsReader(11, UNKNOWN_EPOCH));
     assertThat(checkpointAsReader(10, UNKNOWN_EPOCH)).isEqualTo(Response.DONE);
     assertFenced(checkpointAsReader(11, UNKNOWN_EPOCH));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void operatorsMoveKeepsTheFenceOfARestore(boolean isRewind) {
+    startInFormat2();
+    log.moveCheckpoint("audit", isRewind ? 100 : 50);
+    applyPossibleRestore(1);
+
+    log.applyCommand(
+        isRewind ? new Command.RewindConsumer("audit", 100) : new Command.Checkpoint("audit", ANY_EPOCH, 100));
+    log.appendUnplanned(10);
+
+    assertFenced(checkpointAsReader(110, UNKNOWN_EPOCH));
+    assertThat(findStart().restoredEndOffset()).contains(100L);
+    log.applyCommand(new Command.RecordRead("audit", getReadEpoch(), 110));
+    assertThat(checkpointAsReader(110, UNKNOWN_EPOCH)).isEqualTo(Response.DONE);
+    assertThat(findStart().needsRecordedRead()).isFalse();
+  }
+
+  @Test
+  void readerNeedNotReadWhatAnOperatorHasSkippedAfterARestore() {
+    startInFormat2();
+    applyPossibleRestore(1);
+    log.appendUnplanned(10);
+
+    log.moveCheckpoint("audit", 105);
+
+    assertThat(findStart().restoredEndOffset()).contains(100L);
+    assertThat(findStart().keptEndOffset()).contains(105L);
   }
 
   @Test
