@@ -240,7 +240,7 @@ public final class NodeSecurity {
   }
 
   /** Callers share one read, which starts after their calls, so denied clients cannot flood the metadata log. */
-  private synchronized CompletableFuture<Boolean> refreshStore() {
+  synchronized CompletableFuture<Boolean> refreshStore() {
     if (queuedRefresh != null) {
       return queuedRefresh;
     }

@@ -37,8 +37,20 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
     return use.filter(_ -> isLimitedPublisher(identity));
   }
 
-  /** Completes with the {@link Failure}, or with the request to pass on. */
+  /** Completes with the {@link Failure}, or with the request to pass on. It first reads the current rights. */
   CompletableFuture<Message> checkKind(LogRequest.Control request, KindUse use) {
+    return security.refreshStore().thenCompose(isConfirmed -> checkByStoredRights(request, use).thenApply(
+        result -> !isConfirmed && result instanceof Failure failure && failure.code() == ErrorCode.ACCESS_DENIED
+            ? security.markUnconfirmed(failure)
+            : result));
+  }
+
+  private CompletableFuture<Message> checkByStoredRights(LogRequest.Control request, KindUse use) {
+    // The user may have stopped being a limited publisher by a revocation, or by a wider grant.
+    Optional<Failure> denial = security.checkAccess(identity, Permissions.forMessage(request, logName));
+    if (denial.isPresent() || !isLimitedPublisher(identity)) {
+      return CompletableFuture.completedFuture(denial.isPresent() ? denial.get() : request);
+    }
     return metadata.queryReplica(request.logId(), new Query.ListSnapshots())
         .thenCombine(metadata.queryReplica(request.logId(), new Query.ListConsumers()), (snapshots, consumers) -> {
           if (!(snapshots instanceof Response.SnapshotList snapshotList)) {

@@ -19,6 +19,7 @@ import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.MoveInfo;
@@ -164,6 +165,38 @@ class StaleRightsTest implements MetadataPort, Connection {
   }
 
   @Test
+  void allowsPublicationAfterGrantThatTheNodeHasNotRead() {
+    commitPublisherGrants("red");
+    readCommittedRecords(BARRIER_TIMEOUT);
+    Message publication = new LogRequest.Control(7, 1, "", new Command.BeginSnapshot(0, "ledger", 1));
+    assertFailure(sendRequest(Identity.ofUser("red"), publication), ErrorCode.ACCESS_DENIED);
+
+    commitChange(new AccessChange.AddGrant(new Grant("red", Right.CHECKPOINT, "orders", "blue")));
+
+    assertThat(sendRequest(Identity.ofUser("red"), publication)).isInstanceOf(LogRequest.Control.class);
+  }
+
+  @Test
+  void refusesKindOfPublisherWhoseGrantsTheNodeHasNotRead() {
+    commitPublisherGrants("red");
+    readCommittedRecords(BARRIER_TIMEOUT);
+    commitPublisherGrants("blue");
+
+    assertFailure(declareKind("ledger"), ErrorCode.ACCESS_DENIED);
+  }
+
+  @Test
+  void checksKindByTheStoredRightsWithoutMajority() {
+    commitPublisherGrants("red");
+    commitPublisherGrants("blue");
+    readCommittedRecords(BARRIER_TIMEOUT);
+    hasMajority = false;
+
+    assertThat(declareKind("unused")).isInstanceOf(LogRequest.Control.class);
+    assertThat(((Failure) declareKind("ledger")).isUnconfirmed()).isTrue();
+  }
+
+  @Test
   void listsOnlyMovesOfVisibleLogs() {
     commitChange(new AccessChange.AddGrant(new Grant("viewer", Right.READ, "orders")));
     readCommittedRecords(BARRIER_TIMEOUT);
@@ -191,6 +224,16 @@ class StaleRightsTest implements MetadataPort, Connection {
         new NodeResources(ResourceLimits.UNLIMITED, network.getEventLoops().getFirst()),
         network.getEventLoops().getFirst()::getTimeMillis);
     appliedCount = 0;
+  }
+
+  private void commitPublisherGrants(String user) {
+    commitChange(new AccessChange.AddGrant(new Grant(user, Right.CHECKPOINT, "orders", user)));
+    commitChange(new AccessChange.AddGrant(new Grant(user, Right.SNAPSHOT, "orders")));
+  }
+
+  private Message declareKind(String kind) {
+    return sendRequest(Identity.ofUser("red"),
+        new LogRequest.Control(7, 1, "", new Command.RegisterConsumer("red", 0, false, kind, "")));
   }
 
   private void commitChange(AccessChange change) {
@@ -302,6 +345,9 @@ class StaleRightsTest implements MetadataPort, Connection {
 
   @Override
   public CompletableFuture<Response> queryReplica(long logId, Query query) {
-    throw new UnsupportedOperationException("no test here publishes a snapshot");
+    var declarer = new ConsumerInfo("blue", ConsumerInfo.State.REGISTERED, 0, 1, false, "ledger", "", 0, 0, 0, 0);
+    return CompletableFuture.completedFuture(query instanceof Query.ListConsumers
+        ? new Response.ConsumerList(List.of(declarer))
+        : new Response.SnapshotList(List.of()));
   }
 }
