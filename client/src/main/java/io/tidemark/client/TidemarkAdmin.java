@@ -191,8 +191,8 @@ public final class TidemarkAdmin {
     Response.LogLocation location = client.resolveLog(logName);
     Response.StartPoint start = client.queryLog(location,
         new Query.FindStart(Arguments.requireConsumerName(consumerName)), Response.StartPoint.class);
-    return start.consumer()
-        .map(found -> new ConsumerRead(command -> client.commitCommand(location, command, Response.Done.class), start));
+    return start.consumer().map(found -> new ConsumerRead(
+        command -> client.async.commitCommand(location, command, client.timeout), client::await, start));
   }
 
   /** Moves a consumer's checkpoint back, and fences its running instance. */
