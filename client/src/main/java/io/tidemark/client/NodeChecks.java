@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.client.internal.LogStatusQuery;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Membership;
@@ -26,6 +27,8 @@ final class NodeChecks {
   private static final int MAX_CONCURRENT_SAMPLES = 256;
   /** A replica is current if within this time it flushes what was committed at the start. */
   private static final Duration CATCH_UP_TIME = Duration.ofMillis(400);
+  /** Equals the flush time after which a replica reports its disk as hung. */
+  private static final Duration DISK_PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   record Commit(long offset, long index) {}
 
@@ -106,7 +109,25 @@ final class NodeChecks {
     Map<Long, Response.LogLocation> logs = new LinkedHashMap<>();
     nodeIds.forEach(nodeId -> client.listLogs(nodeId).stream().filter(log -> !log.readReplicaIds().contains(nodeId))
         .forEach(log -> logs.put(log.logId(), log)));
-    return findProblems(List.copyOf(logs.values()), (sample, commit) -> describeQuorum(sample, commit, nodeIds));
+    // The probes can take seconds, so they precede the samples, which must be recent.
+    Map<Integer, String> diskProblems = probeDisks(logs.values().stream().flatMap(log -> log.replicas().stream())
+        .filter(node -> !nodeIds.contains(node.nodeId())).distinct().toList());
+    return findProblems(List.copyOf(logs.values()),
+        (sample, commit) -> describeQuorum(sample, commit, nodeIds, diskProblems));
+  }
+
+  /** Returns, by node id, why a node has completed no flush. A replica of an idle log is current without one. */
+  private Map<Integer, String> probeDisks(List<NodeInfo> nodes) {
+    List<Response> responses = client.awaitAll(nodes, MAX_CONCURRENT_SAMPLES,
+        node -> client.async.callNode(node, new NodeRequest.DescribeNode(true), DISK_PROBE_TIMEOUT));
+    Map<Integer, String> problems = new LinkedHashMap<>();
+    for (int index = 0; index < nodes.size(); index++) {
+      int nodeId = nodes.get(index).nodeId();
+      if (responses.get(index) instanceof Failure failure) {
+        problems.put(nodeId, "node " + nodeId + " completes no flush (" + failure.message() + "); check its disk");
+      }
+    }
+    return problems;
   }
 
   List<LogProblem> checkReadiness(int nodeId) {
@@ -135,15 +156,18 @@ final class NodeChecks {
   }
 
   /** During a move, the target's voters need a majority too, since the log may switch to them at any moment. */
-  private static String describeQuorum(Sample sample, Commit required, Set<Integer> stoppingIds) {
+  static String describeQuorum(Sample sample, Commit required, Set<Integer> stoppingIds,
+      Map<Integer, String> diskProblems) {
     Membership membership = sample.findNewestMembership().orElse(null);
     if (membership == null) {
       return "no replica answers";
     }
     for (List<Integer> voters : List.of(membership.voters(), membership.targetVoters())) {
       List<Integer> remaining = voters.stream().filter(nodeId -> !stoppingIds.contains(nodeId)).toList();
-      List<String> problems = remaining.stream().map(nodeId -> sample.describeVoter(nodeId, required))
-          .filter(problem -> !problem.isEmpty()).toList();
+      List<String> problems = remaining.stream().map(nodeId -> {
+        String problem = sample.describeVoter(nodeId, required);
+        return problem.isEmpty() ? diskProblems.getOrDefault(nodeId, "") : problem;
+      }).filter(problem -> !problem.isEmpty()).toList();
       int currentCount = remaining.size() - problems.size();
       if (remaining.size() < voters.size() && currentCount <= voters.size() / 2) {
         return "only " + currentCount + " of the voters " + voters + " would be left"

@@ -9,7 +9,9 @@ import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class NodeChecksTest {
@@ -43,6 +45,16 @@ class NodeChecksTest {
 
     assertThat(sample.describeVoter(2, sample.getCommit())).isEmpty();
     assertThat(sample.describeVoter(3, sample.getCommit())).isEqualTo("the leader gets no reply from node 3");
+  }
+
+  @Test
+  void currentVoterThatFailsTheDiskProbeDoesNotCount() {
+    List<LogStatus.Replica> replicas = List.of(createReplica(1, 12), createReplica(2, 12), createReplica(3, 12));
+    var sample = new NodeChecks.Sample(new Response.LogLocation(1, "orders", List.of(), 1), replicas);
+
+    assertThat(NodeChecks.describeQuorum(sample, sample.getCommit(), Set.of(1), Map.of())).isEmpty();
+    assertThat(NodeChecks.describeQuorum(sample, sample.getCommit(), Set.of(1), Map.of(3, "no flush")))
+        .isEqualTo("only 1 of the voters [1, 2, 3] would be left: no flush");
   }
 
   private static LogStatus.Replica createReplica(int nodeId, long index, Integer... silentFollowerIds) {

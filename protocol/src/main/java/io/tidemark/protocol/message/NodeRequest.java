@@ -73,9 +73,18 @@ public sealed interface NodeRequest extends Message {
     }
   }
 
-  /** Answered with {@link Response.NodeDescription}, whose size does not depend on the cluster's. */
+  /**
+   * Answered with {@link Response.NodeDescription}, whose size does not depend on the cluster's.
+   *
+   * @param probesDisk whether the node first writes and flushes a file, and fails if it cannot; 0.1.0 ignores it
+   */
   @WireTag(80)
-  record DescribeNode() implements NodeRequest {}
+  record DescribeNode(boolean probesDisk) implements NodeRequest {
+    /** Creates a request that does not wait for the disk. */
+    public DescribeNode() {
+      this(false);
+    }
+  }
 
   /** Answered with {@link Response.NodeList}, from the node's own catalog if the controller does not answer. */
   @WireTag(81)

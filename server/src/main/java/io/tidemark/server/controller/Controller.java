@@ -117,7 +117,12 @@ final class Controller {
       case NodeRequest.ListNodes _ -> founded.thenCompose(_ -> listNodes());
       case NodeRequest.SetNodeState change -> commands.runOnce(change.token(), change.firstIndex(),
           () -> operatorRequests.setNodeState(change).thenApply(_ -> Response.DONE), () -> Response.DONE);
-      case NodeRequest.ListMoves _ -> CompletableFuture.completedFuture(moves.listMoves());
+      // A deposed controller lacks its successor's moves, and a client takes an unlisted move to have ended.
+      case NodeRequest.ListMoves _ ->
+          context.metadataLog.readCurrentCatalog(ControllerContext.CALL_TIMEOUT).thenApply(_ -> {
+            requireCurrent(context, epoch);
+            return moves.listMoves();
+          });
       case NodeRequest.ChangeReplicas change -> commands.runOnce(change.token(), change.firstIndex(),
           () -> operatorRequests.changeReplicas(change).thenApply(this::locateLog),
           () -> locateLog(operatorRequests.getLog(change.logId())));

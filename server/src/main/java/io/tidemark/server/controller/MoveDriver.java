@@ -82,6 +82,10 @@ final class MoveDriver {
     return entry.version();
   }
 
+  MoveReason getReason() {
+    return move.reason();
+  }
+
   void stop() {
     stopped = true;
   }

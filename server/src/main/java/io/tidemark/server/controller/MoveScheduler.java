@@ -89,6 +89,10 @@ final class MoveScheduler implements MoveDriver.Listener {
         .anyMatch(nodeId -> layout.getNode(nodeId).getNode().isVacating());
     if (driver != null && moving.filter(log -> log.version() == driver.getEpoch()).isEmpty()) {
       driver.stop();
+      if (driver.getReason() == MoveReason.OPERATOR) {
+        // Rebalancing could otherwise reverse the move before the operator's command has seen its result.
+        lastDisturbanceNanos = context.eventLoop.getNanoTime();
+      }
       drivers.remove(logId);
       improvableLogIds.add(logId);
       repairsOutdated = true;

@@ -73,6 +73,7 @@ public final class MetadataService {
   private final LogReporter logReporter;
   private final AdoptionReporter adoptionReporter;
   private final ControllerHost controllerHost;
+  private final DiskProbe diskProbe;
   /** When a current catalog first lacked a log that is newer than it. */
   private OptionalLong firstUnlistedNanos = OptionalLong.empty();
   private boolean closed;
@@ -111,6 +112,7 @@ public final class MetadataService {
     adoptionReporter = new AdoptionReporter(replicas, metadataLog);
     duplicateCheck = new DuplicateCheck(shard, config.getOwnNode(), processNonce, onFatalError);
     controllerHost = new ControllerHost(replicas, metadataLog, environment);
+    diskProbe = new DiskProbe(environment.storage(), config.dataDirectory(), eventLoop);
     metadataPort = new SecurityPort(this, metadataLog, replicas);
   }
 
@@ -232,6 +234,10 @@ public final class MetadataService {
       case NodeRequest.Ping _ -> CompletableFuture.completedFuture(Response.DONE);
       case NodeRequest.DescribeCluster _ -> CompletableFuture.completedFuture(new Response.ClusterDescription(
           config.clusterId(), config.nodeId(), nodeDirectory.listNodes(), processNonce, capacityBytes));
+      case NodeRequest.DescribeNode describe when describe.probesDisk() -> diskProbe.probeDisk()
+          .thenCompose(error -> error.isEmpty()
+              ? handleRequest(new NodeRequest.DescribeNode())
+              : CompletableFuture.completedFuture(Failure.of(ErrorCode.REPLICA_UNAVAILABLE, error)));
       case NodeRequest.DescribeNode _ -> CompletableFuture.completedFuture(new Response.NodeDescription(
           config.clusterId(), config.getOwnNode(), processNonce, capacityBytes, locator.getAdvertisedLocation(),
           locator.getMembership(), warmUp.isRunning(), formatVersion, founding.describeFounding(),

@@ -4,6 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -120,6 +122,17 @@ class DiskStallTest extends Scenario {
     hung.forEach(SimulatedNode::resumeDisk);
     cluster.runFor(ofSeconds(1));
     assertThat(countHealthyVoters()).isEqualTo(5);
+  }
+
+  @Test
+  void idleNodeAnswersDiskProbeOnlyAfterAFlush() {
+    nodeC.stallDisk();
+    var probe = client.getAsyncClient().callNode(nodeC.getInfo(), new NodeRequest.DescribeNode(true), ofSeconds(5));
+    cluster.runFor(ofSeconds(3));
+    assertThat(probe).isNotDone();
+
+    nodeC.resumeDisk();
+    assertThat(cluster.awaitResult(probe)).isInstanceOf(Response.NodeDescription.class);
   }
 
   private int countHealthyVoters() {

@@ -1,0 +1,46 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** {@code log move} polls until its move is not listed, and reports a cancellation if the log is then elsewhere. */
+class MoveReportTest extends ControllerScenario {
+  @Test
+  void isolatedControllerListsNoMoves() {
+    startCluster(3, Map.of());
+    listMoves();
+    SimulatedNode isolated = cluster.awaitLeader(METADATA_LOG_ID);
+    cluster.isolateNodes(List.of(isolated));
+
+    Response response = cluster.awaitResult(cluster.getClient().getAsyncClient().callNode(isolated.getInfo(),
+        new LogRequest.CallController(METADATA_LOG_ID, new NodeRequest.ListMoves()), TIMEOUT));
+
+    assertThat(response).isNotInstanceOf(Response.MoveList.class);
+  }
+
+  @Test
+  void rebalancingWaitsForItsDelayAfterAnOperatorsMove() {
+    startCluster(6, Map.of("rebalance-delay", "5s"));
+    waitUntil("the nodes have joined", () -> listNodes().nodes().size() == 6);
+    List<Response.LogLocation> logs = IntStream.range(0, 4)
+        .mapToObj(index -> cluster.createLog("log-" + index, Map.of("max-bytes", "1MiB"))).toList();
+    List<Integer> voters = List.of(1, 2, 3, 4, 5);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    for (Response.LogLocation log : logs) {
+      moveLog(log, voters);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(logs).extracting(this::getVoters).containsOnly(voters);
+    waitUntil("rebalancing resumes", () -> logs.stream().anyMatch(log -> getVoters(log).contains(6)));
+  }
+}
