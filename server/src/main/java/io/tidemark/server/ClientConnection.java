@@ -65,6 +65,8 @@ final class ClientConnection implements ConnectionListener {
       case NodeRequest.Ping _ -> responder.respond(Response.DONE);
       case NodeRequest request -> metadata.submitRequest(request, responder);
       case LogRequest.CallController call -> metadata.submitControllerRequest(call.request(), responder);
+      case LogRequest.ListFetchRanges list -> responder.respond(new Response.FetchRangeList(
+          replicas.getResources().getFetchRanges().listRanges(list.logId(), list.clientHash())));
       case LogRequest request -> {
         LogReplica replica = replicas.findReplica(request.logId());
         if (replica == null) {

@@ -34,6 +34,11 @@ public interface Connection {
     return Optional.empty();
   }
 
+  /** Returns the client's IP address if this side accepted the connection, or else an empty string. */
+  default String getPeerHost() {
+    return "";
+  }
+
   /** Returns the bytes passed to {@link #send} that the operating system has not yet accepted. */
   long getQueuedBytes();
 

@@ -2,6 +2,7 @@ package io.tidemark.kafka.access;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.kafka.wire.Partition;
+import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Command;
@@ -10,12 +11,15 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.FetchRange;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.security.Permission;
 import io.tidemark.server.security.Permissions;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.MemoryQuota;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +61,17 @@ public final class Caller {
   /** Returns the name under which decision records list this client. */
   public String getActor() {
     return identity.kind() == Identity.Kind.USER ? identity.getActor() : "kafka";
+  }
+
+  /** Returns a value that all connections of one client share, as do clients with its user, host and client id. */
+  public long computeClientHash(String clientId) {
+    String key = String.join("\n", getActor(), socket.getPeerHost(), clientId);
+    return ByteBuffer.wrap(Checksums.createSha256().digest(key.getBytes(StandardCharsets.UTF_8))).getLong();
+  }
+
+  /** Asks the log's nodes what this client has fetched on any connection. */
+  public CompletableFuture<List<FetchRange>> listFetchRanges(Response.LogLocation location, String clientId) {
+    return cluster.listFetchRanges(location, computeClientHash(clientId));
   }
 
   /** Returns the log of a partition if this connection has resolved it before. */

@@ -13,6 +13,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.FetchRange;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
@@ -38,6 +39,7 @@ public final class Cluster {
   /** Below the request timeouts of clients, so that they get a retriable error and keep their connection. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(300);
+  private static final Duration RANGES_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration ISOLATION_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(10);
 
@@ -211,6 +213,18 @@ public final class Cluster {
 
   CompletableFuture<Response> queryLog(Response.LogLocation location, Query query) {
     return catchFailure(client.queryLog(toDialed(location), query, CALL_TIMEOUT));
+  }
+
+  /** Omits the ranges of the nodes that do not answer. */
+  CompletableFuture<List<FetchRange>> listFetchRanges(Response.LogLocation location, long clientHash) {
+    if (getClusterFormat() < FormatVersion.V2) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    var request = new LogRequest.ListFetchRanges(location.logId(), clientHash);
+    return Futures
+        .mapAll(listDialedNodes(location.replicas()), replica -> client.callNode(replica, request, RANGES_TIMEOUT))
+        .thenApply(responses -> responses.stream().filter(Response.FetchRangeList.class::isInstance)
+            .flatMap(response -> ((Response.FetchRangeList) response).ranges().stream()).toList());
   }
 
   private void scheduleIsolationCheck() {

@@ -15,6 +15,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.FetchRange;
 import io.tidemark.server.NodeResources;
 import io.tidemark.server.metrics.KafkaRefusal;
 import io.tidemark.transport.EventLoop;
@@ -68,6 +69,7 @@ public final class FetchHandler {
   private final Refusals refusals;
   private final RackRouter router;
   private final FetchPositions positions;
+  private final FetchRangeRecorder rangeRecorder;
   private final Map<Long, FetchBuffer> buffers = new HashMap<>();
   private @Nullable OpenFetch openFetch;
   private EventLoop.@Nullable Timer idleTimer;
@@ -81,6 +83,7 @@ public final class FetchHandler {
     channel = caller.getChannel();
     router = new RackRouter(cluster, caller, this::completeIfReady);
     positions = new FetchPositions(cluster.getEventLoop()::getNanoTime);
+    rangeRecorder = new FetchRangeRecorder(resources.getFetchRanges(), caller);
   }
 
   public CompletableFuture<Reply> handleFetch(Request header) {
@@ -221,8 +224,12 @@ public final class FetchHandler {
 
   private Result takeResult(FetchRequest request, Source source, long remainingBytes, boolean mustProgress) {
     Failure failure = source.getFailure();
+    long fetchOffset = source.partition().value().offset();
     if (failure != null) {
       closeBuffer(source.logId());
+      if (failure.code() == ErrorCode.OFFSET_OUT_OF_RANGE) {
+        rangeRecorder.recordFetch(request.header(), source.logId(), fetchOffset, FetchRange.BEYOND_END);
+      }
       // The replica may have closed because its log was deleted, which only the next subscription is told.
       if (failure.code() == ErrorCode.REPLICA_UNAVAILABLE && source.buffer() != null
           && source.buffer().getVisibleOffset() >= 0 && !cluster.holdsReplica(source.logId())) {
@@ -246,6 +253,7 @@ public final class FetchHandler {
         buffer.takeBatches(Math.min(remainingBytes, source.partition().value().maxBytes()), mustProgress);
     if (buffer.getVisibleOffset() >= 0) {
       positions.recordPosition(source.partition().topic(), source.logId(), buffer.getNextOffset());
+      rangeRecorder.recordFetch(request.header(), source.logId(), fetchOffset, buffer.getNextOffset());
     }
     return new Result(KafkaError.NONE, buffer.getVisibleOffset(), replicaId, batches);
   }

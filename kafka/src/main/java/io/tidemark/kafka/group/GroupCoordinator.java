@@ -149,7 +149,7 @@ public final class GroupCoordinator {
             var offsets = new NonMemberOffsets(caller, location, key.groupId(), observedEpochs);
             return (observedEpochs.isTool(header)
                 ? offsets.commitForTool(offset.value())
-                : offsets.commitForReader(eventLoop, offset.value()))
+                : offsets.commitForReader(eventLoop, header.getClientId(), offset.value()))
                 .thenApply(response -> translateCommit(header, key, caller.checkLocation(offset.topic(), response)));
           }
           resetIfRecreated(group, location);

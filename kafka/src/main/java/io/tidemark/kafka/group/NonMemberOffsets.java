@@ -9,6 +9,7 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.EpochUse;
+import io.tidemark.protocol.model.FetchRange;
 import io.tidemark.server.security.Permission;
 import io.tidemark.transport.EventLoop;
 import java.util.concurrent.CompletableFuture;
@@ -55,15 +56,11 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
   }
 
   /** A fenced reader that commits the current checkpoint continues from there, unless an instance has replaced it. */
-  CompletableFuture<Response> commitForReader(EventLoop eventLoop, long offset) {
-    return Futures.chainResponse(findStart(), Response.StartPoint.class, start -> {
+  CompletableFuture<Response> commitForReader(EventLoop eventLoop, String clientId, long offset) {
+    CompletableFuture<Response> verifiedStart =
+        Futures.chainResponse(findStart(), Response.StartPoint.class, start -> verifyHistory(start, clientId, offset));
+    return Futures.chainResponse(verifiedStart, Response.StartPoint.class, start -> {
       long checkpointOffset = start.consumer().map(ConsumerInfo::checkpointOffset).orElse(offset);
-      if (offset != start.consumer().map(ConsumerInfo::checkpointOffset).orElse(0L)
-          && observedEpochs.mayBeDiscarded(location, name, start, offset)) {
-        return CompletableFuture.completedFuture(Failure.of(ErrorCode.HISTORY_DIVERGED, "offset " + offset
-            + " may precede a restore or the creation of log '" + location.name() + "'; read the committed offset of "
-            + "consumer '" + name + "' again and seek to it, or restart the reader"));
-      }
       boolean mayContinue = offset == checkpointOffset
           && (start.consumer().isEmpty() || start.epochUse().awaitsReader() || start.epochUse().isShared());
       if (!mayContinue && observedEpochs.isStale(location, name, start)) {
@@ -83,11 +80,36 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
         } else if (!hasEpoch
             && (failure.code() == ErrorCode.CONSUMER_EXISTS || failure.code() == ErrorCode.CONSUMER_FENCED)) {
           // The change since the query may be this reader's own earlier command, whose outcome was unknown.
-          return commitForReader(eventLoop, offset);
+          return commitForReader(eventLoop, clientId, offset);
         }
         return CompletableFuture.completedFuture(response);
       });
     });
+  }
+
+  /**
+   * Completes with {@code start} unless {@code offset} may be a position in a deleted log or in a discarded history. A
+   * power loss looks like a restore, but its readers continue to fetch within the records that were kept.
+   */
+  private CompletableFuture<Response> verifyHistory(Response.StartPoint start, String clientId, long offset) {
+    if (offset == start.consumer().map(ConsumerInfo::checkpointOffset).orElse(0L)) {
+      return CompletableFuture.completedFuture(start);
+    }
+    if (observedEpochs.mayBeDiscarded(location, name, offset)) {
+      return CompletableFuture.completedFuture(createHistoryFailure(offset));
+    }
+    long keptEndOffset = start.restoredEndOffset().orElse(Long.MAX_VALUE);
+    if (offset <= keptEndOffset || observedEpochs.hasConfirmedHistory(location, name)) {
+      return CompletableFuture.completedFuture(start);
+    }
+    return caller.listFetchRanges(location, clientId).thenApply(
+        ranges -> FetchRange.isReachedFrom(ranges, keptEndOffset, offset) ? start : createHistoryFailure(offset));
+  }
+
+  private Failure createHistoryFailure(long offset) {
+    return Failure.of(ErrorCode.HISTORY_DIVERGED, "offset " + offset + " may precede a restore or the creation of log '"
+        + location.name() + "'; read the committed offset of consumer '" + name
+        + "' again and seek to it, or restart the reader");
   }
 
   private Response observeStart(Response.StartPoint start, long epoch) {

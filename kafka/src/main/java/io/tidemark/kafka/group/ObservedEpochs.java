@@ -58,18 +58,16 @@ public final class ObservedEpochs {
         .anyMatch(epoch -> epoch != ConsumerLease.getEpoch(start) && epoch != start.epochUse().previousEpoch());
   }
 
-  /**
-   * Returns whether {@code offset} may be a position in a deleted log, or among records that a restore has discarded. A
-   * restore closes every connection, so whatever this one has observed is later.
-   */
-  synchronized boolean mayBeDiscarded(Response.LogLocation log, String groupId, Response.StartPoint start,
-      long offset) {
+  /** Returns whether the connection has used a deleted log of that name, or {@code offset} was beyond the end. */
+  synchronized boolean mayBeDiscarded(Response.LogLocation log, String groupId, long offset) {
     Observation observation = observations.get(new Key(log.name(), groupId));
-    if (observation != null && (observation.logId() != log.logId() || offset > observation.maxOffset())) {
-      return true;
-    }
-    boolean isConfirmed = observation != null && observation.maxOffset() == Long.MAX_VALUE;
-    return !isConfirmed && offset > start.restoredEndOffset().orElse(Long.MAX_VALUE);
+    return observation != null && (observation.logId() != log.logId() || offset > observation.maxOffset());
+  }
+
+  /** A restore closes every connection, so a checkpoint that this one has read or committed is of the new history. */
+  synchronized boolean hasConfirmedHistory(Response.LogLocation log, String groupId) {
+    Observation observation = observations.get(new Key(log.name(), groupId));
+    return observation != null && observation.maxOffset() == Long.MAX_VALUE;
   }
 
   private OptionalLong findEpoch(Response.LogLocation log, String groupId) {

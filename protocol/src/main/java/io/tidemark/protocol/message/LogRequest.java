@@ -66,6 +66,14 @@ public sealed interface LogRequest extends Message {
     }
   }
 
+  /**
+   * Asks what a Kafka client has fetched from the node. Answered with {@link Response.FetchRangeList}. Needs format 2.
+   *
+   * @param clientHash a hash of the client's user, host and client id
+   */
+  @WireTag(97)
+  record ListFetchRanges(long logId, long clientHash) implements LogRequest {}
+
   /** The number of a batch's first record among those of one producer, modulo 2^31. */
   record ProducerSequence(long producerId, int sequence) {}
 

@@ -4,6 +4,7 @@ import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.EpochUse;
+import io.tidemark.protocol.model.FetchRange;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
@@ -20,7 +21,7 @@ import java.util.Optional;
 /** A node's answer. It repeats the request id of the frame that it answers. */
 public sealed interface Response extends Message
     permits Failure, AccessList, Response.StartPoint, Response.SnapshotFlushed, Response.Usage,
-    Response.NodeDescription, Response.NodeList, Response.MoveList,
+    Response.NodeDescription, Response.NodeList, Response.MoveList, Response.FetchRangeList,
     Response.MembershipReport, Response.Done, Response.ClusterDescription,
     Response.LogLocation, Response.LogList, Response.Appended, Response.SessionOpened, Response.Subscribed,
     Response.Records, Response.ReplicaReport, Response.Offsets, Response.OffsetFound, Response.Settings,
@@ -69,6 +70,9 @@ public sealed interface Response extends Message
       return new LogLocation(logId, name, replicas, leaderId, readReplicaIds, placementVersion, version);
     }
   }
+
+  @WireTag(197)
+  record FetchRangeList(List<FetchRange> ranges) implements Response {}
 
   /** {@code nextLogId} is where the next page begins, or 0 after the last. */
   @WireTag(104)

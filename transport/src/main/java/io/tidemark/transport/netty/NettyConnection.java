@@ -22,6 +22,7 @@ import io.tidemark.transport.RawFrameListener;
 import io.tidemark.transport.ResponseBudget;
 import io.tidemark.transport.tls.TlsContext;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
@@ -58,6 +59,7 @@ final class NettyConnection implements Connection {
 
   private @Nullable ConnectionListener listener;
   private @Nullable Channel channel;
+  private volatile String peerHost = "";
   private ResponseBudget.@Nullable Account responseAccount;
   /** Whether this process opened the connection. Only then can large responses arrive. */
   private boolean outgoing;
@@ -104,6 +106,11 @@ final class NettyConnection implements Connection {
   @Override
   public Optional<X509Certificate> getPeerCertificate() {
     return Optional.ofNullable(channel).flatMap(TlsContext::findPeerCertificate);
+  }
+
+  @Override
+  public String getPeerHost() {
+    return peerHost;
   }
 
   @Override
@@ -161,6 +168,9 @@ final class NettyConnection implements Connection {
   /** Takes ownership of an unregistered channel, and runs {@code onRegistered} once the loop serves it. */
   void attachChannel(Channel newChannel, Runnable onRegistered) {
     SocketChannelConfig config = (SocketChannelConfig) newChannel.config();
+    if (newChannel.remoteAddress() instanceof InetSocketAddress address) {
+      peerHost = address.getAddress().getHostAddress();
+    }
     newChannel.pipeline().addLast(new ChannelEventHandler());
     // Ciphertext cannot be read into the buffer of a frame.
     var readBuffers = new ReadBufferAllocator(TlsPipeline.hasTls(newChannel) ? () -> null : decoder::retainReadBuffer);

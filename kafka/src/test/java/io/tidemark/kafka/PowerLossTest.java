@@ -1,0 +1,69 @@
+package io.tidemark.kafka;
+
+import static io.tidemark.kafka.Requests.commitOffset;
+import static io.tidemark.kafka.Requests.fetchRecords;
+import static io.tidemark.kafka.Requests.listOffsetsOf;
+import static io.tidemark.kafka.TestCluster.repeatUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A power loss of all nodes looks like a restore, so only a reader's fetches show that its position is valid. */
+class PowerLossTest {
+  private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
+
+  @Test
+  void acceptsCommitsOnlyFromAReaderThatContinuedWithinTheKeptRecords(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, NODE_IDS.size())) {
+      String continuedLog = cluster.createLog(2);
+      String skippedLog = cluster.createLog(2);
+      assertThat(commitAtCoordinator(cluster, continuedLog, 2)).isEqualTo(Errors.NONE);
+      assertThat(commitAtCoordinator(cluster, skippedLog, 2)).isEqualTo(Errors.NONE);
+      NODE_IDS.forEach(cluster::stopNode);
+      Files.move(directory.resolve("witness"), directory.resolve("lost-witness"));
+      for (int nodeId : NODE_IDS) {
+        cluster.startNode(nodeId);
+      }
+
+      cluster.appendRecords(skippedLog, 3);
+      assertThat(commitAtCoordinator(cluster, skippedLog, 3)).isEqualTo(Errors.POLICY_VIOLATION);
+      fetchRange(cluster, 1, skippedLog, 3, 5);
+      assertThat(commitAtCoordinator(cluster, skippedLog, 5)).isEqualTo(Errors.POLICY_VIOLATION);
+
+      for (int nodeId : NODE_IDS) {
+        cluster.appendRecords(continuedLog, 1);
+        fetchRange(cluster, nodeId, continuedLog, nodeId + 1, nodeId + 2);
+      }
+      assertThat(commitAtCoordinator(cluster, continuedLog, 5)).isEqualTo(Errors.NONE);
+    }
+  }
+
+  private static void fetchRange(TestCluster cluster, int nodeId, String log, long startOffset, long endOffset)
+      throws IOException {
+    try (WireClient client = cluster.connectTo(nodeId)) {
+      long nextOffset = startOffset;
+      while (nextOffset < endOffset) {
+        long offset = nextOffset;
+        nextOffset =
+            repeatUntil(() -> listOffsetsOf(fetchRecords(client, log, offset)), it -> !it.isEmpty()).getLast() + 1;
+      }
+    }
+  }
+
+  private static Errors commitAtCoordinator(TestCluster cluster, String log, long offset) {
+    return repeatUntil(() -> {
+      try (WireClient client = cluster.connectTo(cluster.findCoordinator())) {
+        return commitOffset(client, "indexer", null, log, offset);
+      } catch (IOException e) {
+        throw new AssertionError("cannot close the connection", e);
+      }
+    }, error -> !(error.exception() instanceof RetriableException));
+  }
+}

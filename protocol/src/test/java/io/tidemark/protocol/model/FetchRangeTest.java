@@ -1,0 +1,39 @@
+package io.tidemark.protocol.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FetchRangeTest {
+  private static final FetchRange FIRST = new FetchRange(100, 120, 150);
+
+  @Test
+  void followsAReaderAcrossConnections() {
+    assertThat(isReached(150, FIRST)).isTrue();
+    assertThat(isReached(151, FIRST)).isFalse();
+    assertThat(isReached(200, new FetchRange(150, 150, 200), FIRST)).isTrue();
+    assertThat(isReached(200, new FetchRange(120, 120, 200), FIRST)).as("after a lost response").isTrue();
+    assertThat(isReached(200, new FetchRange(151, 151, 200), FIRST)).isFalse();
+  }
+
+  @Test
+  void rejectsAnOffsetIfAnotherReaderHasStartedBelowIt() {
+    assertThat(isReached(150, FIRST, new FetchRange(130, 130, 150))).isFalse();
+    assertThat(isReached(129, FIRST, new FetchRange(130, 130, 150))).isTrue();
+    assertThat(isReached(150, FIRST, new FetchRange(150, 150, FetchRange.BEYOND_END))).isFalse();
+  }
+
+  /** A known issue: the node that served the offsets from 100 to 150 has restarted before the reader's commit. */
+  @Test
+  void expectedToFailFollowsAReaderWhoseEarlierRangeIsLost() {
+    boolean isAccepted = isReached(200, new FetchRange(150, 150, 200));
+
+    assertThatThrownBy(() -> assertThat(isAccepted).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
+  private static boolean isReached(long offset, FetchRange... ranges) {
+    return FetchRange.isReachedFrom(List.of(ranges), 100, offset);
+  }
+}
