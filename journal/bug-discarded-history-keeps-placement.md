@@ -1,19 +1,24 @@
 # A disk of a discarded history keeps that history's voters and tombstones
 
-Found by an independent model-run test of [the new ranges of terms](bug-terms-repeat-after-restore.md). **Open; no fix has been tried.**
+Found by an independent model-run test of [the new ranges of terms](bug-terms-repeat-after-restore.md). All nodes were
+restored, and later one node from a backup of the discarded history.
 
-All nodes were restored, and later one node from a backup of the discarded history.
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Once it led, the log had that history's voters. After crashes, two majorities acknowledged one offset | The replica's descriptor survives the discarding of its entries, and its membership had a later term than the current one | The entry that activates a replica carries a committed membership. If no entry before it holds the descriptor's, the replica restarts with the leader's. A read replica compares the leader's announcement |
+| It never started a replica that had left it in that history | The tombstone had a higher index than the catalog's membership | The node asks the log's leader, after a barrier, and removes the tombstone if it is a member |
+| It advertised that history's location of the metadata log (found while fixing) | The highest version won | The catalog wins, once a barrier has confirmed it |
 
-| Symptom | Cause, from the code |
-| --- | --- |
-| Once it led, the log had that history's voters. After crashes, two majorities acknowledged one offset | The replica's descriptor holds the membership at its creation and survives the discarding of its entries. That membership has a later term than the current one, which dates from before the first backup, so `AdoptionReporter` reports it as a lost move |
-| It never started a replica that had left it in that history | `DataDirectory.isRetired` compares only the indexes of memberships |
-| All nodes returned discarded records, after clocks had once been 8 h ahead | While a log's range of terms is ahead of the clock, the clock orders no histories, and the one with more power losses wins |
+Considered: the first leader of a history appends its membership again. After every power loss, each log would then be
+newer than the catalog and be adopted, and a replica could become active before that entry. Tombstones with a term do not
+help alone, as the current membership is older by term too. Ignoring a tombstone whenever the catalog lists the node would
+let former voters elect a leader after a restore of only the metadata nodes.
 
-The manual had called such a restore safe, and again says to delete those backups.
+**Cost.** Such a replica restarts once more, which takes 1 s. After a power loss, the first entry of a term and each rejoin entry hold a membership.
 
-**Candidate fix.** The first leader of a new history appends its membership again, so that it outranks every discarded one, and tombstones
-store their term. The third case needs evidence that depends on no clock.
+**Limits.** Each fix needs a leader. If every voter has also rebooted, the one with the tombstone is missing from their
+election, and the log waits until that node is emptied. A node that knows none of the metadata log's present replicas must
+be emptied too. A replica that only the discarded history had keeps its space: deleting it on a leader's word would let
+restored former voters delete the real copies of a moved log.
 
-**Test.** `discarded-history-keeps-voters.py` and `discarded-history-blocks-replica.py` in `fault-tests/known-issues/`, and
-`RestoreTest.expectedToFailKeepsCurrentHistoryAfterClocksWereSetBack` for a clock that is behind the terms.
+**Test.** `DiscardedMembershipTest`; the model case `restore-keeps-discarded-voters`.

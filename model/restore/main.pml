@@ -16,6 +16,7 @@
 #define LOG_MATCHING 1
 #define LEADER_COMPLETENESS 2
 #define FORMER_VOTERS_ELECT_NOBODY 3
+#define MEMBERSHIP_IS_LOGGED 4
 #define REACH_FULL_RESTORE 100
 
 #include "../property.pml"
@@ -30,6 +31,7 @@ typedef Disk {
   short terms;
   short values;
   byte term;
+  byte descriptor_rank; /* The position of the membership with which the replica was started, or 0. */
   bit lost
 }
 
@@ -46,14 +48,16 @@ byte highest_term; /* Stands for the wall clock: no restore lowers it. */
 short acknowledged;
 byte faulty_voters, entry_count, backup_count, fault_count;
 
-hidden int voter, position, new_term, vote_count, intact_count, rollback_count, kept_length;
+hidden int voter, position, new_term, vote_count, intact_count, rollback_count, kept_length, descriptor_rank;
 
+#define holds_rank(id, rank) (get_digit(disks[id].terms, (rank) % 8) == (rank) / 8)
 #define is_active(id) has_bit(active_voters, id)
 
 inline copy_disk(destination, source) {
   destination.terms = source.terms;
   destination.values = source.values;
   destination.term = source.term;
+  destination.descriptor_rank = source.descriptor_rank;
   destination.lost = source.lost
 }
 
@@ -64,7 +68,13 @@ inline replicate_log(id) {
     kept_length = (get_digit(disks[id].terms, position) == get_digit(disks[leader].terms, position) -> position : kept_length)
   }
   check_property(LOG_MATCHING, get_prefix(disks[id].values ^ disks[leader].values, kept_length) == 0);
+  descriptor_rank = disks[id].descriptor_rank;
   copy_disk(disks[id], disks[leader]);
+#ifndef KEEP_DISCARDED_MEMBERSHIP
+  descriptor_rank = (descriptor_rank / 8 < disks[leader].term && !holds_rank(id, descriptor_rank) -> 0 : descriptor_rank);
+#endif
+  disks[id].descriptor_rank = descriptor_rank;
+  check_property(MEMBERSHIP_IS_LOGGED, holds_rank(id, descriptor_rank));
   rollback_ranks[id] = 0;
   active_voters = active_voters | get_bit(id);
   faulty_voters = faulty_voters & ~get_bit(id)
@@ -193,6 +203,10 @@ active proctype Cluster() {
             for (voter : 0 .. VOTERS - 1) {
               copy_disk(backups[backup_count * VOTERS + voter], disks[voter])
             }
+#ifdef DESCRIPTORS
+            /* The last entry of voter 0 stands for a membership with which its replica was started. */
+            backups[backup_count * VOTERS].descriptor_rank = get_rank(0);
+#endif
             backup_count++
           }
        :: d_step { fault_count < MAX_FAULTS && count_bits(faulty_voters) <= 1 && !has_moved -> stop_voters(7, true) }

@@ -5,10 +5,12 @@ import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.Activation;
+import io.tidemark.protocol.model.Membership;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /** Appends, for one leader, the entries that make replicas active and that record why. */
@@ -63,7 +65,10 @@ final class ActivationEntries {
   }
 
   private long appendNonces(EntryType type, List<Long> nonces, boolean mayFollowRestore) {
-    return leader.appendPayload(type,
-        NonceList.CODEC.encode(new NonceList(nonces, context.activations().getActivations(), mayFollowRestore)));
+    ReplicaLog log = context.log();
+    Optional<Membership> membership = Optional.of(log.getMemberships().getCommitted())
+        .filter(_ -> RecoveryTerms.isOfLaterHistory(log.getTerm(), log.getMembership().term()));
+    return leader.appendPayload(type, NonceList.CODEC
+        .encode(new NonceList(nonces, context.activations().getActivations(), mayFollowRestore, membership)));
   }
 }

@@ -361,7 +361,7 @@ public final class Leader {
     }
     nextAnnouncementNanos = context.getNanoTime() + config.heartbeatNanos() * 3 / 4;
     var announcement = new ConsensusMessage.Announcement(log.getWatermarks().getCommit().position(), committed,
-        listUsableVoters().stream().map(FollowerStatus::nodeId).toList());
+        listUsableVoters().stream().map(FollowerStatus::nodeId).toList(), isReady());
     committed.listMembers(Membership.Role.READ_REPLICA).stream().filter(nodeId -> nodeId != config.nodeId())
         .forEach(nodeId -> context.outbox().send(nodeId, announcement));
   }

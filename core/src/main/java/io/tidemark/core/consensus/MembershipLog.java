@@ -63,6 +63,16 @@ final class MembershipLog {
     return !isCurrentCommitted() && previous.getRole(nodeId) == Membership.Role.VOTER;
   }
 
+  /**
+   * Returns whether the announced membership is of a discarded history, given that this log continues with an entry of
+   * {@code nextTerm}. Every committed membership of an earlier history precedes that entry.
+   */
+  boolean isAnnouncedDiscarded(long nextTerm) {
+    Optional<Membership> logged = unapplied.isEmpty() ? applied : Optional.of(unapplied.getLast());
+    return RecoveryTerms.isOfLaterHistory(nextTerm, announced.term())
+        && logged.map(announced::isNewerThan).orElse(announced.index() > 0);
+  }
+
   void onEntryAppended(Entry entry) {
     if (entry.header().type() == EntryType.MEMBERSHIP) {
       unapplied.add(Membership.CODEC.decode(entry.slicePayload()));

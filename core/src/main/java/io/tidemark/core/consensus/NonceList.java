@@ -4,8 +4,10 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.model.Activation;
+import io.tidemark.protocol.model.Membership;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The payload of {@link EntryType#TERM_START} and {@link EntryType#REJOIN}.
@@ -13,8 +15,10 @@ import java.util.Map;
  * @param nonces the runs of replicas that the entry makes active
  * @param activations the leader's whole {@link ActivationTable}, with those runs
  * @param mayFollowRestore whether the term was won without a proof that the voters kept their committed entries
+ * @param membership a committed membership; present if the newest one is of an earlier history than the entry
  */
-public record NonceList(List<Long> nonces, Map<Integer, Activation> activations, boolean mayFollowRestore) {
+public record NonceList(List<Long> nonces, Map<Integer, Activation> activations, boolean mayFollowRestore,
+    Optional<Membership> membership) {
   static final Codec<NonceList> CODEC = Codec.of(NonceList.class);
 
   public static NonceList decode(Entry entry) {

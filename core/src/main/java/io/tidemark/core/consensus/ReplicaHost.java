@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.core.log.Entry;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.model.Membership;
 import java.util.List;
 import java.util.Optional;
 
@@ -67,6 +68,9 @@ public interface ReplicaHost {
 
   /** Like {@link #restartReplica}, but the next run starts empty. */
   void discardReplica(String reason);
+
+  /** Replaces {@link ConsensusConfig#initialMembership} for later runs. The next one stores it before it starts. */
+  void setInitialMembership(Membership membership);
 
   /** Reports a rare event for the operator's log. */
   void reportEvent(ReplicaEvent event, String details);

@@ -9,6 +9,7 @@ import io.tidemark.core.watermark.CommitPoint;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.model.Activation;
 import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.Membership;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -148,6 +149,16 @@ final class RestartGuard {
       }
     }
     mergeActivations(list.activations());
+    if (log.getMemberships().isAnnouncedDiscarded(entry.header().term())) {
+      list.membership().filter(log.getMemberships().getCommitted()::isNewerThan).ifPresent(this::replaceMembership);
+    }
+  }
+
+  /** Ends this run, whose membership is of a discarded history. The next one starts with {@code committed}. */
+  void replaceMembership(Membership committed) {
+    revokeActivation();
+    host.setInitialMembership(committed);
+    host.restartReplica("its membership is from a history that a restore has discarded; continuing with the leader's");
   }
 
   void mergeActivations(Map<Integer, Activation> announced) {

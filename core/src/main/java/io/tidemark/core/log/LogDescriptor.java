@@ -40,6 +40,10 @@ public record LogDescriptor(long logId, String name, Membership membership, LogS
     return logId % ID_STRIDE;
   }
 
+  public LogDescriptor withMembership(Membership newMembership) {
+    return new LogDescriptor(logId, name, newMembership, initialSettings, initialBudgetBytes);
+  }
+
   /** Returns the voters of {@link #membership}. A running replica may know later ones. */
   public List<Integer> voters() {
     return membership.voters();

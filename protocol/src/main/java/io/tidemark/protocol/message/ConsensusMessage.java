@@ -121,9 +121,11 @@ public sealed interface ConsensusMessage {
    *
    * @param membership a committed membership
    * @param followerIds the voters that answer the leader
+   * @param leaderReady whether {@code membership} is at least as new as every committed one of an earlier term
    */
   @WireTag(71)
-  record Announcement(LogPosition commit, Membership membership, List<Integer> followerIds) implements FromLeader {}
+  record Announcement(LogPosition commit, Membership membership, List<Integer> followerIds,
+      boolean leaderReady) implements FromLeader {}
 
   /** Starts a stream after {@code receivedIndex} if {@code streamId} is new, and otherwise confirms its entries. */
   @WireTag(72)

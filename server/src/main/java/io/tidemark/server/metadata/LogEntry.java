@@ -87,8 +87,8 @@ public record LogEntry(LogDescriptor descriptor, long token, List<Long> founding
   }
 
   LogEntry withMembership(Membership membership, long newVersion) {
-    return new LogEntry(new LogDescriptor(getLogId(), getName(), membership, descriptor.initialSettings(),
-        descriptor.initialBudgetBytes()), token, List.of(), newVersion, Optional.empty(), referenceCapacityBytes);
+    return new LogEntry(descriptor.withMembership(membership), token, List.of(), newVersion, Optional.empty(),
+        referenceCapacityBytes);
   }
 
   LogEntry withVoterCapacities(LongStream capacities) {

@@ -49,6 +49,7 @@ public final class MetadataLocator {
   private Response.LogLocation location = new Response.LogLocation(LogDescriptor.METADATA_LOG_ID, METADATA_LOG_NAME,
       List.of(), 0, List.of(), -1);
   private long lastQueryNanos;
+  private boolean verifying;
   private String lastProblem = "";
 
   MetadataLocator(ReplicaManager replicas) {
@@ -96,6 +97,22 @@ public final class MetadataLocator {
 
   void acceptEntry(LogEntry entry) {
     acceptLocation(entry.toLocation(directory::listNodes, 0), entry.descriptor().membership());
+  }
+
+  /** Replaces a location that the catalog still lacks after a barrier, and that is therefore of a discarded history. */
+  void verifyLocation(MetadataLog metadataLog) {
+    if (verifying || findDifferingEntry(metadataLog.getCatalog()).isEmpty()) {
+      return;
+    }
+    verifying = true;
+    Response.LogLocation unverified = location;
+    metadataLog.readCurrentCatalog(TIMEOUT).whenCompleteAsync((catalog, error) -> {
+      verifying = false;
+      if (error == null && location.equals(unverified)) {
+        findDifferingEntry(catalog).ifPresent(
+            entry -> setLocation(entry.toLocation(directory::listNodes, 0), entry.descriptor().membership()));
+      }
+    }, shard.eventLoop());
   }
 
   /** Starts this node's replica without the catalog, which cannot be read if the log needs that replica's vote. */
@@ -162,10 +179,19 @@ public final class MetadataLocator {
         || newLocation.placementVersion() == location.placementVersion()
             && newLocation.replicas().size() > location.replicas().size();
     if (isNewer) {
-      location = newLocation;
-      membership = newMembership;
-      onMoved.run();
+      setLocation(newLocation, newMembership);
     }
+  }
+
+  private void setLocation(Response.LogLocation newLocation, Membership newMembership) {
+    location = newLocation;
+    membership = newMembership;
+    onMoved.run();
+  }
+
+  private Optional<LogEntry> findDifferingEntry(Catalog catalog) {
+    return catalog.findById(LogDescriptor.METADATA_LOG_ID).filter(
+        entry -> entry.version() != location.placementVersion() || !entry.descriptor().membership().equals(membership));
   }
 
   private Response.LogLocation withReplicas(Function<List<Integer>, List<NodeInfo>> nodes) {

@@ -160,6 +160,7 @@ public final class MetadataService {
       closed = true;
       duplicateCheck.close();
       controllerHost.close();
+      reconciler.close();
       metadataLog.close();
       return CompletableFuture.allOf(catalogFile.close(), founding.close());
     }, eventLoop).thenCompose(stored -> stored);
@@ -269,6 +270,7 @@ public final class MetadataService {
     if (metadataLog.isCurrent()) {
       nodeReporter.reportTransitions();
       adoptionReporter.onTick();
+      locator.verifyLocation(metadataLog);
     }
   }
 

@@ -55,12 +55,12 @@ public final class LogReplica {
   private final DataDirectory dataDirectory;
   private final Shard shard;
   private final EventLoop eventLoop;
-  private final LogDescriptor descriptor;
   private final NodeSpace.Account spaceAccount;
   private final FullDiskStatus fullDisk;
   private final BootNonce bootNonce;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
+  private volatile LogDescriptor descriptor;
   private @Nullable ReplicaRun run;
   /** Whether a store is being opened, is open or is being closed. */
   private boolean filesInUse;
@@ -226,6 +226,11 @@ public final class LogReplica {
 
   void setLeaderId(int nodeId) {
     leaderId = nodeId;
+  }
+
+  /** Only for use on the replica's event loop. */
+  void setInitialMembership(Membership membership) {
+    descriptor = getDescriptor().withMembership(membership);
   }
 
   /** Like {@link #restart}, but the next run starts empty, as a replica that has lost its state. */

@@ -117,6 +117,22 @@ public final class ReplicaManager {
     return bootNonce.getValue();
   }
 
+  /** Returns whether a tombstone keeps {@link #startReplica} from starting the replica. */
+  public boolean isBlockedByTombstone(LogDescriptor descriptor) {
+    return !replicas.containsKey(descriptor.logId()) && dataDirectory.isRetired(descriptor);
+  }
+
+  /** Removes a tombstone. The result always completes normally. */
+  public synchronized CompletableFuture<Void> deleteTombstone(long logId) {
+    return stopped ? CompletableFuture.completedFuture(null) : CompletableFuture.runAsync(() -> {
+      try {
+        dataDirectory.deleteTombstone(logId);
+      } catch (IOException e) {
+        LOGGER.warn("cannot remove the tombstone of the log with id {} until the next start: {}", logId, e.toString());
+      }
+    }, environment.storage().maintenanceExecutor());
+  }
+
   /** Starts a replica unless it exists. That of a deleted log, which a restored catalog can list, starts as lost. */
   public synchronized void startReplica(LogDescriptor descriptor, FoundingProof founding) {
     CompletableFuture<Void> deletion = deletions.get(descriptor.logId());

@@ -13,6 +13,7 @@ import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
@@ -290,6 +291,11 @@ final class ReplicaRun implements ReplicaHost {
   @Override
   public void discardReplica(String reason) {
     owner.discardFiles(reason);
+  }
+
+  @Override
+  public void setInitialMembership(Membership membership) {
+    owner.setInitialMembership(membership);
   }
 
   @Override

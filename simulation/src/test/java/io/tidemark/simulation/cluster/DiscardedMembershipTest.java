@@ -1,0 +1,127 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.simulation.disk.SimulatedFileSystem;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All nodes are restored, and later one node from the discarded history, in which a log had other members. */
+class DiscardedMembershipTest extends RestoreScenario {
+  private static final List<Integer> NODE_IDS = List.of(1, 2, 3, 4, 5, 6, 7);
+
+  @BeforeEach
+  void createCluster() {
+    startCluster(5, 7);
+    moveLog(createLog("payments"), FOUNDER_IDS);
+  }
+
+  /** The log "unmoved" still has its initial membership, which no entry holds. */
+  @ParameterizedTest
+  @CsvSource({"payments, 0", "payments, 1", "payments, 7", "unmoved, 1"})
+  void replacesVotersOfDiscardedHistory(String logName, int rebootCount) {
+    Response.LogLocation log = logName.equals("unmoved") ? createLog(logName) : resolveLog(logName);
+    List<Integer> voters = log.replicas().stream().map(NodeInfo::nodeId).toList();
+    int nodeId = voters.stream().filter(voter -> voter <= 3).findFirst().orElseThrow();
+    SimulatedFileSystem.Image disk = copyDiskOfDiscardedHistory(nodeId, () -> {
+      moveLog(log, voters.contains(4) ? List.of(1, 2, 3, 6, 7) : FOUNDER_IDS);
+      replaceDisk(nodeId);
+    });
+
+    (rebootCount == 1 ? List.of(nodeId) : NODE_IDS.subList(0, rebootCount))
+        .forEach(rebootedId -> cluster.getNode(rebootedId).losePower());
+    restoreNode(nodeId, disk);
+
+    assertThat(cluster.getNode(nodeId).isActive(log.logId())).isTrue();
+    assertThat(getMembership(log, nodeId).voters()).isEqualTo(voters);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNode(nodeId).start();
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(getMembership(log, nodeId).voters()).isEqualTo(voters);
+  }
+
+  @Test
+  void replacesMetadataLocationOfDiscardedHistory() {
+    restoreNode(1,
+        copyDiskOfDiscardedHistory(1, () -> moveLog(resolveLog("tidemark.metadata"), List.of(1, 2, 3, 6, 7))));
+
+    var description = (Response.NodeDescription) awaitResult(cluster.client.getAsyncClient()
+        .callNode(cluster.getNode(1).getInfo(), new NodeRequest.DescribeNode(), TIMEOUT));
+    assertThat(description.metadataLog().replicas()).map(NodeInfo::nodeId).isEqualTo(FOUNDER_IDS);
+  }
+
+  @Test
+  void suppliesReadReplicaThatWasVoterInDiscardedHistory() {
+    Response.LogLocation log = resolveLog("payments");
+    cluster.callAnyNode(new NodeRequest.ChangeReplicas(log.logId(), List.of(), List.of(6), List.of(), ""));
+    SimulatedFileSystem.Image disk = copyDiskOfDiscardedHistory(6, () -> {
+      moveLog(log, List.of(1, 2, 4, 5, 6));
+      replaceDisk(6);
+    });
+    Stream.generate(() -> "current").limit(20).forEach(value -> appendValue(log, value));
+
+    cluster.getNode(6).losePower();
+    restoreNode(6, disk);
+
+    assertThat(readValues(resolveLog("payments"), 6)).hasSize(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"payments", "tidemark.metadata"})
+  void startsReplicaDespiteTombstoneOfDiscardedHistory(String logName) {
+    Response.LogLocation log = resolveLog(logName);
+
+    restoreNode(3, copyDiskOfDiscardedHistory(3, () -> moveLog(log, List.of(1, 2, 4, 5, 6))));
+
+    assertThat(cluster.getNode(3).isActive(log.logId())).isTrue();
+  }
+
+  @Test
+  void keepsTombstoneWhileOnlyRestoredCatalogListsNode() {
+    Response.LogLocation log = resolveLog("payments");
+    moveLog(log, List.of(1, 2, 4, 5, 6));
+    backUpNodes(FOUNDER_IDS);
+    moveLog(log, List.of(1, 2, 3, 5, 7));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    restoreBackups();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getNode(6).findStatus(log.logId())).isEmpty();
+  }
+
+  private SimulatedFileSystem.Image copyDiskOfDiscardedHistory(int nodeId, Runnable discardedChanges) {
+    backUpNodes(NODE_IDS);
+    restoreBackups();
+    discardedChanges.run();
+    cluster.runFor(Duration.ofSeconds(5));
+    SimulatedFileSystem.Image disk = cluster.getNode(nodeId).getFileSystem().copyImage();
+    restoreBackups();
+    return disk;
+  }
+
+  private void replaceDisk(int nodeId) {
+    cluster.getNode(nodeId).eraseDisk();
+    cluster.getNode(nodeId).start();
+  }
+
+  private void restoreNode(int nodeId, SimulatedFileSystem.Image disk) {
+    cluster.getNode(nodeId).restoreDisk(disk);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(10));
+  }
+
+  private Membership getMembership(Response.LogLocation log, int nodeId) {
+    return cluster.getNode(nodeId).findStatus(log.logId()).orElseThrow().membership().membership();
+  }
+}
