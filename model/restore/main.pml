@@ -42,7 +42,12 @@ byte rollback_ranks[VOTERS]; /* The rank of the witnessed log plus 1, until the 
 bit has_moved; /* Every voter's witness then says that it was removed. */
 bit has_tombstones;
 byte leader = NO_LEADER;
-byte highest_term; /* Stands for the wall clock: no restore lowers it. */
+byte highest_term; /* Stands for the wall clock: no restore lowers it, unless CLOCK_SET_BACK is defined. */
+#ifdef CLOCK_SET_BACK
+byte used_terms; /* Stands for the random part, which keeps the terms of two histories apart. */
+byte activation_rank; /* The position of the entry that last activated all voters. */
+byte full_restore_count;
+#endif
 
 /* History variables and bounds, which no rule reads. */
 short acknowledged;
@@ -107,6 +112,12 @@ inline commit_entry(receivers) {
 #define is_vote_lost(id) (disks[id].lost || has_moved)
 #endif
 
+#if defined(CLOCK_SET_BACK) && !defined(IGNORE_UNKNOWN_ACTIVATIONS)
+#define must_yield(id, ids) (!is_active(id) && count_bits((ids) & active_voters) >= 2 && !holds_rank(id, activation_rank))
+#else
+#define must_yield(id, ids) false
+#endif
+
 /* Asks the voters in `electorate`, and commits the first entry on them if `candidate` wins. */
 inline run_election(candidate, electorate) {
   vote_count = 0;
@@ -124,9 +135,18 @@ inline run_election(candidate, electorate) {
     fi
   }
   if
-  :: vote_count == count_bits(electorate) &&
+  :: vote_count == count_bits(electorate) && !must_yield(candidate, electorate) &&
      (count_bits(electorate & active_voters) >= 2 || (vote_count == VOTERS && intact_count >= 2)) ->
-#ifndef REPEAT_TERMS
+#ifdef CLOCK_SET_BACK
+     new_term = (count_bits(electorate & active_voters) >= 2 -> new_term : get_max(new_term, highest_term + 1));
+     do
+     :: has_bit(used_terms, new_term) -> new_term++
+     :: else -> break
+     od;
+     used_terms = used_terms | get_bit(new_term);
+     activation_rank = (count_bits(electorate & active_voters) >= 2 ->
+                        activation_rank : 8 * new_term + get_length(disks[candidate].terms) + 1);
+#elif !defined(REPEAT_TERMS)
      new_term = (count_bits(electorate & active_voters) >= 2 -> new_term : highest_term + 1);
 #endif
      check_property(FORMER_VOTERS_ELECT_NOBODY, !has_moved);
@@ -162,6 +182,11 @@ inline restore_disks(ids, backup, reboots) {
     fi
   }
   has_tombstones = false;
+#ifdef CLOCK_SET_BACK
+  /* The clock is ahead after the first restore of all voters, and behind after the second. */
+  full_restore_count = full_restore_count + (ids == 7);
+  highest_term = (ids != 7 -> highest_term : (full_restore_count == 1 -> 3 : 0));
+#endif
   if
   :: ids == 7 -> acknowledged = 0
   :: else -> faulty_voters = ids
@@ -212,6 +237,9 @@ active proctype Cluster() {
        :: d_step { fault_count < MAX_FAULTS && count_bits(faulty_voters) <= 1 && !has_moved -> stop_voters(7, true) }
        /* Two restored disks and former voters are beyond the fault model, and only their witnesses show them. */
        :: d_step {
+#ifdef CLOCK_SET_BACK
+            count_bits(ids) != 2 && /* Their witnesses are compared by term, which needs the clock. */
+#endif
             can_fail && choice < backup_count && (has_moved -> ids == 7 : (ids & active_voters) == ids) ->
             restore_disks(ids, choice, false)
           }

@@ -45,6 +45,17 @@ final class ActivationTable {
     return envelope.senderActivation().orElse(known).nonce() == known.nonce();
   }
 
+  /**
+   * Returns whether the sender of {@code envelope} is active by an entry that this log has skipped: the log has reached
+   * a later term, whose first entry would have named that activation. This evidence depends on no clock.
+   */
+  boolean isOfSkippedHistory(int senderId, PeerMessage.Consensus envelope) {
+    return envelope.senderActive() && envelope.trustDecision().isEmpty() && !isRecorded(senderId, envelope)
+        && !log.getHardState().lost() && envelope.senderActivation().map(Activation::term)
+            .filter(term -> RecoveryTerms.isOfLaterHistory(term, 0) && term < log.getTail().position().term())
+            .isPresent();
+  }
+
   /** Stores those of {@code activations} that are newer than the known ones. */
   void mergeActivations(Map<Integer, Activation> activations) {
     Map<Integer, Activation> merged = new TreeMap<>(getActivations());

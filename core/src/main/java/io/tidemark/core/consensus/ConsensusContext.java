@@ -1,6 +1,7 @@
 package io.tidemark.core.consensus;
 
 import io.tidemark.core.log.Entry;
+import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.Membership;
 import java.time.Duration;
 
@@ -37,6 +38,12 @@ record ConsensusContext(ConsensusConfig config, ReplicaHost host, ReplicaLog log
   /** Goes by the committed membership, because a read replica has no leader that would truncate a later one. */
   boolean isReadReplica() {
     return log.getMemberships().getCommitted().getRole(config.nodeId()) == Membership.Role.READ_REPLICA;
+  }
+
+  /** Returns whether this is a recovering voter, and the sender of {@code envelope} is active in another history. */
+  boolean isPeerOfOtherHistory(int senderId, PeerMessage.Consensus envelope) {
+    return !guard.isActive() && getRole() == Membership.Role.VOTER
+        && activations.isOfSkippedHistory(senderId, envelope);
   }
 
   void appendEntry(Entry entry) {

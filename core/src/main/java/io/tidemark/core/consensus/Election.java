@@ -49,6 +49,8 @@ final class Election {
   private final Map<Integer, Long> voteTokensByVoter = new TreeMap<>();
   /** The peers that were active at their last reply to a pre-vote. */
   private final Set<Integer> activeVoters = new TreeSet<>();
+  /** The peers that were active in another history at their last reply to a pre-vote. */
+  private final Set<Integer> otherHistoryVoters = new TreeSet<>();
   private final VoteHistory history;
   private final long startNanos;
 
@@ -89,8 +91,7 @@ final class Election {
 
   /** Returns whether the peers that answer pre-votes include an active majority, which needs no help from this one. */
   boolean hasActiveQuorumOfPeers() {
-    List<Integer> silentPeers = findSilentPeers();
-    return log.getMembership().isQuorum(voter -> activeVoters.contains(voter) && !silentPeers.contains(voter));
+    return hasResponsiveQuorum(activeVoters) || hasResponsiveQuorum(otherHistoryVoters);
   }
 
   /** Returns how long a peer may leave pre-votes unanswered before it counts as silent. */
@@ -198,6 +199,11 @@ final class Election {
     } else {
       activeVoters.remove(senderId);
     }
+    if (context.isPeerOfOtherHistory(senderId, envelope)) {
+      otherHistoryVoters.add(senderId);
+    } else {
+      otherHistoryVoters.remove(senderId);
+    }
     voteTokensByVoter.put(senderId, reply.voteToken());
     if (phase == Phase.PRE_VOTE && reply.candidateNonce() == config.nonce() && reply.round() == round
         && reply.granted()) {
@@ -274,7 +280,13 @@ final class Election {
 
   /** A disk of another history can look more complete than those of an active majority. */
   private boolean mustYieldToPeers() {
-    return context.guard().mayBeOfOtherHistory() && hasActiveQuorumOfPeers();
+    return (context.guard().mayBeOfOtherHistory() && hasActiveQuorumOfPeers())
+        || hasResponsiveQuorum(otherHistoryVoters);
+  }
+
+  private boolean hasResponsiveQuorum(Set<Integer> peers) {
+    List<Integer> silentPeers = findSilentPeers();
+    return log.getMembership().isQuorum(voter -> peers.contains(voter) && !silentPeers.contains(voter));
   }
 
   private void startCampaignIfViable() {

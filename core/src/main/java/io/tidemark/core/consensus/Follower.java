@@ -6,6 +6,7 @@ import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.StateCheckpoint;
 import io.tidemark.core.watermark.CommitPoint;
 import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
 import java.util.List;
@@ -77,8 +78,8 @@ final class Follower {
    * Returns whether this disk may be of another history, and the leader has committed without naming it in its first
    * entry. The replica is then copied anew. That leader holds every committed entry.
    */
-  boolean detectUnverifiableDisk(ConsensusMessage.FromLeader message) {
-    if (!context.guard().mayBeOfOtherHistory()
+  boolean detectUnverifiableDisk(PeerMessage.Consensus envelope, ConsensusMessage.FromLeader message) {
+    if (!(context.guard().mayBeOfOtherHistory() || context.isPeerOfOtherHistory(leaderId, envelope))
         || listPositions(message).stream().findFirst().filter(commit -> commit.term() == term).isEmpty()) {
       return false;
     }

@@ -65,12 +65,11 @@ final class MembershipLog {
 
   /**
    * Returns whether the announced membership is of a discarded history, given that this log continues with an entry of
-   * {@code nextTerm}. Every committed membership of an earlier history precedes that entry.
+   * {@code nextTerm}. Every committed membership of an earlier term precedes that entry.
    */
   boolean isAnnouncedDiscarded(long nextTerm) {
     Optional<Membership> logged = unapplied.isEmpty() ? applied : Optional.of(unapplied.getLast());
-    return RecoveryTerms.isOfLaterHistory(nextTerm, announced.term())
-        && logged.map(announced::isNewerThan).orElse(announced.index() > 0);
+    return nextTerm > announced.term() && logged.map(announced::isNewerThan).orElse(announced.index() > 0);
   }
 
   void onEntryAppended(Entry entry) {

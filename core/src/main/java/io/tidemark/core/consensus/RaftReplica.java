@@ -287,7 +287,7 @@ public final class RaftReplica {
       case ConsensusMessage.PreVoteReply reply -> election.onPreVoteReply(senderId, envelope, reply);
       case ConsensusMessage.VoteRequest request when currentTerm -> election.onVoteRequest(senderId, envelope, request);
       case ConsensusMessage.Vote vote when currentTerm -> election.onVote(senderId, envelope, vote);
-      case ConsensusMessage.FromLeader message when currentTerm -> followLeader(senderId, message, entries);
+      case ConsensusMessage.FromLeader message when currentTerm -> followLeader(senderId, envelope, message, entries);
       case ConsensusMessage.Heartbeat _,ConsensusMessage.Announcement _ ->
           context.outbox().send(senderId, new ConsensusMessage.StaleTerm());
       case ConsensusMessage.Feed message -> feeds.onMessage(senderId, message, entries, leader != null);
@@ -423,7 +423,8 @@ public final class RaftReplica {
         && getMembership().readReplicas().isEmpty();
   }
 
-  private void followLeader(int leaderId, ConsensusMessage.FromLeader message, List<Entry> entries) {
+  private void followLeader(int leaderId, PeerMessage.Consensus envelope, ConsensusMessage.FromLeader message,
+      List<Entry> entries) {
     if (follower == null || follower.getTerm() != log.getTerm()) {
       follower = new Follower(context, applier, leaderId);
       context.host().reportEvent(ReplicaEvent.FOLLOWING, "node " + leaderId + " leads term " + log.getTerm());
@@ -434,7 +435,7 @@ public final class RaftReplica {
     leaderContactNanos = context.getNanoTime();
     leaderMessageNanos = leaderContactNanos;
     election.onLeaderMessage();
-    if (follower.detectUnverifiableDisk(message) || follower.detectAbandonedHistory(message)) {
+    if (follower.detectUnverifiableDisk(envelope, message) || follower.detectAbandonedHistory(message)) {
       return;
     }
     switch (message) {

@@ -188,7 +188,15 @@ class RestoreTest extends RestoreScenario {
     assertThatThrownBy(() -> assertThat(values).doesNotContain("discard")).isInstanceOf(AssertionError.class);
   }
 
-  /** A known issue: the wall clock orders the terms of two histories. */
+  @Test
+  void keepsHistoryOfActiveMajorityAfterClocksWereSetBack() {
+    Response.LogLocation log = startWithDiskOfDiscardedHistory(3, Duration.ofHours(-1), () -> {});
+
+    assertThat(readValues(log, 2)).containsExactly("kept", "current");
+    assertThat(readValues(log, 3)).containsExactly("kept", "current");
+  }
+
+  /** A known issue: without an active majority, the wall clock orders the terms of two histories. */
   @Test
   void expectedToFailKeepsCurrentHistoryAfterClocksWereSetBack() {
     Response.LogLocation log = startWithDiskOfDiscardedHistory(3, Duration.ofHours(-1),
