@@ -148,6 +148,19 @@ class ProduceTest {
   }
 
   @Test
+  void fencesANewEpochThatMayRepeatABatchOfAnotherConnection() throws IOException {
+    expectError(createBatchAt(100, producerId, 0, 0, "a"), Errors.NONE, null);
+    reconnect();
+    expectError(createBatchAt(50, producerId, 0, 1, "b"), Errors.NONE, null);
+    expectError(createBatchAt(100, producerId, 0, 2, "c"), Errors.NONE, null);
+    expectError(createBatchAt(100, producerId, 1, 0, "a"), Errors.PRODUCER_FENCED, "Create a new producer");
+
+    expectError(createBatchAt(101, producerId, 0, 3, "d"), Errors.NONE, null);
+    expectError(createBatchAt(101, producerId, 1, 0, "e"), Errors.NONE, null);
+    assertThat(cluster.getEndOffset(log)).isEqualTo(5);
+  }
+
+  @Test
   void acceptsANewEpochOfKafkaClientsWithoutARefusalInThisLog() throws IOException {
     reconnect();
     Requests.identifyAsJavaClient(client);

@@ -195,13 +195,13 @@ final class Sequencer {
       appendOpenBatches();
     }
     long baseOffset = leader.getTail().getEndOffset() + openRecordCount;
+    var appended = new Response.Appended(baseOffset, sessions.getMaxTimestamp(append.sessionId()));
     sessions.recordBatch(append.sessionId(), append.sequence(), append.lastNumber(), baseOffset, header);
     openBatches.add(batch);
     hasOpenDigest |= DataEntries.hasDigest(batch, state.getRetention().getFormatVersion());
     openBatchBytes += batch.getSize();
     openRecordCount += batch.getRecordCount();
-    heldAnswers.add(
-        new HeldAnswer(leader.getTail().getIndex() + 1, new Response.Appended(baseOffset), batch.onResponse()));
+    heldAnswers.add(new HeldAnswer(leader.getTail().getIndex() + 1, appended, batch.onResponse()));
   }
 
   private @Nullable Failure checkLimits(Proposal.Batch batch) {

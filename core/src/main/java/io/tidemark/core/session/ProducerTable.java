@@ -141,6 +141,12 @@ public final class ProducerTable {
         Math.max(producer.maxTimestamp(), Math.max(header.firstTimestamp(), header.maxTimestamp()))));
   }
 
+  /** Returns 0 if the producer or its timestamps are unknown. */
+  long getMaxTimestamp(long sessionId) {
+    Producer producer = producers.get(~sessionId);
+    return producer == null ? 0 : producer.maxTimestamp();
+  }
+
   void closeSession(long sessionId) {
     if (sessionId != NO_SESSION) {
       Producer producer = producers.get(~sessionId);

@@ -70,6 +70,11 @@ public final class SessionTable {
     return checkBatch(append, ProducerHeader.UNKNOWN);
   }
 
+  /** Returns the highest timestamp of a Kafka producer's records, or 0. */
+  public long getMaxTimestamp(long sessionId) {
+    return sessionId < 0 ? producers.getMaxTimestamp(sessionId) : 0;
+  }
+
   /** Like {@link #checkBatch(LogRequest.Append)}, with the epoch and the timestamps of a Kafka producer's batch. */
   public @Nullable Response checkBatch(LogRequest.Append append, ProducerHeader header) {
     if (append.sessionId() < 0) {

@@ -2,6 +2,7 @@ package io.tidemark.kafka.data;
 
 import io.tidemark.core.session.ProducerTable;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.ProducerHeader;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +20,8 @@ final class AcknowledgedBatches {
   private final Map<Long, List<Batch>> runsByLogId = new HashMap<>();
   /** The first batch of each run, which keeps only its last ones. */
   private final Map<Long, ProducerHeader> runStartsByLogId = new HashMap<>();
+  /** An upper bound of the producer's timestamps before each run. The answer to a retry gives none. */
+  private final Map<Long, Long> previousMaxTimestampsByLogId = new HashMap<>();
   private final Map<Long, ProducerHeader> earliestUnacknowledgedByLogId = new HashMap<>();
   /** kafkajs never uses the sequence 2^31 - 1, and only it may continue at 0 in its place. */
   private boolean hasUsedLastSequence;
@@ -44,7 +47,7 @@ final class AcknowledgedBatches {
     ProducerHeader first = run.getFirst().header();
     boolean follows = header.epoch() == first.epoch()
         ? !hasUsedLastSequence
-        : excludesEarlierBatches(Objects.requireNonNull(runStartsByLogId.get(logId)), run.getLast().header(), header);
+        : excludesEarlierBatches(logId, run.getLast().header(), header);
     return follows ? run.getLast().baseOffset() + run.getLast().header().recordCount() : 0;
   }
 
@@ -62,7 +65,7 @@ final class AcknowledgedBatches {
         || batch.header().maxTimestamp() < batch.header().firstTimestamp()).map(Batch::baseOffset).toList();
   }
 
-  void addBatch(long logId, ProducerHeader header, long baseOffset) {
+  void addBatch(long logId, ProducerHeader header, Response.Appended appended) {
     ProducerHeader earliest = earliestUnacknowledgedByLogId.get(logId);
     if (earliest != null && hasSameEpoch(earliest, header)
         && ProducerTable.isAtOrAfter(header.sequence(), earliest.sequence())) {
@@ -76,18 +79,25 @@ final class AcknowledgedBatches {
     }
     if (run.isEmpty()) {
       runStartsByLogId.put(logId, header);
+      previousMaxTimestampsByLogId.remove(logId);
     }
-    run.add(new Batch(header, baseOffset));
+    if (appended.previousMaxTimestamp() > 0) {
+      previousMaxTimestampsByLogId.putIfAbsent(logId, appended.previousMaxTimestamp());
+    }
+    run.add(new Batch(header, appended.baseOffset()));
   }
 
   /**
-   * A batch before the run went to another connection, and may still be unanswered, however long the run is. If the
-   * timestamps are send times, none of its records is newer than the run's start. A record outside the times of the
-   * last batch is either newer than all, which the log accepts by itself, or shows that they are not send times.
+   * A batch before the run went to another connection, and may still be unanswered, however long the run is. A record
+   * of it is no newer than the log's bound. A record outside the times of the last batch is either newer than all,
+   * which the log accepts by itself, or shows that they are not send times.
    */
-  private static boolean excludesEarlierBatches(ProducerHeader runStart, ProducerHeader last, ProducerHeader header) {
+  private boolean excludesEarlierBatches(long logId, ProducerHeader last, ProducerHeader header) {
+    ProducerHeader runStart = Objects.requireNonNull(runStartsByLogId.get(logId));
+    long previousMaxTimestamp =
+        Math.max(runStart.firstTimestamp(), previousMaxTimestampsByLogId.getOrDefault(logId, Long.MAX_VALUE));
     long timestamp = header.firstTimestamp();
-    return runStart.sequence() == 0 || timestamp > runStart.firstTimestamp() && timestamp >= last.firstTimestamp()
+    return runStart.sequence() == 0 || timestamp > previousMaxTimestamp && timestamp >= last.firstTimestamp()
         && timestamp <= Math.max(last.firstTimestamp(), last.maxTimestamp());
   }
 

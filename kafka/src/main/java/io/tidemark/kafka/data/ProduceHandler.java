@@ -127,8 +127,8 @@ public final class ProduceHandler {
       long acknowledgedEndOffset) {
     var produce = new LogRequest.Produce(location.logId(), acknowledgedEndOffset, Optional.empty());
     return caller.submitBatch(location, produce, bytes).thenApply(response -> {
-      if (response instanceof Response.Appended(long baseOffset) && baseOffset != ProducerTable.UNKNOWN_OFFSET) {
-        acknowledged.addBatch(location.logId(), header, baseOffset);
+      if (response instanceof Response.Appended appended && appended.baseOffset() != ProducerTable.UNKNOWN_OFFSET) {
+        acknowledged.addBatch(location.logId(), header, appended);
       } else if (response instanceof Failure failure && failure.code() == ErrorCode.SEQUENCE_GAP
           && acknowledgedEndOffset == LogRequest.Produce.NO_PENDING_PREDECESSOR) {
         // Retries cannot fill this gap. After a permanent error the client raises its epoch.
@@ -140,7 +140,7 @@ public final class ProduceHandler {
   }
 
   private Outcome translateResponse(Request request, String topic, int acks, ProducerHeader header, Response response) {
-    if (response instanceof Response.Appended(long baseOffset)) {
+    if (response instanceof Response.Appended(long baseOffset, _)) {
       // kafka-clients and librdkafka report this error as a success without an offset.
       return new Outcome(
           baseOffset == ProducerTable.UNKNOWN_OFFSET ? KafkaError.DUPLICATE_SEQUENCE_NUMBER : KafkaError.NONE,

@@ -1,8 +1,8 @@
 package io.tidemark.kafka.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.ProducerHeader;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -14,7 +14,7 @@ class AcknowledgedBatchesTest {
 
   @Test
   void allowsAnEarlyWrapOnlyIfTheLastSequenceWasNeverSent() {
-    batches.addBatch(LOG_ID, createHeader(0, Integer.MAX_VALUE - 1, 10), 70);
+    addBatch(createHeader(0, Integer.MAX_VALUE - 1, 10), 70);
     assertThat(batches.findPrecedingEndOffset(LOG_ID, createHeader(0, 0, 10))).isEqualTo(71);
 
     batches.findPrecedingEndOffset(LOG_ID, createHeader(0, Integer.MAX_VALUE, 10));
@@ -23,9 +23,9 @@ class AcknowledgedBatchesTest {
 
   @Test
   void excludesANewEpochThatMayRepeatAnUnacknowledgedBatch() {
-    batches.addBatch(LOG_ID, createHeader(0, 0, 10), 70);
-    batches.addBatch(LOG_ID, createHeader(0, 2, 12), 72);
-    batches.addBatch(LOG_ID, createHeader(0, 3, 13), 73);
+    addBatch(createHeader(0, 0, 10), 70);
+    addBatch(createHeader(0, 2, 12), 72);
+    addBatch(createHeader(0, 3, 13), 73);
 
     assertThat(batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 11))).isZero();
     assertThat(batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 13))).isEqualTo(74);
@@ -33,7 +33,7 @@ class AcknowledgedBatchesTest {
 
   @Test
   void excludesABatchOfAnotherConnectionHoweverManyFollowedIt() {
-    IntStream.rangeClosed(2, 9).forEach(number -> batches.addBatch(LOG_ID, createHeader(0, number, number), number));
+    IntStream.rangeClosed(2, 9).forEach(number -> addBatch(createHeader(0, number, number), number));
 
     assertThat(batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 1))).isZero();
     assertThat(batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 9))).isEqualTo(10);
@@ -41,19 +41,21 @@ class AcknowledgedBatchesTest {
 
   @Test
   void excludesABatchOfAnotherConnectionThatIsNewerThanThoseAfterIt() {
-    batches.addBatch(LOG_ID, createHeader(0, 2, 50), 72);
+    addBatch(createHeader(0, 2, 50), 72);
 
     assertThat(batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 100))).isZero();
   }
 
-  /** A known issue: the batch with sequence 1 may have had the timestamp 100, and be unanswered elsewhere. */
   @Test
-  void expectedToFailExcludesABatchOfAnotherConnectionWithTheTimestampOfTheLast() {
-    batches.addBatch(LOG_ID, createHeader(0, 2, 50), 72);
-    batches.addBatch(LOG_ID, createHeader(0, 3, 100), 73);
-    long endOffset = batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 100));
+  void excludesABatchOfAnotherConnectionWithTheTimestampOfTheLast() {
+    batches.addBatch(LOG_ID, createHeader(0, 2, 50), new Response.Appended(72, 100));
+    batches.addBatch(LOG_ID, createHeader(0, 3, 100), new Response.Appended(73, 100));
 
-    assertThatThrownBy(() -> assertThat(endOffset).isZero()).isInstanceOf(AssertionError.class);
+    assertThat(batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 100))).isZero();
+  }
+
+  private void addBatch(ProducerHeader header, long baseOffset) {
+    batches.addBatch(LOG_ID, header, new Response.Appended(baseOffset, header.firstTimestamp() - 1));
   }
 
   private static ProducerHeader createHeader(int epoch, int sequence, long timestamp) {

@@ -78,9 +78,18 @@ public sealed interface Response extends Message
   @WireTag(104)
   record LogList(List<LogLocation> logs, long nextLogId) implements Response {}
 
-  /** The offset of the batch's first record. */
+  /**
+   * The batch is committed at {@code baseOffset}.
+   *
+   * @param previousMaxTimestamp the highest timestamp of a Kafka producer's earlier records in the log, or 0 if unknown
+   */
   @WireTag(105)
-  record Appended(long baseOffset) implements Response {}
+  record Appended(long baseOffset, long previousMaxTimestamp) implements Response {
+    /** Creates a response without {@code previousMaxTimestamp}. */
+    public Appended(long baseOffset) {
+      this(baseOffset, 0);
+    }
+  }
 
   /**
    * An open session.

@@ -8,7 +8,7 @@ import io.tidemark.protocol.message.Response;
 final class AcknowledgedIsCommitted extends Invariant {
   @Override
   void onResponse(CommittedLog log, SentRequest request, Response response, ByteBuf payload) {
-    if (response instanceof Response.Appended(long baseOffset)) {
+    if (response instanceof Response.Appended(long baseOffset, _)) {
       ByteBuf stored = log.findBatch(baseOffset);
       ByteBuf sent = request.payload();
       // The leader overwrites the first field of a batch with its offset.
