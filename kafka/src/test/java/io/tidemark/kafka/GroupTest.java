@@ -390,6 +390,23 @@ class GroupTest {
   }
 
   @Test
+  void refusesALateCommitOnAnUnsubscribedLogThatANativeInstanceReads() {
+    JoinGroupResponseData member = joinGroup(client, group, log);
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isZero();
+    assertThat(commitOffset(client, group, member, log, 3)).isEqualTo(Errors.NONE);
+    member = client.call(Requests.createJoin(group, member.memberId(), cluster.createLog(0)));
+    client.call(Requests.createSync(group, member));
+    assertThat(commitOffset(client, group, member, log, 4)).isEqualTo(Errors.NONE);
+    member = client.call(Requests.createJoin(group, member.memberId(), "absent"));
+    client.call(Requests.createSync(group, member));
+
+    try (var _ = cluster.getClient().openConsumer(log, group)) {
+      assertThat(commitOffset(client, group, member, log, 8)).isEqualTo(Errors.POLICY_VIOLATION);
+      assertThat(cluster.getAdmin().listConsumers(log).getFirst().checkpointOffset()).isEqualTo(4);
+    }
+  }
+
+  @Test
   void admitsAMemberWhoseTopicCanNameNoLog() {
     assertThat(joinGroup(client, group, "-absent").errorCode()).isZero();
   }

@@ -89,6 +89,10 @@ final class Group {
     leases.values().removeIf(lease -> !lease.isBusy() && !topics.contains(lease.getLocation().name()));
   }
 
+  boolean readsLog(String logName) {
+    return listLogNames().anyMatch(logName::equals) || listSubscribers().anyMatch(it -> it.topics().contains(logName));
+  }
+
   Stream<String> listLogNames() {
     return leases.values().stream().map(lease -> lease.getLocation().name());
   }

@@ -145,9 +145,12 @@ public final class GroupCoordinator {
             return CompletableFuture.completedFuture(translateCommit(header, key,
                 Failure.of(ErrorCode.INVALID_ARGUMENT, "offset " + offset.value() + " is negative")));
           }
-          if (key.generation() < 0 && (group.isEmpty() || group.leases.isEmpty())) {
+          // A lease on a log that the group has left would fence whoever reads that log now.
+          if (key.generation() < 0
+              ? group.isEmpty() || group.leases.isEmpty()
+              : !group.readsLog(location.name()) && group.checkCommit(key) == KafkaError.NONE) {
             var offsets = new NonMemberOffsets(caller, location, key.groupId(), observedEpochs);
-            return (observedEpochs.isTool(header)
+            return (key.generation() < 0 && observedEpochs.isTool(header)
                 ? offsets.commitForTool(offset.value())
                 : offsets.commitForReader(eventLoop, header.getClientId(), offset.value()))
                 .thenApply(response -> translateCommit(header, key, caller.checkLocation(offset.topic(), response)));
@@ -160,7 +163,9 @@ public final class GroupCoordinator {
           ConsumerLease lease = findLease(group, key.groupId(), location);
           return lease.commitOffset(caller, offset.value()).thenApplyAsync(response -> {
             KafkaError result = translateCommit(header, key, caller.checkLocation(offset.topic(), response));
-            if (response instanceof Failure failure && failure.code() == ErrorCode.BELOW_FLOOR
+            if (result == KafkaError.NONE) {
+              observedEpochs.recordEpoch(location, key.groupId(), lease.getEpoch());
+            } else if (response instanceof Failure failure && failure.code() == ErrorCode.BELOW_FLOOR
                 && lease.isUnregistered()) {
               // Automatic commits hide the error, but clients report the refusal of the join that follows.
               group.resetGroup(KafkaError.UNKNOWN_MEMBER_ID);
