@@ -57,6 +57,22 @@ class DiscardedHistoryTest {
   }
 
   @Test
+  void servesAReaderThatReturnsAfterReadingTheNewLogOnAnotherConnection() throws IOException {
+    cluster.appendRecords(log, 4);
+    assertThat(listOffsetsOf(fetchRecords(client, log, 6))).containsExactly(6L);
+    recreateLog();
+    try (WireClient other = cluster.connectTo(1)) {
+      long offset = 0;
+      while (offset < 5) {
+        offset = listOffsetsOf(fetchRecords(other, log, offset)).getLast() + 1;
+      }
+    }
+    cluster.appendRecords(log, 1);
+
+    assertThat(repeatUntil(() -> listOffsetsOf(fetchWithoutWaiting(5)), it -> !it.isEmpty())).containsExactly(5L);
+  }
+
+  @Test
   void servesAPositionThatWasBeyondTheEndOnlyIfItIsACheckpoint() {
     assertThat(fetchWithoutWaiting(4).errorCode()).isEqualTo(Errors.OFFSET_NOT_AVAILABLE.code());
     cluster.appendRecords(log, 2);

@@ -91,7 +91,7 @@ public final class FetchHandler {
     return Futures.mapAll(request.partitions(), caller::resolvePartition).thenComposeAsync(
         locations -> Futures
             .mapAll(IntStream.range(0, locations.size()).boxed().toList(),
-                index -> verifyPosition(request.partitions().get(index), locations.get(index)))
+                index -> verifyPosition(header, request.partitions().get(index), locations.get(index)))
             .thenCompose(verified -> startFetch(request, verified)),
         channel);
   }
@@ -110,16 +110,23 @@ public final class FetchHandler {
 
   /**
    * Completes on the loop with {@code resolved}, or with the failure of a stale position. A member that has started
-   * over may have the same offset as before, so a checkpoint of the current log is never stale.
+   * over may have the same offset as before, so a checkpoint of the current log is never stale. Nor is the
+   * offset at which the client stands on another connection, if it has read the current log from 0.
    */
-  private CompletableFuture<Response> verifyPosition(Partition<FetchRequest.Range> partition, Response resolved) {
+  private CompletableFuture<Response> verifyPosition(Request header, Partition<FetchRequest.Range> partition,
+      Response resolved) {
     long offset = partition.value().offset();
     Failure failure = partition.index() == 0 ? positions.checkOffset(partition.topic(), offset, resolved) : null;
     if (failure == null || !(resolved instanceof Response.LogLocation location)) {
       return CompletableFuture.completedFuture(failure == null ? resolved : failure);
     }
-    return caller.queryLog(location, new Query.ListConsumers()).thenApplyAsync(response -> {
-      if (caller.checkLocation(partition.topic(), response) instanceof Response.ConsumerList list
+    CompletableFuture<List<FetchRange>> fetched = positions.hasMoved(partition.topic())
+        ? caller.listFetchRanges(location, header.getClientId())
+        : CompletableFuture.completedFuture(List.of());
+    return caller.queryLog(location, new Query.ListConsumers()).thenCombineAsync(fetched, (response, ranges) -> {
+      boolean hasStartedOver =
+          ranges.stream().anyMatch(range -> range.isContinuedAt(offset)) && FetchRange.isReachedFrom(ranges, 0, offset);
+      if (hasStartedOver || caller.checkLocation(partition.topic(), response) instanceof Response.ConsumerList list
           && list.consumers().stream().anyMatch(consumer -> consumer.checkpointOffset() == offset)) {
         positions.forgetPosition(partition.topic());
         return location;

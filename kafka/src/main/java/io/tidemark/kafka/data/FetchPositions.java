@@ -24,7 +24,7 @@ final class FetchPositions {
 
   private record Valid(long logId, long nextOffset) implements Position {}
 
-  private record Stale(long offset, long sinceNanos, Failure failure) implements Position {}
+  private record Stale(long offset, long sinceNanos, Failure failure, boolean hasMoved) implements Position {}
 
   private final SequencedMap<String, Position> positions = new LinkedHashMap<>();
   private final LongSupplier nanoClock;
@@ -56,7 +56,7 @@ final class FetchPositions {
   /** A subscription passes a read barrier, so no reader of the current history is beyond its end. */
   void recordFailure(String topic, long offset, Failure failure) {
     if (failure.code() == ErrorCode.OFFSET_OUT_OF_RANGE) {
-      markStale(topic, offset, "was beyond the end of the log, which may have been restored or created again");
+      markStale(topic, offset, false, "was beyond the end of the log, which may have been restored or created again");
     } else if (failure.code() == ErrorCode.UNKNOWN_LOG) {
       recordDeletion(topic, offset);
     }
@@ -68,6 +68,11 @@ final class FetchPositions {
         && nanoClock.getAsLong() - stale.sinceNanos() < GRACE_PERIOD.toNanos();
   }
 
+  /** Returns whether the stale offset differs from where this connection left the deleted log. */
+  boolean hasMoved(String topic) {
+    return positions.get(topic) instanceof Stale stale && stale.hasMoved();
+  }
+
   void forgetPosition(String topic) {
     positions.remove(topic);
   }
@@ -77,14 +82,14 @@ final class FetchPositions {
     if (positions.get(topic) instanceof Valid valid) {
       positions.remove(topic);
       if (offset > 0 && offset <= valid.nextOffset()) {
-        markStale(topic, offset, "is a position in a deleted log");
+        markStale(topic, offset, offset != valid.nextOffset(), "is a position in a deleted log");
       }
     }
   }
 
-  private void markStale(String topic, long offset, String reason) {
+  private void markStale(String topic, long offset, boolean hasMoved, String reason) {
     putPosition(topic, new Stale(offset, nanoClock.getAsLong(), Failure.of(ErrorCode.HISTORY_DIVERGED,
-        "offset " + offset + " " + reason + "; seek to another offset, or restart the reader")));
+        "offset " + offset + " " + reason + "; seek to another offset, or restart the reader"), hasMoved));
   }
 
   private void putPosition(String topic, Position position) {

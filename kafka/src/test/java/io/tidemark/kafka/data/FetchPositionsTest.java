@@ -28,7 +28,7 @@ class FetchPositionsTest {
     assertThat(positions.checkOffset(TOPIC, 10, NEW_LOG)).isNull();
   }
 
-  /** A known issue: the reader may have started over on another connection, and have reached 60 in the new log. */
+  /** A known issue: the reader may have reached 60 in the new log, on a node that has stopped since. */
   @Test
   void expectedToFailAcceptsAReaderThatReturnsAfterReadingTheNewLogElsewhere() {
     positions.recordPosition(TOPIC, 1, 100);
