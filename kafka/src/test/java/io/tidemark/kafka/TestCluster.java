@@ -96,6 +96,10 @@ final class TestCluster implements AutoCloseable {
     processes.remove(nodeId).close();
   }
 
+  KafkaListener getListener(int nodeId) {
+    return listeners.get(nodeId);
+  }
+
   TidemarkClient getClient() {
     return client;
   }

@@ -5,10 +5,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Divides the validation of compressed batches on one event loop into time slices, between which the loop reads its
- * sockets and runs its timers. One read can deliver hundreds of batches that each expand to 16 MiB. Used on that loop.
+ * Divides the validation and the scans of compressed batches on one event loop into time slices, between which the loop
+ * reads its sockets and runs its timers. One read can deliver hundreds of batches that each expand to 16 MiB. Used on
+ * that loop.
  */
-final class DecompressionScheduler {
+public final class DecompressionScheduler {
   static final long TIME_SLICE_NANOS = 10_000_000;
   /** A timer runs in a later iteration of the loop, which a plain task may not. */
   private static final long YIELD_NANOS = 1_000;
@@ -20,6 +21,15 @@ final class DecompressionScheduler {
 
   DecompressionScheduler(EventLoop loop) {
     this.loop = loop;
+  }
+
+  /** Runs {@code task} now, or in a later slice. */
+  public void submitTask(Runnable task) {
+    if (hasTimeLeft()) {
+      runTask(task);
+    } else {
+      enqueueTask(task);
+    }
   }
 
   /** Returns whether {@link #runTask} may be called now. */

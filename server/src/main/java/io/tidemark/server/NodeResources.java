@@ -65,7 +65,7 @@ public final class NodeResources {
     return fetchRanges;
   }
 
-  DecompressionScheduler getDecompressionScheduler(EventLoop loop) {
+  public DecompressionScheduler getDecompressionScheduler(EventLoop loop) {
     return schedulersByLoop.computeIfAbsent(loop, DecompressionScheduler::new);
   }
 

@@ -70,8 +70,14 @@ public final class BatchScan implements NativeChannel.Receiver {
     if (response instanceof Failure) {
       finishScan(response);
     } else if (!isYielding) {
-      visitChunks();
+      scheduleVisit();
     }
+  }
+
+  /** All scans of a loop share its time slices. The connection may move to another loop while the task waits. */
+  private void scheduleVisit() {
+    isYielding = true;
+    caller.getDecompressionScheduler().submitTask(() -> channel.execute(this::visitChunks));
   }
 
   private void visitChunks() {
@@ -88,7 +94,7 @@ public final class BatchScan implements NativeChannel.Receiver {
         return;
       } else if (channel.getEventLoop().getNanoTime() - startNanos > TIME_SLICE_NANOS) {
         isYielding = true;
-        channel.schedule(YIELD_NANOS, this::visitChunks);
+        channel.schedule(YIELD_NANOS, this::scheduleVisit);
         return;
       } else {
         visitNextBatch(chunks.getFirst());

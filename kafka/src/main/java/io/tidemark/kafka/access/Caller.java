@@ -14,6 +14,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.FetchRange;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.DecompressionScheduler;
 import io.tidemark.server.security.Permission;
 import io.tidemark.server.security.Permissions;
 import io.tidemark.transport.Connection;
@@ -52,6 +53,11 @@ public final class Caller {
   /** Returns the channel to the local node, which checks the rights of this client. */
   public MemoryQuota getRequestQuota() {
     return cluster.getResources().getRequestQuota();
+  }
+
+  /** Call it on the loop. */
+  DecompressionScheduler getDecompressionScheduler() {
+    return cluster.getResources().getDecompressionScheduler(channel.getEventLoop());
   }
 
   public NativeChannel getChannel() {
