@@ -156,17 +156,29 @@ public final class SnapshotUpload {
     }
 
     private void finish() {
-      LogRequest request = new LogRequest.FinishSnapshot(location.logId(), snapshotId,
-          SnapshotChunks.finishDigest(digest));
+      String sha256 = SnapshotChunks.finishDigest(digest);
+      LogRequest request = new LogRequest.FinishSnapshot(location.logId(), snapshotId, sha256);
       client.callLeader(location, request, timeout).exceptionally(Failures::unwrapFailure).thenAccept(response -> {
         if (response instanceof Response.SnapshotPublished published) {
-          result.complete(published.snapshot());
+          completeUpload(published.snapshot(), sha256);
         } else if (response instanceof Failure failure && failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
           result.completeExceptionally(TidemarkException.of(failure));
         } else {
           handleFailure(Failures.toFailure(response));
         }
       });
+    }
+
+    /** Snapshot ids repeat after a restore, so {@code snapshot} may be another publisher's. */
+    private void completeUpload(SnapshotInfo snapshot, String sha256) {
+      if (snapshot.form() == SnapshotInfo.Form.STORED && snapshot.sha256().equals(sha256)
+          && snapshot.offset() == command.offset()
+          && snapshot.kind().equals(command.kind().isEmpty() ? SnapshotInfo.DEFAULT_KIND : command.kind())) {
+        result.complete(snapshot);
+      } else {
+        failUnpublished(Failure.of(ErrorCode.HISTORY_DIVERGED,
+            "the log was restored during the upload, and another snapshot now has id " + snapshotId));
+      }
     }
 
     private void handleFailure(Failure failure) {

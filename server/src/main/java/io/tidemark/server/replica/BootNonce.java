@@ -1,6 +1,7 @@
 package io.tidemark.server.replica;
 
 import io.tidemark.core.log.EmptyWitnessStore;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.Witness;
 import io.tidemark.core.log.WitnessStore;
 import io.tidemark.protocol.model.LogPosition;
@@ -32,13 +33,23 @@ final class BootNonce {
     return value;
   }
 
+  /** Must precede the deletion of a log's witness. The {@code term} holds the highest such creation version. */
+  synchronized void recordDeletion(long logId) {
+    store.readWitness()
+        .ifPresent(witness -> store.writeWitness(
+            new Witness(Math.max(witness.term(), LogDescriptor.getCreationVersion(logId)), false, LogPosition.START,
+                LogPosition.START, value, Witness.State.UNPROVEN)));
+  }
+
   /** Returns whether {@code logWitness} shows that the replica has not run during this boot. Precedes each run. */
-  synchronized boolean checkNeverRan(WitnessStore logWitness) {
+  synchronized boolean checkNeverRan(long logId, WitnessStore logWitness) {
     if (logWitness instanceof EmptyWitnessStore) {
       // This run leaves no witness, so later processes must not keep the nonce.
       store.clearWitness();
       return false;
     }
-    return logWitness.readWitness().isEmpty();
+    long deletedVersion = store.readWitness().map(Witness::term).orElse(0L);
+    return logWitness.readWitness().isEmpty()
+        && (logId == LogDescriptor.METADATA_LOG_ID || LogDescriptor.getCreationVersion(logId) > deletedVersion);
   }
 }

@@ -327,7 +327,7 @@ public final class LogReplica {
           discardingFiles = false;
         }
         WitnessStore witnessStore = environment.witnessStores().apply(descriptor.logId());
-        boolean neverRan = bootNonce.checkNeverRan(witnessStore);
+        boolean neverRan = bootNonce.checkNeverRan(descriptor.logId(), witnessStore);
         boolean founding = permission == FoundingProof.BY_PROCESS
             || (permission == FoundingProof.BY_BOOT && neverRan && !dataDirectory.containsReplica(descriptor.logId()));
         if (founding) {

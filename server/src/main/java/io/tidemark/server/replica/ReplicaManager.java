@@ -167,6 +167,7 @@ public final class ReplicaManager {
     CompletableFuture<Void> closed = replica == null ? CompletableFuture.completedFuture(null) : replica.stop();
     deletions.put(logId, closed.thenRunAsync(() -> {
       try {
+        bootNonce.recordDeletion(logId);
         deleteWitness(logId);
         if (replica != null) {
           LOGGER.info("removing the files of the deleted log with id {}", logId);

@@ -42,7 +42,10 @@ final class UploadCoordinator {
 
   void finishUpload(LogRequest.FinishSnapshot request, Responder responder) {
     Optional<SnapshotInfo> published = replica.getState().getSnapshots().findSnapshot(request.snapshotId());
-    if (published.isPresent()) {
+    if (published.isPresent() && !published.get().sha256().equalsIgnoreCase(request.sha256())) {
+      responder.respond(CommandHistory.createExpiry("snapshot " + request.snapshotId()
+          + " has another SHA-256; a restore may have discarded the upload with that id"));
+    } else if (published.isPresent()) {
       responder.respond(new Response.SnapshotPublished(published.get()));
     } else if (replica.findReadyLeader() == null || request.snapshotId() > replica.getVisibleTail().getIndex()) {
       // A leader that has not applied the start of the upload has been replaced.

@@ -89,6 +89,39 @@ class RestoreTest extends RestoreScenario {
   }
 
   @Test
+  void foundsNoDeletedLogAgainAfterRestart() {
+    startCluster(5, 10);
+    Response.LogLocation log = IntStream.range(0, 8).mapToObj(index -> createLog("log-" + index))
+        .filter(created -> created.replicas().stream().filter(node -> node.nodeId() > 5).count() >= 3).findFirst()
+        .orElseThrow();
+    appendValue(log, "payment");
+    backUpNodes(FOUNDER_IDS);
+    awaitResult(deleteLog(log));
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.getNodes().forEach(SimulatedNode::kill);
+
+    restoreWithoutReboot();
+
+    assertThat(JOINED_IDS).noneMatch(nodeId -> cluster.getNode(nodeId).isActive(log.logId()));
+  }
+
+  /** A known issue: the former voters do not ask the later ones whether those were restored too. */
+  @Test
+  void expectedToFailResumesMovedLogAfterRestoreOfAllNodes() {
+    startCluster(5, 6);
+    Response.LogLocation log = createLog("payments");
+    moveLog(log, FOUNDER_IDS);
+    backUpNodes(List.of(1, 2, 3, 4, 5, 6));
+    moveLog(log, List.of(1, 2, 4, 5, 6));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    restoreWithoutReboot();
+
+    boolean isActive = cluster.getNode(1).isActive(log.logId());
+    assertThatThrownBy(() -> assertThat(isActive).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
   void keepsMovedLogWhenItsEmptyFormerReplicasAreDeleted() {
     startCluster(5, 15);
     List<Integer> laterVoters = List.of(11, 12, 13, 14, 15);

@@ -49,6 +49,12 @@ class RepeatedFinishTest {
     assertThat(repeatFinish(uploadSnapshot().snapshotId() + 100)).isEqualTo(ErrorCode.NOT_LEADER);
   }
 
+  /** Snapshot ids repeat after a restore. */
+  @Test
+  void snapshotWithOtherContentDoesNotConfirmUpload() {
+    assertThat(repeatFinish(uploadSnapshot().snapshotId())).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
   private long beginUpload() {
     return ((Response.UploadOpened) cluster
         .awaitResult(cluster.getClient().commitCommand(log, new Command.BeginSnapshot(0, "state", 100)))).snapshotId();
