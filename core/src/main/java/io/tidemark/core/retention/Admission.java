@@ -80,10 +80,17 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
       long spareBytes) {
     long availableBytes = data.budget.getPercentage(UPLOAD_LIMIT_PERCENT) - pinnedBytes + spareBytes
         + data.listExpendableSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum();
-    if (isHoldingKind(kind)) {
+    if (isHoldingKind(kind) && begin.sizeBytes() > Math.max(0, availableBytes)) {
       // The use already includes the room for this replacement, so the disks have it whatever the budget has become.
       availableBytes = Math.max(availableBytes,
           Math.min(spareBytes, data.snapshots.findNewest(kind).map(SnapshotCatalog::getStoredSize).orElse(0L)));
+      // An earlier replacement has used that room for as long as its predecessor is kept.
+      if (begin.sizeBytes() <= availableBytes && begin.sizeBytes() > spareBytes - data.sumReplacedBytes()) {
+        SnapshotInfo kept = data.listReplacedSnapshots().getFirst();
+        return Optional.of(Failure.of(ErrorCode.OVERLOADED, "log '" + data.getLogName() + "' has room for this "
+            + "snapshot only once the replaced one of kind '" + kept.kind() + "' is removed; move the checkpoints of "
+            + "the consumers at offset " + kept.offset() + ", or raise max-bytes"));
+      }
     }
     if (begin.sizeBytes() > Math.max(0, availableBytes)) {
       return Optional.of(SnapshotCommands.createUploadTooLarge(data, begin.sizeBytes(), availableBytes));
@@ -93,6 +100,44 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
         : Optional.of(Failure.of(ErrorCode.DISK_FULL, "a snapshot of " + Units.formatSize(begin.sizeBytes())
             + " at offset " + begin.offset() + " would leave log '" + data.getLogName() + "' no room to replace it; "
             + "publish it at a later offset and after the kinds that hold the floor, or raise max-bytes"));
+  }
+
+  /**
+   * Returns the use after a cut at {@code offset}, for the controller. Room for an upload counts beyond the budget only
+   * as far as a replacement of a snapshot that holds the floor may take it.
+   */
+  long computeReportedBytes(long offset) {
+    long bytes = data.scaleFirstSnapshotRoom(data.getUsedBytes(segments, offset, endBytePosition));
+    SnapshotCatalog snapshots = data.snapshots;
+    if (bytes <= data.budget.totalBytes()) {
+      return bytes;
+    }
+    long spareBytes = snapshots.getReservedBytes() - snapshots.getStoredBytes() - snapshots.getUploadBytes();
+    long replacementBytes = data.listEssentialSnapshots().stream()
+        .filter(snapshot -> isInFirstSegment(snapshot.offset()) && isHoldingKind(snapshot.kind()))
+        .mapToLong(SnapshotCatalog::getStoredSize).max().orElse(0);
+    return Math.max(data.budget.totalBytes(),
+        bytes - spareBytes + Math.clamp(spareBytes - data.sumReplacedBytes(), 0, replacementBytes));
+  }
+
+  /** Returns a budget with which the upload would be accepted, or 0 if the present one is no obstacle. */
+  long computeBudgetForUpload(Command.BeginSnapshot begin) {
+    String kind = begin.kind().isEmpty() ? SnapshotInfo.DEFAULT_KIND : begin.kind();
+    long sizeBytes = begin.sizeBytes();
+    long uploadBytes = data.snapshots.getUploadBytes();
+    long pinnedBytes = data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition);
+    if (sizeBytes > Budget.MAX_BYTES / 8 || sizeBytes <= SnapshotCommands.computeAvailableBytes(data, kind, uploadBytes)
+        && checkUpload(begin, pinnedBytes).filter(failure -> failure.code() == ErrorCode.DISK_FULL).isEmpty()) {
+      return 0;
+    }
+    long heldBytes = uploadBytes + sizeBytes
+        + data.listEssentialSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum()
+        - data.snapshots.findNewest(kind).map(SnapshotCatalog::getStoredSize).orElse(0L);
+    long storedBytes = data.snapshots.getStoredBytes();
+    long usedBytes = pinnedBytes - data.getSnapshotBytes() + sizeBytes
+        + Math.max(data.snapshots.getReservedBytes(), storedBytes + sizeBytes);
+    return Math.max(Math.max(Budget.computeTotalBytes(sizeBytes, 25), Budget.computeTotalBytes(heldBytes / 2, 25)),
+        Budget.computeTotalBytes(usedBytes, UPLOAD_LIMIT_PERCENT));
   }
 
   /** A snapshot that is larger than the one it replaces keeps a part of the room that the next upload needs. */
@@ -149,10 +194,15 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
         && checkpoint.offset() == consumer.getCheckpointOffset();
   }
 
-  /** Returns the consumer if it is registered, and it or the snapshot that it restores from needs the first segment. */
+  /**
+   * Returns the consumer if it is registered, and it or the snapshot that it restores from needs the first segment, or
+   * it is at a replaced snapshot.
+   */
   private Optional<ConsumerRecord> findHolder(String name) {
     return Optional.ofNullable(data.consumers.get(name)).filter(consumer -> consumer.isRegistered()
-        && (isInFirstSegment(consumer.getCheckpointOffset()) || isHoldingKind(consumer.snapshotKind())));
+        && (isInFirstSegment(consumer.getCheckpointOffset()) || isHoldingKind(consumer.snapshotKind())
+            || data.listReplacedSnapshots().stream()
+                .anyMatch(snapshot -> snapshot.offset() == consumer.getCheckpointOffset())));
   }
 
   /** Returns whether a new snapshot of {@code kind} would lift a limit within the first segment. */

@@ -51,6 +51,11 @@ public record Budget(long totalBytes, LogSettings settings) {
     return totalBytes / 16;
   }
 
+  /** Returns a budget of which {@code percent} percent are at least {@code bytes}. */
+  static long computeTotalBytes(long bytes, int percent) {
+    return (bytes / percent + 1) * 100;
+  }
+
   long getPercentage(int percent) {
     return Math.min(totalBytes, MAX_BYTES) * percent / 100;
   }

@@ -71,6 +71,10 @@ public sealed interface LeaderCommand {
     }
   }
 
+  /** Removes a snapshot if only the checkpoint of a consumer of another kind keeps it. Needs format 2. */
+  @WireTag(9)
+  record RemoveSnapshot(long snapshotId) implements LeaderCommand {}
+
   /** The first entry of a term that may have followed a restore, which format 1 could not record. */
   record PossibleRestore(long index, long endOffset) {}
 }

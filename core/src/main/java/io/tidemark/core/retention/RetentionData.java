@@ -1,5 +1,7 @@
 package io.tidemark.core.retention;
 
+import java.util.HashSet;
+import java.util.Comparator;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.SegmentTable;
 import io.tidemark.protocol.Checksums;
@@ -62,8 +64,8 @@ final class RetentionData {
   /** The time of the first record; until there is one, that of the first retention entry, or 0. */
   long originTimeMillis;
   Optional<Refusal> refusal;
-  /** Not replicated: the size of the appends that have lately waited for room on this leader. */
-  long blockedBytes;
+  /** Not replicated: the budget for which an append or upload has lately waited on this leader, or 0. */
+  long requestedBudgetBytes;
 
   // Caches for the append path; negative until computed.
   private long cachedSafeLimit = -1;
@@ -131,6 +133,9 @@ final class RetentionData {
 
   void removeObsoleteSnapshots() {
     snapshots.removeObsolete(floorOffset, budget, consumers.values(), formatVersion);
+    if (refusal.isEmpty()) {
+      return;
+    }
     long limitBytes = refusal.filter(current -> current.otherBytes() > 0)
         .map(current -> budget.getPercentage(OLDER_SNAPSHOTS_PERCENT) - current.otherBytes()).orElse(0L);
     for (SnapshotInfo snapshot : listExpendableSnapshots()) {
@@ -140,14 +145,37 @@ final class RetentionData {
     }
   }
 
-  /** Returns the older snapshots of a log that refuses appends. They give way if the next ones need their room. */
+  /**
+   * Returns the older snapshots that give way to uploads, in that order: all in a log that refuses appends, and
+   * otherwise those of {@link #listCheckpointedSnapshots}, which the planner removes.
+   */
   List<SnapshotInfo> listExpendableSnapshots() {
-    if (formatVersion < FormatVersion.V2 || refusal.isEmpty()) {
-      return List.of();
-    }
-    List<SnapshotInfo> essential = listEssentialSnapshots();
-    return snapshots.listSnapshots().stream()
-        .filter(snapshot -> SnapshotCatalog.getStoredSize(snapshot) > 0 && !essential.contains(snapshot)).toList();
+    List<SnapshotInfo> checkpointed = listCheckpointedSnapshots();
+    return refusal.isEmpty()
+        ? checkpointed
+        : streamOlderSnapshots().sorted(Comparator.comparing(checkpointed::contains)).toList();
+  }
+
+  /** Returns the stored snapshots that are kept only for the checkpoint of a consumer that declares another kind. */
+  List<SnapshotInfo> listCheckpointedSnapshots() {
+    return streamOlderSnapshots().filter(snapshots.findCheckpointed(consumers.values())::contains).toList();
+  }
+
+  private Stream<SnapshotInfo> streamOlderSnapshots() {
+    Set<SnapshotInfo> essential = Set.copyOf(listEssentialSnapshots());
+    return snapshots.listSnapshots().stream().filter(snapshot -> formatVersion >= FormatVersion.V2
+        && SnapshotCatalog.getStoredSize(snapshot) > 0 && !essential.contains(snapshot));
+  }
+
+  /** Returns the stored snapshots that have a successor, and stay because a consumer restores from them. */
+  List<SnapshotInfo> listReplacedSnapshots() {
+    Set<String> seenKinds = new HashSet<>();
+    return listEssentialSnapshots().stream()
+        .filter(snapshot -> !seenKinds.add(snapshot.kind()) && SnapshotCatalog.getStoredSize(snapshot) > 0).toList();
+  }
+
+  long sumReplacedBytes() {
+    return listReplacedSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum();
   }
 
   List<SnapshotInfo> listEssentialSnapshots() {

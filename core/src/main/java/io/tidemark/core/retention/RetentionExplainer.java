@@ -51,11 +51,11 @@ public final class RetentionExplainer {
   }
 
   public Response.Usage describeUsage() {
+    Admission admission = new Admission(data, extent.segments(), extent.end().bytePosition());
     return new Response.Usage(data.budget.totalBytes(), data.budget.settings().maxBytes(),
-        data.scaleFirstSnapshotRoom(getUsedBytes(data.floorOffset)),
-        data.scaleFirstSnapshotRoom(getUsedBytes(data.getSafeLimit()) + data.blockedBytes), appendBytesPerSecond,
-        data.fencingToken,
-        data.canGrow, data.deleted, data.decisions.computeUncountedBytes(data.budget));
+        admission.computeReportedBytes(data.floorOffset),
+        admission.computeReportedBytes(data.getSafeLimit()), appendBytesPerSecond, data.fencingToken,
+        data.canGrow, data.deleted, data.decisions.computeUncountedBytes(data.budget), data.requestedBudgetBytes);
   }
 
   public RetentionExplanation explainRetention() {

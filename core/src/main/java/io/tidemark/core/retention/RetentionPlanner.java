@@ -52,7 +52,7 @@ public final class RetentionPlanner {
     }
     boolean isAwaitingBudget = data.canGrow && data.budget.settings().maxBytes() != data.budget.totalBytes()
         && facts.mayAwaitBudget();
-    return planCut().or(this::planRefusalEnd)
+    return planCut().or(this::planSnapshotRemoval).or(this::planRefusalEnd)
         .or(() -> isAwaitingBudget ? Optional.empty() : planEviction().or(this::planRefusalStart));
   }
 
@@ -97,6 +97,14 @@ public final class RetentionPlanner {
         .mapToLong(SnapshotInfo::offset);
     return LongStream.concat(restorable,
         data.snapshots.listUploads().stream().mapToLong(SnapshotCatalog.Upload::offset));
+  }
+
+  /** A snapshot from which no consumer restores must not cause an eviction or a refusal. */
+  private Optional<LeaderCommand> planSnapshotRemoval() {
+    return isUnderPressure() && data.snapshots.getStoredBytes() > 0
+        ? data.listCheckpointedSnapshots().stream().findFirst()
+            .map(snapshot -> new LeaderCommand.RemoveSnapshot(snapshot.snapshotId()))
+        : Optional.empty();
   }
 
   /** Targets the lowest floor that relieves the log, so that it evicts no consumer that could have stayed. */

@@ -154,6 +154,7 @@ public final class RetentionState {
       case LeaderCommand.EvictForSpace evict -> new FloorCommands(data, entry).evictForSpace(evict);
       case LeaderCommand.CommitSnapshot commit -> snapshots.commitSnapshot(commit);
       case LeaderCommand.AbortUpload abort -> snapshots.abortUpload(abort.snapshotId());
+      case LeaderCommand.RemoveSnapshot remove -> snapshots.removeSnapshot(remove.snapshotId());
       case LeaderCommand.StartRefusal start -> policy.startRefusal(start);
       case LeaderCommand.EndRefusal end -> policy.endRefusal(end);
       case LeaderCommand.SealArchive seal -> policy.sealArchive(seal);
@@ -311,13 +312,28 @@ public final class RetentionState {
     return position;
   }
 
-  /** Returns the size of the appends that have lately waited for a larger budget on this leader. */
-  public long getBlockedBytes() {
-    return data.blockedBytes;
+  /** Returns the lowest budget with which the log can reach {@code endBytePosition} without an eviction. */
+  public long computeBudgetForAppend(SegmentTable segments, long endBytePosition) {
+    long pinnedBytes = data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition);
+    // The room for a first snapshot is 25% of whatever the budget becomes.
+    long roomBytes = data.getSnapshotBytes() - data.snapshots.getReservedBytes();
+    return Budget.computeTotalBytes(pinnedBytes - roomBytes, roomBytes > 0 ? 70 : 95);
   }
 
-  public void setBlockedBytes(long sizeBytes) {
-    data.blockedBytes = sizeBytes;
+  /** Returns the budget that the upload needs if that exceeds the present one, which may grow; otherwise 0. */
+  public long computeBudgetForUpload(SegmentTable segments, long endBytePosition, Command.BeginSnapshot begin) {
+    long bytes = data.canGrow ? new Admission(data, segments, endBytePosition).computeBudgetForUpload(begin) : 0;
+    long maxBytes = getSettings().maxBytes();
+    return bytes > getBudgetBytes() && (maxBytes == 0 || bytes <= maxBytes) ? bytes : 0;
+  }
+
+  /** Returns the budget for which an append or upload has lately waited on this leader, or 0. */
+  public long getRequestedBudgetBytes() {
+    return data.requestedBudgetBytes;
+  }
+
+  public void setRequestedBudgetBytes(long budgetBytes) {
+    data.requestedBudgetBytes = budgetBytes;
   }
 
   RetentionData getData() {

@@ -140,7 +140,7 @@ public final class SnapshotCatalog {
 
   /**
    * Removes snapshots below the floor, and then older ones that exceed the count per kind or the byte budget. One at
-   * the checkpoint of a consumer that restores from another kind is exempt from the count, and goes last.
+   * the checkpoint of a consumer that restores from another kind is exempt from both.
    */
   void removeObsolete(long floorOffset, Budget budget, Collection<ConsumerRecord> consumers, int formatVersion) {
     snapshots.removeIf(snapshot -> snapshot.offset() < floorOffset);
@@ -153,8 +153,8 @@ public final class SnapshotCatalog {
         snapshots.remove(snapshot);
       }
     }
-    for (SnapshotInfo snapshot : snapshots.stream().sorted(Comparator.comparing(checkpointed::contains)).toList()) {
-      if (getStoredSize(snapshot) > 0 && !essential.contains(snapshot)) {
+    for (SnapshotInfo snapshot : listSnapshots()) {
+      if (getStoredSize(snapshot) > 0 && !essential.contains(snapshot) && !checkpointed.contains(snapshot)) {
         if (getReservedBytes() <= budget.getSnapshotBytes()) {
           return;
         }
@@ -164,7 +164,7 @@ public final class SnapshotCatalog {
   }
 
   /** Returns the newest snapshot of each kind at each checkpoint of a registered consumer. */
-  private Set<SnapshotInfo> findCheckpointed(Collection<ConsumerRecord> consumers) {
+  Set<SnapshotInfo> findCheckpointed(Collection<ConsumerRecord> consumers) {
     Set<Long> offsets = consumers.stream().filter(ConsumerRecord::isRegistered)
         .map(ConsumerRecord::getCheckpointOffset).collect(Collectors.toSet());
     Map<Map.Entry<String, Long>, SnapshotInfo> newest = new HashMap<>();

@@ -56,6 +56,12 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
     return Response.DONE;
   }
 
+  Response removeSnapshot(long snapshotId) {
+    data.snapshots.removeSnapshots(
+        data.listCheckpointedSnapshots().stream().filter(snapshot -> snapshot.snapshotId() == snapshotId).toList());
+    return Response.DONE;
+  }
+
   Response commitSnapshot(LeaderCommand.CommitSnapshot command) {
     Optional<SnapshotInfo> published = data.snapshots.findSnapshot(command.snapshotId());
     if (published.isPresent()) {

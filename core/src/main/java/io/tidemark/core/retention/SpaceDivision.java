@@ -56,14 +56,16 @@ public final class SpaceDivision {
    * @param occupiedBytes what the log may take until a command changes it: at least its budget and its use
    * @param usedBytes the use, including the records that nothing pins
    * @param peakPinnedBytes the highest recent value of {@code pinnedBytes}
+   * @param requestedBytes the lowest budget that admits a waiting append or upload, or 0
    */
   public record Claim(String name, List<Integer> voters, long maxBytes, long budgetBytes, long occupiedBytes,
-      long usedBytes, long pinnedBytes, long peakPinnedBytes, long appendBytesPerSecond, Certainty certainty) {
+      long usedBytes, long pinnedBytes, long peakPinnedBytes, long appendBytesPerSecond, Certainty certainty,
+      long requestedBytes) {
     /** Describes a log whose figures are complete, and all of whose use is pinned. */
     public Claim(String name, List<Integer> voters, long maxBytes, long budgetBytes, long occupiedBytes,
         long pinnedBytes, long peakPinnedBytes, long appendBytesPerSecond) {
       this(name, voters, maxBytes, budgetBytes, occupiedBytes, pinnedBytes, pinnedBytes, peakPinnedBytes,
-          appendBytesPerSecond, Certainty.COMPLETE);
+          appendBytesPerSecond, Certainty.COMPLETE, 0);
     }
 
     boolean isCreation() {
@@ -166,6 +168,7 @@ public final class SpaceDivision {
     fillDeficitsInOrder(false);
     fillSharedDeficitsEvenly(index -> neededBytes[index]);
     fillDeficitsInOrder(true);
+    grantRequests();
     long[] surplus = computeRoom(index -> targetBytes[index]);
     long[] potentialBytes = new long[claims.size()];
     Arrays.setAll(potentialBytes, index -> targetBytes[index] + findMinimum(index, node -> surplus[node]));
@@ -250,6 +253,21 @@ public final class SpaceDivision {
         unmetClaims.put(index, availableBytes);
       } else {
         targetBytes[index] += takeRoom(room, index, neededBytes[index] - targetBytes[index]);
+      }
+    }
+  }
+
+  /** Grants each {@code requestedBytes} in full or not at all, since a part of it would cut other logs in vain. */
+  private void grantRequests() {
+    long[] room = computeRoom(index -> targetBytes[index]);
+    for (int index = 0; index < claims.size(); index++) {
+      Claim claim = claims.get(index);
+      long goalBytes = Math.min(addHeadroom(claim.requestedBytes()),
+          claim.isShared() ? Budget.MAX_BYTES : claim.maxBytes());
+      if (goalBytes > targetBytes[index] && claim.requestedBytes() <= Math.min(goalBytes,
+          targetBytes[index] + findMinimum(index, node -> room[node]))) {
+        targetBytes[index] += takeRoom(room, index, goalBytes - targetBytes[index]);
+        neededBytes[index] = Math.max(neededBytes[index], targetBytes[index]);
       }
     }
   }

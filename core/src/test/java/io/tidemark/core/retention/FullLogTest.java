@@ -263,6 +263,92 @@ class FullLogTest {
     assertThat(log.state.getSnapshots().listSnapshots()).extracting(SnapshotInfo::offset).containsExactly(8L, 80L);
   }
 
+  @Test
+  void snapshotAtTheCheckpointOfAConsumerOfAnotherKindIsKeptBeyondAQuarterOfTheBudget() {
+    publishAroundCheckpointOfAnotherKind();
+    log.appendRecords(BUDGET_RECORD_COUNT / 4);
+
+    assertThat(log.state.getSnapshots().listSnapshots()).extracting(SnapshotInfo::offset).containsExactly(8L, 16L);
+  }
+
+  /** A known issue: keeping it would leave a full log no room for the replacements that free it. */
+  @Test
+  void expectedToFailFullLogKeepsTheSnapshotAtTheCheckpointOfAConsumerOfAnotherKind() {
+    publishAroundCheckpointOfAnotherKind();
+    assertThat(log.appendRecords(BUDGET_RECORD_COUNT / 2)).isEmpty();
+
+    List<Long> offsets = log.state.getSnapshots().listSnapshots().stream().map(SnapshotInfo::offset).toList();
+    assertThat(offsets).contains(16L);
+    assertThatThrownBy(() -> assertThat(offsets).contains(8L)).isInstanceOf(AssertionError.class);
+  }
+
+  /** A known issue: 25% of the budget are reserved for the first snapshot. */
+  @Test
+  void expectedToFailLogWithoutItsFirstSnapshotTakesRecordsUpToTheRefusalThreshold() {
+    log.registerConsumer("indexer", 0, false, "index");
+    assertThat(log.appendRecords(BUDGET_RECORD_COUNT * 69 / 100)).isEmpty();
+
+    Optional<Failure> failure = log.appendRecords(BUDGET_RECORD_COUNT * 25 / 100);
+    assertThatThrownBy(() -> assertThat(failure).isEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  /** A known issue: any limit on these commands would keep the holder from freeing the log. */
+  @Test
+  void expectedToFailCommandsOfAHolderStayWithinTheBudget() {
+    log.registerConsumer("indexer", 0, false, "");
+    log.appendRecords(BUDGET_RECORD_COUNT);
+
+    Optional<Failure> failure = checkCommand(BUDGET_BYTES / 5, new Command.OpenConsumer("indexer"));
+    assertThatThrownBy(() -> assertThat(failure).isPresent()).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void replacementInAFullLogWaitsUntilThePreviousOneHasReleasedItsRoom() {
+    long sizeBytes = BUDGET_BYTES * 22 / 100;
+    for (String kind : List.of("ledger", "search")) {
+      log.registerConsumer(kind, 0, false, kind);
+      log.publishStored(0, kind, sizeBytes);
+    }
+    log.appendRecords(BUDGET_RECORD_COUNT);
+    long endOffset = log.tail.getEndOffset();
+    log.publishStored(endOffset, "ledger", sizeBytes);
+
+    var replacement = new Command.BeginSnapshot(endOffset, "search", sizeBytes);
+    assertThat(checkCommand(0, replacement)).map(Failure::code).contains(ErrorCode.OVERLOADED);
+    assertThat(log.createExplainer(0).describeUsage().pinnedBytes()).isLessThanOrEqualTo(BUDGET_BYTES);
+    log.moveCheckpoint("ledger", endOffset);
+    assertThat(checkCommand(0, replacement)).isEmpty();
+  }
+
+  @Test
+  void roomThatNoUploadMayTakeIsNotReportedBeyondTheBudget() {
+    log.registerConsumer("audit", 0, false, "");
+    log.appendRecords(BUDGET_RECORD_COUNT * 70 / 100);
+    log.publishStored(log.tail.getEndOffset(), "ledger", BUDGET_BYTES / 4);
+
+    Response.Usage usage = log.createExplainer(0).describeUsage();
+    assertThat(List.of(usage.usedBytes(), usage.pinnedBytes())).containsOnly(BUDGET_BYTES);
+  }
+
+  /** A known issue: room is reserved for the first snapshot of only one kind. */
+  @Test
+  void expectedToFailFullLogAcceptsTheFirstSnapshotsOfTwoDeclaredKinds() {
+    List.of("ledger", "search").forEach(kind -> log.registerConsumer(kind, 0, false, kind));
+    log.appendRecords(BUDGET_RECORD_COUNT);
+    long endOffset = log.tail.getEndOffset();
+    log.publishStored(endOffset, "ledger", BUDGET_BYTES / 6);
+
+    Optional<Failure> failure = checkCommand(0, new Command.BeginSnapshot(endOffset, "search", BUDGET_BYTES / 6));
+    assertThatThrownBy(() -> assertThat(failure).isEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  private void publishAroundCheckpointOfAnotherKind() {
+    log.appendRecords(16);
+    log.registerConsumer("indexer", 8, false, "index");
+    log.publishStored(8, "ledger", BUDGET_BYTES / 5);
+    log.publishStored(16, "ledger", BUDGET_BYTES / 5);
+  }
+
   private Optional<Failure> checkCommand(long laterBytes, Command command) {
     return log.state.checkCommand(log.segments, log.tail.bytePosition() + laterBytes, command);
   }

@@ -75,7 +75,7 @@ class SpaceDivisionTest {
 
   private static Claim createUnpinnedClaim(long budgetBytes, long usedBytes, long appendBytesPerSecond) {
     return new Claim("", List.of(1), 0, budgetBytes, budgetBytes, usedBytes, 0, 0, appendBytesPerSecond,
-        SpaceDivision.Certainty.COMPLETE);
+        SpaceDivision.Certainty.COMPLETE, 0);
   }
 
   @Property(tries = 3000, seed = "1")
@@ -132,7 +132,7 @@ class SpaceDivisionTest {
     List<Integer> voters = List.of(1);
     List<SpaceDivision.Claim> claims = List.of(
         new SpaceDivision.Claim("orders", voters, 0, 100 << 20, 100 << 20, 0, 0, 0, 0,
-            SpaceDivision.Certainty.PEAK_UNKNOWN),
+            SpaceDivision.Certainty.PEAK_UNKNOWN, 0),
         new SpaceDivision.Claim("events", voters, 0, 140 << 20, 140 << 20, 0, 0, 500_000),
         new SpaceDivision.Claim("tiny", voters, 1 << 20, 0, 0, 0, 0, 0));
 

@@ -47,7 +47,7 @@ final class TrackedLog {
     this.entry = entry;
     LogDescriptor descriptor = entry.descriptor();
     usage = new Response.Usage(descriptor.initialBudgetBytes(), descriptor.initialSettings().maxBytes(), 0, 0, 0, 0,
-        false, false, 0);
+        false, false, 0, 0);
     known = isNew;
     confirmed = isNew;
     fenced = isNew;
@@ -221,7 +221,7 @@ final class TrackedLog {
     if (isUnavailable()) {
       long bytes = getOccupiedBytes();
       return new SpaceDivision.Claim(entry.getName(), nodeIds, bytes, bytes, bytes, 0, 0, 0, 0,
-          SpaceDivision.Certainty.UNAVAILABLE);
+          SpaceDivision.Certainty.UNAVAILABLE, 0);
     }
     long releasedBytes = usage.maxBytes() == 0 ? 0 : Math.min(shortageBytes, getExcessBytes());
     long maxBytes = releasedBytes == 0
@@ -230,6 +230,7 @@ final class TrackedLog {
             SpaceDivision.computeRequiredBytes(0, usage.budgetBytes(), usage.pinnedBytes()));
     return new SpaceDivision.Claim(entry.getName(), nodeIds, maxBytes, usage.budgetBytes(), getOccupiedBytes(),
         usage.usedBytes(), usage.pinnedBytes(), peakPinnedBytes, usage.appendBytesPerSecond(),
-        nanoTime - peakUnknownUntilNanos < 0 ? SpaceDivision.Certainty.PEAK_UNKNOWN : SpaceDivision.Certainty.COMPLETE);
+        nanoTime - peakUnknownUntilNanos < 0 ? SpaceDivision.Certainty.PEAK_UNKNOWN : SpaceDivision.Certainty.COMPLETE,
+        usage.requestedBytes());
   }
 }

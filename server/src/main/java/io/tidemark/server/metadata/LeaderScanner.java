@@ -84,7 +84,7 @@ final class LeaderScanner {
           .ifPresent(nodeIds -> handOver(logId, logReplica, leader, log, nodeIds));
       if (logId != LogDescriptor.METADATA_LOG_ID) {
         // An append that waits for room applies nothing. The flag also causes one scan after the wait has ended.
-        boolean isBlocked = replica.getRetention().getBlockedBytes() > 0;
+        boolean isBlocked = replica.getRetention().getRequestedBudgetBytes() > 0;
         log.hasRate |= isBlocked;
         sampleUsage(logReplica, replica.getRaft().getWatermarks().getVisible().getIndex(), log)
             .ifPresent(usage -> reports.add(new ControllerRequest.LogReport(logId, term, usage)));
@@ -118,6 +118,7 @@ final class LeaderScanner {
         || previous.fencingToken() != next.fencingToken() || previous.deleted() != next.deleted()
         || Math.abs(previous.pinnedBytes() - next.pinnedBytes()) > stepBytes
         || Math.abs(previous.usedBytes() - next.usedBytes()) > 4 * stepBytes
+        || Math.abs(previous.requestedBytes() - next.requestedBytes()) > stepBytes
         || previous.uncountedBytes() != next.uncountedBytes()
         || previous.usedBytes() > previous.budgetBytes() && next.usedBytes() < previous.usedBytes()
         || Math.abs(previous.appendBytesPerSecond() - next.appendBytesPerSecond()) > Math

@@ -1,5 +1,6 @@
 package io.tidemark.server.retention;
 
+import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.consensus.FollowerStatus;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.log.LogDescriptor;
@@ -29,12 +30,12 @@ final class PlannerDriver {
 
   private final ReplicaAccess replica;
   private final UploadCoordinator uploads;
+  private final BudgetRequests budgetRequests = new BudgetRequests();
   private boolean planScheduled;
   private boolean commandPending;
   private boolean sealPending;
   private @Nullable Pressure pressure;
   private long pendingUploadBytes;
-  private long blockedNanos;
 
   /** When the log reached the eviction threshold, with the budget that it had; and its end when last seen there. */
   private record Pressure(long startNanos, long budgetBytes, long endOffset) {}
@@ -60,12 +61,12 @@ final class PlannerDriver {
     RetentionState state = replica.getState();
     if (leader == null || state.isDeleted()) {
       pressure = null;
-      state.setBlockedBytes(0);
+      state.setRequestedBudgetBytes(0);
       return;
     }
     if (!commandPending) {
       long blockedBytePosition = state.takeBlockedBytePosition();
-      trackBlockedBytes(blockedBytePosition - leader.getTail().bytePosition());
+      updateRequestedBudget(blockedBytePosition);
       RetentionPlanner planner = createPlanner(leader, blockedBytePosition);
       trackPressure(planner.isUnderPressure());
       planner.planNextCommand().ifPresent(this::proposeCommand);
@@ -79,7 +80,7 @@ final class PlannerDriver {
 
   /** Returns whether the planner waits for a larger budget, which it does only for a limited time. */
   boolean hasPendingWork() {
-    return replica.getState().getBlockedBytes() > 0
+    return replica.getState().getRequestedBudgetBytes() > 0
         || pressure != null && replica.getNanoTime() - pressure.startNanos() < 2 * BUDGET_TIMEOUT_NANOS;
   }
 
@@ -88,6 +89,11 @@ final class PlannerDriver {
     Leader leader = replica.findReadyLeader();
     if (leader == null || replica.getLogId() == LogDescriptor.METADATA_LOG_ID) {
       return false;
+    }
+    if (request.command() instanceof Command.BeginSnapshot begin && deferUpload(leader, begin)) {
+      responder.respond(Failure.of(ErrorCode.OVERLOADED, "log '" + replica.context().descriptor().name()
+          + "' is waiting for room for a snapshot of " + begin.sizeBytes() + " bytes; retry the upload"));
+      return true;
     }
     Optional<Failure> refusal = replica.getState().checkCommand(replica.getRaft().getSegments(),
         leader.getTail().bytePosition() + pendingUploadBytes, request.command());
@@ -122,14 +128,30 @@ final class PlannerDriver {
     replica.proposeCommand(command, _ -> commandPending = false);
   }
 
-  /** Keeps a rejected append in the log's reports until its client has had time to retry with a larger budget. */
-  private void trackBlockedBytes(long sizeBytes) {
-    if (sizeBytes > 0) {
-      blockedNanos = replica.getNanoTime();
-      replica.getState().setBlockedBytes(Math.max(sizeBytes, replica.getState().getBlockedBytes()));
-    } else if (replica.getNanoTime() - blockedNanos > BUDGET_TIMEOUT_NANOS) {
-      replica.getState().setBlockedBytes(0);
+  private void updateRequestedBudget(long blockedBytePosition) {
+    RetentionState state = replica.getState();
+    if (blockedBytePosition > 0) {
+      budgetRequests.addAppend(state.computeBudgetForAppend(replica.getRaft().getSegments(), blockedBytePosition),
+          replica.getNanoTime());
     }
+    state.setRequestedBudgetBytes(budgetRequests.selectBudgetBytes(state.getBudgetBytes(), replica.getNanoTime()));
+  }
+
+  /** Returns whether the client must retry the upload, because its admission cannot be decided yet. */
+  private boolean deferUpload(Leader leader, Command.BeginSnapshot begin) {
+    RetentionState state = replica.getState();
+    SegmentTable segments = replica.getRaft().getSegments();
+    long endBytePosition = leader.getTail().bytePosition() + pendingUploadBytes;
+    // A full log has room for one replacement, which the state still shows as free.
+    if (pendingUploadBytes > 0
+        && state.exceedsBudget(segments, endBytePosition - segments.getFirstStart().bytePosition())) {
+      return true;
+    }
+    long budgetBytes = state.computeBudgetForUpload(segments, endBytePosition, begin);
+    boolean awaitsBudget =
+        budgetBytes > 0 && budgetRequests.addUpload(begin.sizeBytes(), budgetBytes, replica.getNanoTime());
+    updateRequestedBudget(0);
+    return awaitsBudget;
   }
 
   /** A rejected batch is reported only when it is retried, so pressure ends only with progress or a new budget. */

@@ -241,6 +241,33 @@ class BudgetDivisionTest extends ControllerScenario {
   }
 
   @Test
+  void sharingLogGrowsForASnapshotNextToUnpinnedRecords() {
+    startCluster(3, SMALL_DISKS);
+    appendBytes(cluster.createLog("orders", POSITION_POLICY), 18 << 20);
+    cluster.runFor(Duration.ofSeconds(20));
+    Response.LogLocation log = cluster.createLog("payments", Map.of());
+    assertThat(observeBudget(log)).isLessThan(8 << 20);
+
+    cluster.awaitResult(cluster.getClient().uploadSnapshot(log, 0, "state", new byte[2 << 20]));
+  }
+
+  @Test
+  void appendOrSnapshotThatNoBudgetAdmitsShrinksNoLog() {
+    startCluster(3, Map.of("disk-capacity", "14MiB"));
+    Response.LogLocation log = cluster.createLog("orders", Map.of("max-record-bytes", "8MiB"));
+    long budgetBytes = observeBudget(cluster.createLog("payments", POSITION_POLICY));
+    CheckedSession session = cluster.awaitResult(cluster.getClient().openSession(log, ""));
+
+    assertThatThrownBy(() -> cluster.awaitResult(session.append("x".repeat(7500 << 10))))
+        .hasMessageContaining("budget");
+    assertThatThrownBy(() -> cluster.awaitResult(cluster.getClient().uploadSnapshot(log, 0, "a", new byte[2 << 20])))
+        .hasMessageContaining("exceeds the");
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
+  }
+
+  @Test
   void sharingLogLeavesRoomForTheArchivesOfASmallLog() {
     startCluster(3, SMALL_DISKS);
     Response.LogLocation small = cluster.createLog("audit", Map.of("max-bytes", "1MiB", "snapshot-policy", "position"));
