@@ -159,7 +159,8 @@ public final class Leader {
 
   /** Returns whether a majority has answered the latest round, and no read, change, commit or deletion is pending. */
   boolean isSettled() {
-    return rounds.isSettled() && !transfer.isInProgress()
+    // The clock of a sleeping log stops, so the pause after a failed transfer would never end.
+    return rounds.isSettled() && transfer.isIdle()
         && !membershipChange.isInProgress() && replicators.values().stream().noneMatch(Replicator::hasDeferredCommit)
         && log.getStorage().getUndeletedBytePosition() >= log.getSegments().getFirstStart().bytePosition();
   }

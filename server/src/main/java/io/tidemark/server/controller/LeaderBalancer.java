@@ -4,6 +4,8 @@ import io.tidemark.core.placement.LeaderPlanner;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.server.metadata.LogEntry;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +45,17 @@ final class LeaderBalancer {
     if (outdated) {
       LOGGER.info("moving the leaders of {} logs to nodes with less traffic", transfers.size());
     }
-    transfers.forEach(transfer -> pacer.submitCall(() -> requestTransfer(transfer)));
+    transfers.stream().collect(Collectors.groupingBy(LeaderPlanner.Transfer::nodeId, TreeMap::new, Collectors.toList()))
+        .forEach((nodeId, incoming) -> pacer.submitCall(() -> probeTarget(nodeId, incoming)));
+  }
+
+  /** An idle follower looks current although its disk hangs or is full. */
+  private void probeTarget(int nodeId, List<LeaderPlanner.Transfer> transfers) {
+    context.shard.probeDisk(nodeId, ControllerContext.CALL_TIMEOUT).thenAccept(hasFlushed -> {
+      if (hasFlushed) {
+        transfers.forEach(transfer -> pacer.submitCall(() -> requestTransfer(transfer)));
+      }
+    });
   }
 
   /** A transfer that fails is planned again, because the new leader's report is what changes the input. */

@@ -1,6 +1,7 @@
 package io.tidemark.server.metadata;
 
 import io.netty.buffer.Unpooled;
+import io.tidemark.core.consensus.FollowerStatus;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.replica.Replica;
@@ -40,6 +41,7 @@ final class LeaderScanner {
 
   private final ReplicaManager replicas;
   private final Shard shard;
+  private final SuccessorProbes probes;
   private final Map<Long, LedLog> logsById = new HashMap<>();
   private long scannedTurnCount;
   private boolean hasRates;
@@ -47,6 +49,7 @@ final class LeaderScanner {
   LeaderScanner(ReplicaManager replicas, Shard shard) {
     this.replicas = replicas;
     this.shard = shard;
+    probes = new SuccessorProbes(shard);
   }
 
   EventLoop getEventLoop() {
@@ -126,8 +129,13 @@ final class LeaderScanner {
   }
 
   /** The log id picks the successor, which spreads the node's logs. After a failed attempt the next one is tried. */
-  private static void handOver(long logId, LogReplica logReplica, Leader leader, LedLog log, Set<Integer> nodeIds) {
-    leader.getTransfer().chooseSuccessor(nodeIds, logId + log.handoverCount++).ifPresent(nodeId -> logReplica
-        .submitRequest(new LogRequest.TransferLeadership(logId, nodeId), Unpooled.EMPTY_BUFFER, (_, _) -> {}));
+  private void handOver(long logId, LogReplica logReplica, Leader leader, LedLog log, Set<Integer> nodeIds) {
+    probes.findHealthyNodes(leader.getFollowers().stream().filter(FollowerStatus::responsive)
+        .map(FollowerStatus::nodeId).filter(nodeIds::contains).toList()).flatMap(healthyIds -> {
+          long rotation = logId + log.handoverCount++;
+          return leader.getTransfer().chooseSuccessor(healthyIds, rotation)
+              .or(() -> leader.getTransfer().chooseSuccessor(nodeIds, rotation));
+        }).ifPresent(nodeId -> logReplica.submitRequest(new LogRequest.TransferLeadership(logId, nodeId),
+            Unpooled.EMPTY_BUFFER, (_, _) -> {}));
   }
 }

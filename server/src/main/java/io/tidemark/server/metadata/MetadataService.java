@@ -304,9 +304,7 @@ public final class MetadataService {
     }
     Optional<Address> previous = nodeDirectory.findNode(entry.getNodeId()).map(NodeInfo::address);
     nodeDirectory.putNode(entry.node());
-    if (entry.getNodeId() == config.nodeId()) {
-      nodeDirectory.setDrained(entry.state() != NodeState.ACTIVE);
-    }
+    nodeDirectory.setDrained(entry.getNodeId(), entry.state() != NodeState.ACTIVE);
     return !previous.equals(Optional.of(entry.node().address()));
   }
 

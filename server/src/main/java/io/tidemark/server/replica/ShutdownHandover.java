@@ -87,8 +87,11 @@ public final class ShutdownHandover {
       return false;
     }
     attemptsByLogId.put(logId, new Attempt(count + 1, now));
+    Set<Integer> servingIds = upNodeIds.stream().filter(nodeId -> !replicas.getNodeDirectory().isDrained(nodeId))
+        .collect(Collectors.toSet());
     // A leader that was just elected knows no successor yet; the attempt then only waits for its followers.
-    leader.getTransfer().chooseSuccessor(upNodeIds, logId + count)
+    leader.getTransfer().chooseSuccessor(servingIds, logId + count)
+        .or(() -> leader.getTransfer().chooseSuccessor(upNodeIds, logId + count))
         .ifPresent(nodeId -> leader.getTransfer().startTransfer(nodeId, "this node is shutting down"));
     return true;
   }

@@ -1,9 +1,9 @@
 package io.tidemark.server.retention;
 
-import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.consensus.FollowerStatus;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.replica.Proposal;
 import io.tidemark.core.retention.LeaderCommand;
 import io.tidemark.core.retention.RetentionPlanner;

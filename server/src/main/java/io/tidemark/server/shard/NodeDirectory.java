@@ -28,7 +28,7 @@ public final class NodeDirectory {
   private final ClusterIdentity identity;
   private final Set<Integer> downNodeIds = new ConcurrentSkipListSet<>();
   private final AtomicInteger clusterFormat = new AtomicInteger(FormatVersion.V1);
-  private volatile boolean drained;
+  private final Set<Integer> drainedNodeIds = new ConcurrentSkipListSet<>();
 
   public NodeDirectory(NodeConfig config) {
     this.config = config;
@@ -112,11 +112,20 @@ public final class NodeDirectory {
 
   /** Returns whether the catalog lists this node in a state in which it should lead no log. */
   public boolean isDrained() {
-    return drained;
+    return isDrained(config.nodeId());
   }
 
-  public void setDrained(boolean drained) {
-    this.drained = drained;
+  /** Returns whether the catalog lists the node in a state in which it should lead no log. */
+  public boolean isDrained(int nodeId) {
+    return drainedNodeIds.contains(nodeId);
+  }
+
+  public void setDrained(int nodeId, boolean isDrained) {
+    if (isDrained) {
+      drainedNodeIds.add(nodeId);
+    } else {
+      drainedNodeIds.remove(nodeId);
+    }
   }
 
   /** Forgets a node that has left the cluster. */

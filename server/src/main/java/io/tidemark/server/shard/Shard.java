@@ -91,6 +91,14 @@ public final class Shard {
                 : Optional.empty());
   }
 
+  /** Completes with whether the node has written and flushed a file within {@code timeout}. */
+  public CompletableFuture<Boolean> probeDisk(int nodeId, Duration timeout) {
+    return nodeDirectory.findDialedNode(nodeId)
+        .map(node -> client.callNode(node, new NodeRequest.DescribeNode(true), timeout)
+            .thenApply(Response.NodeDescription.class::isInstance))
+        .orElseGet(() -> CompletableFuture.completedFuture(false));
+  }
+
   /** Returns the budget that all shards of the node share. */
   public CatchUpBudget catchUpBudget() {
     return catchUpBudget;
