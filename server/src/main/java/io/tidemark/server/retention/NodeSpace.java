@@ -21,9 +21,8 @@ public final class NodeSpace {
 
   /** One replica's part across its runs, and what it has learned that it may delete. Used on its event loop. */
   public final class Account {
-    private final Set<Long> removedSnapshotIds = new HashSet<>();
     private long ownBytes;
-    private long floorOffset = -1;
+    private Removals removals = new Removals();
 
     public void setUsedBytes(long sizeBytes) {
       if (sizeBytes != ownBytes) {
@@ -46,6 +45,21 @@ public final class NodeSpace {
       OptionalLong delayNanos = lastDelayNanos;
       return delayNanos.isPresent() && nowNanos - delayNanos.getAsLong() < DELAY_MEMORY_NANOS;
     }
+
+    Removals getRemovals() {
+      return removals;
+    }
+
+    /** Replaces the object, so that a late answer to an earlier run has no effect. */
+    void resetRemovals() {
+      removals = new Removals();
+    }
+  }
+
+  /** What leaders have reported as removed. Offsets and snapshot ids are valid only within one history of a log. */
+  static final class Removals {
+    private final Set<Long> removedSnapshotIds = new HashSet<>();
+    private long floorOffset = -1;
 
     /** Returns the highest floor that a leader has reported, or -1. */
     long getFloorOffset() {

@@ -34,6 +34,7 @@ public final class SpaceService implements ReplicaService {
 
   private final ReplicaAccess replica;
   private final NodeSpace.Account account;
+  private final NodeSpace.Removals removals;
   private final boolean isMetadataLog;
   private long snapshotBytes;
   private long nextQueryNanos;
@@ -42,9 +43,14 @@ public final class SpaceService implements ReplicaService {
   public SpaceService(ReplicaContext context, NodeSpace.Account account) {
     replica = new ReplicaAccess(context);
     this.account = account;
+    if (replica.getRaft().getTail().getIndex() == 0) {
+      // The files may have been discarded because the log continues with another history.
+      account.resetRemovals();
+    }
+    removals = account.getRemovals();
     isMetadataLog = replica.getLogId() == LogDescriptor.METADATA_LOG_ID;
     nextQueryNanos = replica.getNanoTime();
-    replica.getRaft().learnFloor(account.getFloorOffset());
+    replica.getRaft().learnFloor(removals.getFloorOffset());
   }
 
   /** Returns whether the replica must wait before it copies what its log holds up to {@code endBytePosition}. */
@@ -84,7 +90,7 @@ public final class SpaceService implements ReplicaService {
 
   /** Also measures the snapshots that remain. */
   private void deleteRemovedSnapshots() {
-    Set<Long> removedIds = account.getRemovedSnapshotIds();
+    Set<Long> removedIds = removals.getRemovedSnapshotIds();
     removedIds.forEach(snapshotId -> replica.getBlobStore().deleteBlob(BlobNames.formatSnapshotName(snapshotId)));
     List<SnapshotInfo> snapshots = listStoredSnapshots();
     removedIds.removeIf(id -> snapshots.stream().noneMatch(snapshot -> snapshot.snapshotId() == id));
@@ -146,14 +152,14 @@ public final class SpaceService implements ReplicaService {
           List<SnapshotInfo> appliedSnapshots = listStoredSnapshots();
           sendQuery(leader, new Query.GetOffsets(), response -> {
             if (response instanceof Response.Offsets offsets) {
-              account.recordFloor(offsets.floorOffset());
+              removals.recordFloor(offsets.floorOffset());
             }
           });
           sendQuery(leader, new Query.ListSnapshots(), response -> {
             if (response instanceof Response.SnapshotList current) {
               appliedSnapshots.stream().map(SnapshotInfo::snapshotId)
                   .filter(id -> current.snapshots().stream().noneMatch(snapshot -> snapshot.snapshotId() == id))
-                  .forEach(account.getRemovedSnapshotIds()::add);
+                  .forEach(removals.getRemovedSnapshotIds()::add);
             }
           });
         });
@@ -162,7 +168,7 @@ public final class SpaceService implements ReplicaService {
   private void sendQuery(NodeInfo leader, Query query, Consumer<Response> recordAnswer) {
     replica.context().client().callNode(leader, new LogRequest.Inspect(replica.getLogId(), query), QUERY_TIMEOUT)
         .thenAccept(recordAnswer).thenRunAsync(() -> {
-          replica.getRaft().learnFloor(account.getFloorOffset());
+          replica.getRaft().learnFloor(removals.getFloorOffset());
           deleteRemovedSnapshots();
         }, replica.context().guardedExecutor());
   }

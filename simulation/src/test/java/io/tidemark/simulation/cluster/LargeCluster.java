@@ -108,6 +108,10 @@ final class LargeCluster {
     }
   }
 
+  void restoreAllLinks() {
+    world.network().restoreAllLinks();
+  }
+
   void setClientConnected(SimulatedClient target, boolean isConnected) {
     for (SimulatedNode node : nodes) {
       if (isConnected) {

@@ -1,0 +1,61 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A node that lacked space has learned a floor from its leader, and keeps running while the others are restored. */
+class DiscardedFloorTest extends RestoreScenario {
+  private static final List<Integer> RESTORED_IDS = List.of(1, 2);
+
+  @Test
+  void keepsSegmentsBelowFloorOfDiscardedHistory() {
+    cluster = new LargeCluster(3, 3, 3, Map.of("disk-capacity", "32MiB"));
+    Response.LogLocation orders = createPinnedLog("orders", "22MiB");
+    Response.LogLocation payments = createPinnedLog("payments", "1MiB");
+    Response.LogLocation metadata = resolveLog("tidemark.metadata");
+    backUpNodes(RESTORED_IDS);
+    appendRecords(orders, 288);
+    cluster.getNode(3).kill();
+    appendRecords(orders, 16);
+    commitCommand(orders, new Command.Checkpoint("audit", Command.Checkpoint.ANY_EPOCH, 268));
+    commitCommand(orders, new Command.Trim(268));
+    commitCommand(orders, new Command.UpdateSettings(Map.of("max-bytes", "5MiB")));
+    raiseBudget(payments, 20 << 20);
+    appendRecords(payments, 288);
+    cluster.getNode(3).start();
+    cluster.runFor(Duration.ofSeconds(15));
+
+    cluster.isolateNode(3);
+    restoreBackups();
+    trustDisks(metadata, RESTORED_IDS);
+    trustDisks(orders, RESTORED_IDS);
+    appendRecords(orders, 64);
+    cluster.restoreAllLinks();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(readValues(orders, 3).size()).isEqualTo(64);
+  }
+
+  private Response.LogLocation createPinnedLog(String name, String maxBytes) {
+    Response.LogLocation log = awaitResult(cluster.client.getAsyncClient().createLog(name,
+        Map.of("snapshot-policy", "position", "max-bytes", maxBytes), TIMEOUT));
+    commitCommand(log, new Command.RegisterConsumer("audit", 0, false, "", ""));
+    return log;
+  }
+
+  private void commitCommand(Response.LogLocation log, Command command) {
+    awaitResult(cluster.client.commitCommand(log, command));
+  }
+
+  private void appendRecords(Response.LogLocation log, int recordCount) {
+    for (int index = 0; index < recordCount; index++) {
+      appendValue(log, "x".repeat(64 << 10));
+    }
+  }
+}
