@@ -73,11 +73,11 @@ final class ClientConnection implements ConnectionListener {
           metadata.explainMissingReplica(request.logId(), responder);
         } else if (request instanceof LogRequest.Append append) {
           moveToIngestLoop(connection, append.logId());
-          validationQueue.submitBatch(connection::getEventLoop, payload, responder,
+          validationQueue.submitBatch(connection::getEventLoop, payload, responder, connection::close,
               () -> submitAppend(replica, append, payload, responder));
         } else if (request instanceof LogRequest.Produce produce) {
           moveToIngestLoop(connection, produce.logId());
-          validationQueue.submitBatch(connection::getEventLoop, payload, responder,
+          validationQueue.submitBatch(connection::getEventLoop, payload, responder, connection::close,
               () -> ProducerBatches.submitBatch(replica, produce, payload, responder));
         } else if (request instanceof LogRequest.Subscribe subscribe) {
           openSubscription(replica, connection, requestId, subscribe);

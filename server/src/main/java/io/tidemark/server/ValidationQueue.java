@@ -20,7 +20,7 @@ final class ValidationQueue {
   private static final int OVERHEAD_BYTES = 1 << 10;
 
   private record WaitingBatch(ByteBuf bytes, MemoryQuota.Reservation reservation, Responder responder,
-      Runnable validation) {}
+      Runnable validation, Runnable closeConnection) {}
 
   private final NodeResources resources;
   private final Deque<WaitingBatch> batches = new ArrayDeque<>();
@@ -33,8 +33,10 @@ final class ValidationQueue {
    * Runs {@code validation} now or later, and keeps {@code bytes} valid for it; or else answers with a failure.
    *
    * @param currentLoop returns the connection's loop, which may change while batches wait
+   * @param closeConnection runs if a deferred {@code validation} throws, which the transport would not notice
    */
-  void submitBatch(Supplier<EventLoop> currentLoop, ByteBuf bytes, Responder responder, Runnable validation) {
+  void submitBatch(Supplier<EventLoop> currentLoop, ByteBuf bytes, Responder responder, Runnable closeConnection,
+      Runnable validation) {
     if (batches.isEmpty() && !RecordBatches.isCompressed(bytes)) {
       validation.run();
       return;
@@ -50,7 +52,7 @@ final class ValidationQueue {
       responder.respond(Failure.of(ErrorCode.OVERLOADED, "the node has too many batches to decompress; retry later"));
       return;
     }
-    batches.add(new WaitingBatch(bytes.retain(), reservation, responder, validation));
+    batches.add(new WaitingBatch(bytes.retain(), reservation, responder, validation, closeConnection));
     if (batches.size() == 1) {
       enqueueTurn(currentLoop);
     }
@@ -87,6 +89,10 @@ final class ValidationQueue {
     batch.reservation().close();
     try {
       batch.validation().run();
+    } catch (RuntimeException | Error e) {
+      batch.closeConnection().run();
+      close();
+      throw e;
     } finally {
       batch.bytes().release();
     }

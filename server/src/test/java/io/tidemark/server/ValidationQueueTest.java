@@ -1,6 +1,7 @@
 package io.tidemark.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -100,10 +101,26 @@ class ValidationQueueTest {
     assertThat(resources.getRequestQuota().getUsedBytes()).isZero();
   }
 
+  @Test
+  void closesTheConnectionIfADeferredValidationThrows() {
+    submitBatch(queue, "a1", true);
+    ByteBuf bytes = Unpooled.buffer().writeZero(RecordBatches.HEADER_BYTES).setShort(ATTRIBUTES_INDEX, 1);
+    queue.submitBatch(() -> loop, bytes, (_, _) -> {}, () -> events.add("closed"), () -> {
+      throw new IllegalStateException("injected failure");
+    });
+    submitBatch(queue, "a3", true);
+
+    assertThatThrownBy(loop::runIteration).hasMessage("injected failure");
+    loop.runIteration();
+
+    assertThat(events).containsExactly("a1", "closed", "a3 refused");
+    assertThat(bytes.release()).isTrue();
+  }
+
   private ByteBuf submitBatch(ValidationQueue target, String name, boolean isCompressed) {
     ByteBuf bytes = Unpooled.buffer().writeZero(RecordBatches.HEADER_BYTES).setShort(ATTRIBUTES_INDEX,
         isCompressed ? 1 : 0);
-    target.submitBatch(() -> loop, bytes, (_, _) -> events.add(name + " refused"), () -> {
+    target.submitBatch(() -> loop, bytes, (_, _) -> events.add(name + " refused"), () -> {}, () -> {
       events.add(name);
       loop.nanoTime += isCompressed ? DecompressionScheduler.TIME_SLICE_NANOS : 0;
     });
