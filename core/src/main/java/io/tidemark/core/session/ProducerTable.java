@@ -194,6 +194,11 @@ public final class ProducerTable {
     if (isAtOrAfter(batch.sequence(), expectedSequence)) {
       return createGapFailure(producer.producerId(), expectedSequence, batch);
     }
+    if (batch.sequence() > producer.window().getFirst().sequence() && batch.sequence() > expectedSequence) {
+      // librdkafka gives such a sequence to an unstored batch that the first batch of its epoch has overtaken.
+      return Failure.of(ErrorCode.OUTCOME_UNKNOWN, "sequence " + batch.sequence() + " of producer "
+          + producer.producerId() + " precedes its latest sequence 0, so the batch may never have been stored");
+    }
     // The stored sequences have no gaps, so every record before the window is stored.
     return producer.window().size() == WINDOW_BATCHES
         && isAtOrAfter(producer.window().getFirst().sequence(), batch.sequence() + batch.recordCount())

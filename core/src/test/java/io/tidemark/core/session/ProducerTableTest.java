@@ -96,6 +96,16 @@ class ProducerTableTest {
   }
 
   @Test
+  void refusesASequenceThatPrecedesZero() {
+    for (int sequence = 0; sequence < 2 * ProducerTable.WINDOW_BATCHES; sequence++) {
+      storeBatch(PRODUCER_ID, sequence, 1);
+
+      assertThat(table.checkBatch(createAppend(PRODUCER_ID, Integer.MAX_VALUE - 2, 3))).isInstanceOfSatisfying(
+          Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
+    }
+  }
+
+  @Test
   void expiresTheLeastRecentlyUsedProducerAndAdmitsNewIdsOfAnOldBlock() {
     storeBatch(PRODUCER_ID, 0, 1);
     storeBatch(PRODUCER_ID + 1, 0, 1);
