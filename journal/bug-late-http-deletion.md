@@ -16,4 +16,7 @@ valid. A retry is a new request, and a close can be lost, so the optional `log_i
 
 The reproduction with a paused node and no `log_id` fails before the fix, and passed five of five runs with it.
 
-**Still open.** Without `log_id`, if the close does not reach the node, as behind a proxy that keeps its connection.
+**Still open.** Without `log_id`, if the close does not reach the node, as behind a proxy that keeps its connection. The node then
+gets the same bytes, on an open connection, as for a deletion of the new log, so only requiring `log_id` would fix it, and that refuses every
+deletion by a client of 0.1.0. Refusing requests that are old by `TCP_INFO` was rejected without a trial: it misses a delay in the proxy or
+below its threshold. `AdministrationTest.expectedToFailDelayedDeletionWithoutAnIdKeepsANewLogOfTheName` delays a request before the node.

@@ -15,6 +15,11 @@ smaller send buffer, as for HTTP, was rejected because it limits the throughput 
 progress only when its window opens, so one that drains a large receive buffer very slowly can still look stalled. The Java client always
 drains its socket.
 
+**Still open.** Between plain loopback sockets, a reader at 50 KB/s left the sender without a transmission for up to 2.6 s with a receive buffer
+of 128 KiB, and for 6.4 to 7.9 s once the kernel had grown it to 1.9 to 2.7 MB. That is near the limit of 10 s, and the likely cause of the two
+closes. During such a gap the sender cannot tell the reader from a paused one. A longer limit only moves the threshold, and lets paused readers
+block the others for longer.
+
 **Cost.** One system call per second and reservation, only while others wait for memory.
 
 **Test.** `FrameDeliveryTest.reportsSendProgressAlthoughTheQueueIsEmptyAtEachSample`. The kernel's part depends on timing, and was

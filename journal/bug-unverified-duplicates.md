@@ -17,8 +17,7 @@ Refusing all that the last runs lack was rejected: it breaks the repetition of a
 **Cost.** Two checksums per numbered record in the client, 8 bytes per batch in an entry that has one, and 20 larger runs per name instead of 16.
 The remembered answers to openings no longer hold a copy of the runs.
 
-**Still open.** Within a merged run, input that covers only a part of it is matched by content, so a record that equals a nearby one passes. An
-exact answer needs the offset of every number, which is unbounded state; the entries have it, but no query reads them. 0.1.0 kept only the
+**Still open.** (Matches by content within a merged run were [fixed later](bug-equal-record-hides-other-number.md).) 0.1.0 kept only the
 last number, so for a deleted record a skipped number and a stored one leave the same state. Refusing both would break the repetition of
 an import across the upgrade, so they pass if a later record of the input is confirmed. A true retry of a number within a sparse Java batch
 is still refused, since the log knows only the last of its numbers; a batch per gap would cost such producers their batching.

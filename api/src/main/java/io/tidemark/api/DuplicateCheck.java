@@ -1,10 +1,12 @@
 package io.tidemark.api;
 
 import io.tidemark.client.NewRecord;
+import io.tidemark.client.NumberLookup;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NumberHistory;
 import io.tidemark.protocol.record.RecordDigests;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,15 +39,15 @@ public final class DuplicateCheck implements AutoCloseable {
   private boolean hasFoundDeferred;
 
   /**
-   * {@code history} and {@code lastNumber} are those of a session that has stored nothing since it was opened;
-   * {@code getOffsets} returns the bounds of its log.
+   * {@code history}, {@code lastNumber} and {@code numbers} are those of a session that has stored nothing since it was
+   * opened; {@code getOffsets} returns the bounds of its log.
    */
-  public DuplicateCheck(NumberHistory history, long lastNumber, RecordSearch.Source source,
-      Supplier<Response.Offsets> getOffsets) {
+  public DuplicateCheck(NumberHistory history, long lastNumber, Optional<NumberLookup> numbers,
+      RecordSearch.Source source, Supplier<Response.Offsets> getOffsets) {
     this.getOffsets = getOffsets;
     this.history = history;
     this.lastNumber = lastNumber;
-    search = new RecordSearch(source);
+    search = new RecordSearch(source, numbers);
   }
 
   /**
@@ -60,9 +62,23 @@ public final class DuplicateCheck implements AutoCloseable {
     currentNumber = number;
     currentLine = lineNumber;
     boolean isConfirmed = history.isTracked(number)
-        ? checkTracked(number, record, lineNumber)
+        ? checkTracked(number, record)
         : deferRecord(record, getLastUntrackedNumber());
     return isConfirmed ? takePendingCount() : 0;
+  }
+
+  /** Returns whether records wait to be searched for together with later ones. */
+  public boolean hasDeferredRecords() {
+    return deferredCount > 0;
+  }
+
+  /**
+   * Searches for those records now, and returns how many more records are confirmed.
+   *
+   * @throws OperationFailure if a record is not a duplicate
+   */
+  public long confirmDeferred() {
+    return hasDeferredRecords() && matchDeferred() ? takePendingCount() : 0;
   }
 
   /**
@@ -92,9 +108,9 @@ public final class DuplicateCheck implements AutoCloseable {
     return history.runs().isEmpty() ? lastNumber : history.firstTrackedNumber() - 1;
   }
 
-  private boolean checkTracked(long number, NewRecord record, long lineNumber) {
+  private boolean checkTracked(long number, NewRecord record) {
     NumberHistory.Run run = history.findRun(number).filter(found -> !found.hasGaps())
-        .orElseThrow(() -> createGap(number, lineNumber));
+        .orElseThrow(() -> createGap(number));
     if (number == run.firstNumber()) {
       coversRunStart = true;
       digest = 0;
@@ -105,9 +121,9 @@ public final class DuplicateCheck implements AutoCloseable {
     digest += RecordDigests.computeDigest(number, record.key(), record.value(), record.headers());
     RecordSearch.Result result = awaitsDigest
         ? RecordSearch.Result.UNKNOWN
-        : findRecord(record, Math.max(foundEndOffset, run.getMinOffset(number)), run.getMaxOffset(number));
+        : findRecord(number, record, Math.max(foundEndOffset, run.getMinOffset(number)), run.getMaxOffset(number));
     if (result == RecordSearch.Result.ABSENT) {
-      throw createConflict("another record under number " + number, lineNumber);
+      throw createConflict("another record under number " + number);
     }
     if (run.digest() != 0 && result == RecordSearch.Result.UNKNOWN) {
       if (!coversRunStart) {
@@ -117,8 +133,7 @@ public final class DuplicateCheck implements AutoCloseable {
     }
     if (run.digest() != 0 && coversRunStart && number == run.lastNumber()) {
       if (digest != run.digest()) {
-        throw createConflict("other records under the numbers " + run.firstNumber() + " to " + number,
-            lineNumber - (number - run.firstNumber()));
+        throw createConflict("other records under the numbers " + run.firstNumber() + " to " + number);
       }
       awaitsDigest = false;
       return true;
@@ -141,15 +156,16 @@ public final class DuplicateCheck implements AutoCloseable {
     NumberHistory.Run run = history.findRun(currentNumber).orElse(null);
     RecordSearch.Match match = run == null
         ? matchUntracked(digests)
-        : search.matchBackward(digests, run.getMinOffset(currentNumber - digests.length + 1),
+        : search.matchBackward(digests, currentNumber, run.getMinOffset(currentNumber - digests.length + 1),
             run.getMaxOffset(currentNumber) + 1);
     int foundCount = digests.length - match.missingCount();
     if (match.missingCount() > 0) {
       if (!match.isTruncated() || hasFoundDeferred || search.hasOnlyMissingRecord(digests, match)) {
+        if (match.storedPrefixCount() > 0) {
+          firstPendingLine = currentLine - digests.length + 1 + match.storedPrefixCount();
+        }
         long number = currentNumber - foundCount;
-        throw run == null
-            ? createGap(number, currentLine - foundCount)
-            : createConflict("another record under number " + number, currentLine - foundCount);
+        throw run == null ? createGap(number) : createConflict("another record under number " + number);
       }
       if (run != null && run.digest() != 0) {
         throw createUnverified();
@@ -167,16 +183,16 @@ public final class DuplicateCheck implements AutoCloseable {
     long endOffset = history.runs().isEmpty() ? offsets.endOffset() : history.runs().getFirst().firstOffset();
     long likelyEndOffset = endOffset - (getLastUntrackedNumber() - currentNumber);
     if (offsets.floorOffset() > 0 && likelyEndOffset <= offsets.floorOffset()) {
-      return new RecordSearch.Match(digests.length, offsets.floorOffset(), true);
+      return new RecordSearch.Match(digests.length, offsets.floorOffset(), true, 0);
     }
-    RecordSearch.Match match = search.matchBackward(digests, 0, likelyEndOffset);
+    RecordSearch.Match match = search.matchBackward(digests, currentNumber, 0, likelyEndOffset);
     return match.missingCount() == 0 || likelyEndOffset == endOffset
         ? match
-        : search.matchBackward(digests, 0, endOffset);
+        : search.matchBackward(digests, currentNumber, 0, endOffset);
   }
 
-  private RecordSearch.Result findRecord(NewRecord record, long minOffset, long maxOffset) {
-    RecordSearch.Result result = search.findRecord(record, minOffset, maxOffset);
+  private RecordSearch.Result findRecord(long number, NewRecord record, long minOffset, long maxOffset) {
+    RecordSearch.Result result = search.findRecord(number, record, minOffset, maxOffset);
     if (result == RecordSearch.Result.FOUND) {
       foundEndOffset = search.getNextOffset();
     }
@@ -184,25 +200,26 @@ public final class DuplicateCheck implements AutoCloseable {
   }
 
   private OperationFailure createUnverified() {
-    return createFailure("NUMBER_UNVERIFIED", firstPendingLine, "the session has passed this number, but the record is "
+    return createFailure("NUMBER_UNVERIFIED", "the session has passed this number, but the record is "
         + "deleted or may not be read, so it cannot be compared. Repeat the whole input of the session, or continue "
         + "above its last number " + lastNumber);
   }
 
-  private static OperationFailure createGap(long number, long lineNumber) {
-    return createFailure("NUMBER_GAP", lineNumber, "the session has skipped number " + number + ", or numbers near it, "
+  private OperationFailure createGap(long number) {
+    return createFailure("NUMBER_GAP", "the session has skipped number " + number + ", or numbers near it, "
         + "so the record does not count as a duplicate. If it is not in the log, send it under a number above the "
         + "session's last");
   }
 
-  private static OperationFailure createConflict(String stored, long lineNumber) {
-    return createFailure("NUMBER_CONFLICT", lineNumber,
+  private OperationFailure createConflict(String stored) {
+    return createFailure("NUMBER_CONFLICT",
         "the session has stored " + stored
             + ". Give each producer its own session, and continue above its last number");
   }
 
-  private static OperationFailure createFailure(String code, long lineNumber, String reason) {
-    return new OperationFailure(code, "line " + lineNumber + ": " + reason + ". This attempt stored no record.",
-        new JsonObject().put("line", lineNumber));
+  /** Names the first unconfirmed line, because callers take every earlier one as stored. */
+  private OperationFailure createFailure(String code, String reason) {
+    return new OperationFailure(code, "line " + firstPendingLine + ": " + reason + ". This attempt stored no record.",
+        new JsonObject().put("line", firstPendingLine));
   }
 }

@@ -1,9 +1,11 @@
 package io.tidemark.api;
 
+import io.tidemark.client.AppendSession;
 import io.tidemark.client.BelowFloorException;
 import io.tidemark.client.LogReader;
 import io.tidemark.client.LogRecord;
 import io.tidemark.client.NewRecord;
+import io.tidemark.client.NumberLookup;
 import io.tidemark.client.RecordBatch;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
@@ -11,9 +13,11 @@ import io.tidemark.protocol.record.Header;
 import io.tidemark.protocol.record.RecordDigests;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -51,10 +55,12 @@ public final class RecordSearch implements AutoCloseable {
    * @param missingCount the length of the prefix that was not found
    * @param firstOffset the offset of the first record that was found, or the end of the range
    * @param isTruncated whether the start of the range is deleted or may not be read
+   * @param storedPrefixCount the length of the prefix that is known to be stored under its numbers nevertheless
    */
-  record Match(int missingCount, long firstOffset, boolean isTruncated) {}
+  record Match(int missingCount, long firstOffset, boolean isTruncated, int storedPrefixCount) {}
 
   private final Source source;
+  private final Optional<NumberLookup> numbers;
   private @Nullable LogReader reader;
   private Iterator<LogRecord> records = Collections.emptyIterator();
   private Runnable releaseHeap = () -> {};
@@ -62,7 +68,9 @@ public final class RecordSearch implements AutoCloseable {
   private long firstReadableOffset;
   private long remainingScanCount = MAX_SCANNED_RECORDS;
 
-  RecordSearch(Source source) {
+  /** Without {@code numbers}, records are matched by their content alone. */
+  RecordSearch(Source source, Optional<NumberLookup> numbers) {
+    this.numbers = numbers;
     this.source = source;
   }
 
@@ -71,17 +79,25 @@ public final class RecordSearch implements AutoCloseable {
     return nextOffset;
   }
 
-  /** Finds the first record with the content of {@code expected} from {@code minOffset} to {@code maxOffset}. */
-  Result findRecord(NewRecord expected, long minOffset, long maxOffset) {
-    return scanForward(stored -> hasEqualContent(expected, stored), minOffset, maxOffset);
+  /** Finds {@code expected} under {@code number}, whose offset is from {@code minOffset} to {@code maxOffset}. */
+  Result findRecord(long number, NewRecord expected, long minOffset, long maxOffset) {
+    return scanForward(stored -> hasEqualContent(expected, stored)
+        && (minOffset == maxOffset || numbers.isEmpty() || numbers.get().findNumber(stored.offset()) == number),
+        minOffset, maxOffset);
   }
 
   static long computeDigest(NewRecord record) {
     return RecordDigests.computeDigest(0, record.key(), record.value(), record.headers());
   }
 
-  /** Finds the longest suffix of {@code digests} that occurs in order from {@code minOffset} to {@code endOffset}. */
-  Match matchBackward(long[] digests, long minOffset, long endOffset) {
+  /**
+   * Finds the longest suffix of {@code digests}, which are numbered up to {@code lastNumber}, that occurs in order from
+   * {@code minOffset} to {@code endOffset}.
+   */
+  Match matchBackward(long[] digests, long lastNumber, long minOffset, long endOffset) {
+    long[] sortedDigests = Arrays.stream(digests).sorted().toArray();
+    long firstNumber = lastNumber - digests.length + 1;
+    BitSet storedIndexes = new BitSet();
     int missingCount = digests.length;
     long firstOffset = endOffset;
     long upperOffset = endOffset;
@@ -89,14 +105,21 @@ public final class RecordSearch implements AutoCloseable {
     while (missingCount > 0 && upperOffset > Math.max(minOffset, firstReadableOffset)) {
       long lowerOffset = Math.max(Math.max(minOffset, firstReadableOffset), upperOffset - windowSize);
       long[] stored;
+      long[] storedNumbers;
       try {
         stored = LongStream.range(lowerOffset, upperOffset).map(offset -> computeDigest(readRecord(offset))).toArray();
+        storedNumbers = findNumbers(lowerOffset, stored, sortedDigests);
       } catch (TidemarkException e) {
         skipUnreadable(e);
         continue;
       }
       for (int index = stored.length - 1; index >= 0 && missingCount > 0; index--) {
-        if (stored[index] == digests[missingCount - 1]) {
+        long number = storedNumbers[index];
+        if (firstNumber <= number && number <= lastNumber && stored[index] == digests[(int) (number - firstNumber)]) {
+          storedIndexes.set((int) (number - firstNumber));
+        }
+        if (stored[index] == digests[missingCount - 1]
+            && (numbers.isEmpty() || number == firstNumber + missingCount - 1)) {
           missingCount--;
           firstOffset = lowerOffset + index;
         }
@@ -104,7 +127,7 @@ public final class RecordSearch implements AutoCloseable {
       upperOffset = lowerOffset;
       windowSize = Math.min(MAX_WINDOW_RECORDS, 2 * windowSize);
     }
-    return new Match(missingCount, firstOffset, minOffset < firstReadableOffset);
+    return new Match(missingCount, firstOffset, minOffset < firstReadableOffset, storedIndexes.nextClearBit(0));
   }
 
   /** Returns whether the log has a record that equals only a missing one, so that the cut does not explain all. */
@@ -124,6 +147,15 @@ public final class RecordSearch implements AutoCloseable {
       reader.close();
       reader = null;
     }
+  }
+
+  /** Returns the numbers of the records from {@code firstOffset}. Only those with an expected digest are looked up. */
+  private long[] findNumbers(long firstOffset, long[] storedDigests, long[] sortedExpectedDigests) {
+    return IntStream.range(0, storedDigests.length)
+        .mapToLong(index -> numbers.isPresent() && Arrays.binarySearch(sortedExpectedDigests, storedDigests[index]) >= 0
+            ? numbers.get().findNumber(firstOffset + index)
+            : AppendSession.NO_NUMBER)
+        .toArray();
   }
 
   private Result scanForward(Predicate<LogRecord> isExpected, long minOffset, long maxOffset) {

@@ -4,9 +4,11 @@ import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NumberHistory;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +29,14 @@ public final class AppendSession implements AutoCloseable {
 
   private final BlockingClient client;
   private final AsyncSession session;
+  private final LongFunction<Response.NumberedBatches> listBatches;
   private final Consumer<AppendSession> onClose;
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile boolean failureThrown;
 
-  AppendSession(BlockingClient client, AsyncSession session, Consumer<AppendSession> onClose) {
+  AppendSession(BlockingClient client, AsyncSession session, LongFunction<Response.NumberedBatches> listBatches,
+      Consumer<AppendSession> onClose) {
+    this.listBatches = listBatches;
     this.client = client;
     this.session = session;
     this.onClose = onClose;
@@ -77,6 +82,11 @@ public final class AppendSession implements AutoCloseable {
   /** Returns where the records are that the session's name had stored when it was opened. */
   public NumberHistory getNumberHistory() {
     return session.getNumberHistory();
+  }
+
+  /** Returns a lookup of the numbers of stored records, or empty until every node is upgraded. */
+  public Optional<NumberLookup> createNumberLookup() {
+    return session.canListBatches() ? Optional.of(new NumberLookup(listBatches)) : Optional.empty();
   }
 
   /** Returns the log's {@code max-record-bytes} when the session was opened. */

@@ -6,6 +6,7 @@ import io.tidemark.client.internal.CheckpointWriter;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.ConsumerInfo;
@@ -176,9 +177,10 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   private AppendSession createSession(String logName, String sessionName) {
-    AsyncSession opened =
-        client.await(client.async.openSession(client.resolveLog(logName), sessionName, client.timeout));
-    AppendSession session = new AppendSession(client, opened, sessions::remove);
+    Response.LogLocation location = client.resolveLog(logName);
+    AsyncSession opened = client.await(client.async.openSession(location, sessionName, client.timeout));
+    AppendSession session = new AppendSession(client, opened, offset -> client.queryLog(location,
+        new Query.ListNumberedBatches(sessionName, offset), Response.NumberedBatches.class), sessions::remove);
     sessions.add(session);
     return session;
   }

@@ -1,6 +1,7 @@
 package io.tidemark.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.http.routing.MediaTypes;
@@ -50,6 +51,22 @@ class AdministrationTest {
     api.send("DELETE", deletion, "").assertFailure(404, "UNKNOWN_LOG");
 
     api.send("DELETE", "logs/recreated", "").assertSuccess();
+  }
+
+  /** A known issue: the node receives the same bytes as for a deletion of the new log. */
+  @Test
+  void expectedToFailDelayedDeletionWithoutAnIdKeepsANewLogOfTheName() throws IOException {
+    try (Socket delayed = NODE.getNode()
+        .sendRaw("DELETE /api/v1/" + log + " HTTP/1.1\nHost: localhost\nConnection: close\n")) {
+      api.send("DELETE", log, "").assertSuccess();
+      api.send("POST", "logs", "{'log':'" + logName + "'}").assertSuccess();
+
+      delayed.getOutputStream().write(new byte[]{'\r', '\n'});
+      assertThat(delayed.getInputStream().readAllBytes()).isNotEmpty();
+    }
+
+    var status = api.get(log);
+    assertThatThrownBy(status::assertSuccess).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -12,10 +12,12 @@ import io.tidemark.client.AppendSession;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ErrorCode;
+import java.io.IOException;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,6 +30,8 @@ import picocli.CommandLine.Option;
 @Command(name = "append", description = "Append each line of standard input as a record, and print its offset once a "
     + "majority has flushed it. The bytes of a line are stored unchanged, without the line feed.")
 public final class AppendCommand extends LogCommand {
+  private static final long MIN_IDLE_TIMEOUT_NANOS = 10_000_000;
+  private static final long INPUT_POLL_NANOS = 1_000_000;
   private static final int MAX_UNPRINTED_LINES = 1 << 17;
   private static final long END_OF_INPUT = -1;
   private static final long ALREADY_STORED = -2;
@@ -46,6 +50,8 @@ public final class AppendCommand extends LogCommand {
 
   /** One future per line, in order: an offset, {@link #ALREADY_STORED}, and finally {@link #END_OF_INPUT}. */
   private final BlockingQueue<CompletableFuture<Long>> results = new ArrayBlockingQueue<>(MAX_UNPRINTED_LINES);
+
+  private long lastSearchNanos;
 
   @Override
   protected void run(TidemarkClient client) throws InterruptedException {
@@ -66,11 +72,12 @@ public final class AppendCommand extends LogCommand {
   }
 
   private void submitLines(TidemarkClient client, AppendSession session) {
-    var reader = new LineReader(System.in, lineFormat.getMaxLineBytes(session.getMaxRecordBytes()));
     long storedNumber = session.getLastNumber();
-    var duplicates = new DuplicateCheck(session.getNumberHistory(), storedNumber,
+    var duplicates = new DuplicateCheck(session.getNumberHistory(), storedNumber, session.createNumberLookup(),
         offset -> client.openReader(logName, ReadOptions.fromOffset(offset)),
         () -> client.getAdmin().getOffsets(logName));
+    var reader = new LineReader(System.in, lineFormat.getMaxLineBytes(session.getMaxRecordBytes()),
+        () -> confirmIfInputIsIdle(duplicates));
     try {
       for (long lineIndex = 0; true; lineIndex++) {
         byte[] line = reader.readLine();
@@ -97,6 +104,21 @@ public final class AppendCommand extends LogCommand {
           new AppendException(ErrorCode.INVALID_ARGUMENT, "the record was not stored: " + e.getMessage())));
     } catch (Throwable e) {
       addResult(CompletableFuture.failedFuture(e));
+    }
+  }
+
+  /** The writer of the input may wait for a result. The timeout limits repeated searches to half of the time. */
+  private void confirmIfInputIsIdle(DuplicateCheck duplicates) throws IOException {
+    long startNanos = System.nanoTime();
+    while (duplicates.hasDeferredRecords() && System.in.available() == 0) {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - startNanos < Math.max(MIN_IDLE_TIMEOUT_NANOS, lastSearchNanos)) {
+        LockSupport.parkNanos(INPUT_POLL_NANOS);
+      } else {
+        long confirmedCount = duplicates.confirmDeferred();
+        lastSearchNanos = System.nanoTime() - nowNanos;
+        addDuplicates(confirmedCount);
+      }
     }
   }
 

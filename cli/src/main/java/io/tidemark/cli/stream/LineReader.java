@@ -14,6 +14,7 @@ final class LineReader {
 
   private final InputStream input;
   private final int maxLineBytes;
+  private final ReadListener listener;
   private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
   /** Searches {@code buffer} eight bytes at a time. */
   private ByteBuf view = Unpooled.wrappedBuffer(buffer);
@@ -24,7 +25,17 @@ final class LineReader {
   /** A line is longer than the limit. The rest of it has not been read. */
   static final class LineTooLongException extends IOException {}
 
+  /** Runs before each read of the input, which may block. */
+  interface ReadListener {
+    void beforeRead() throws IOException;
+  }
+
   LineReader(InputStream input, int maxLineBytes) {
+    this(input, maxLineBytes, () -> {});
+  }
+
+  LineReader(InputStream input, int maxLineBytes, ReadListener listener) {
+    this.listener = listener;
     this.input = input;
     this.maxLineBytes = maxLineBytes;
   }
@@ -63,6 +74,7 @@ final class LineReader {
       buffer = Arrays.copyOf(buffer, 2 * buffer.length);
       view = Unpooled.wrappedBuffer(buffer);
     }
+    listener.beforeRead();
     int readBytes = BlockingStreams.readBytes(input, buffer, dataEnd, buffer.length - dataEnd);
     endOfInput = readBytes < 0;
     dataEnd += Math.max(0, readBytes);

@@ -51,6 +51,11 @@ public final class AsyncSession {
     return opened.numbers();
   }
 
+  /** Returns {@link Response.SessionOpened#listsBatches}. */
+  public boolean canListBatches() {
+    return opened.listsBatches();
+  }
+
   /** Appends a record without number and headers, with the current time. */
   public CompletableFuture<Long> append(byte @Nullable [] key, byte @Nullable [] value) {
     return append(LogRequest.NO_NUMBER, client.getEventLoop().getTimeMillis(), key, value, List.of());

@@ -302,7 +302,7 @@ class AsyncSessionTest {
 
   private AsyncSession openSession() {
     CompletableFuture<AsyncSession> opened = client.openSession(LOCATION, "outbox", TIMEOUT);
-    cluster.takeRequest(0).answer(new Response.SessionOpened(3, 40, MAX_RECORD_BYTES, NumberHistory.EMPTY, 0));
+    cluster.takeRequest(0).answer(new Response.SessionOpened(3, 40, MAX_RECORD_BYTES, NumberHistory.EMPTY, 0, false));
     return opened.join();
   }
 

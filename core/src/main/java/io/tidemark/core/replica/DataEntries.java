@@ -6,20 +6,25 @@ import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.session.SessionTable;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.ProducerHeader;
 import io.tidemark.protocol.record.RecordBatches;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The payload of a data entry: the record batches as readers get them; then for each batch its session id, sequence and
  * last record number, 8 bytes each; then the number of batches in 4 bytes. From format 2 on, the sequence of a
  * session's batch has {@link #SPARSE_FLAG} if its numbers are not one for each record, consecutively. If a
- * batch then has a digest, the number of batches has {@link #DIGEST_FLAG}, and each row ends with a digest of 8 bytes.
+ * batch then has numbers, the number of batches has {@link #DIGEST_FLAG} and {@link #NAME_FLAG}. Each adds 8 bytes to
+ * every row: the digest of the records, and that of the session's name.
  */
 public final class DataEntries {
   private static final int ROW_BYTES = 3 * Long.BYTES;
   private static final long SPARSE_FLAG = 1L << 62;
   private static final int DIGEST_FLAG = 1 << 30;
+  private static final int NAME_FLAG = 1 << 29;
+  private static final int NUMBERED_FLAGS = DIGEST_FLAG | NAME_FLAG;
 
   private DataEntries() {}
 
@@ -33,18 +38,39 @@ public final class DataEntries {
     return frame.slice(start, findTable(entry) - start).retain();
   }
 
+  /** Returns the entry's numbered batches, except those that it attributes to another name than {@code sessionName}. */
+  public static List<Response.NumberedBatches.Batch> listNumberedBatches(Entry entry, String sessionName) {
+    ByteBuf frame = entry.frame();
+    int tableIndex = findTable(entry);
+    int rowBytes = getRowBytes(getCountField(entry));
+    boolean hasNames = (getCountField(entry) & NAME_FLAG) != 0;
+    long nameDigest = SessionTable.computeNameDigest(sessionName);
+    List<Response.NumberedBatches.Batch> batches = new ArrayList<>();
+    int row = tableIndex;
+    for (int start = EntryHeader.BYTES; start < tableIndex; start += RecordBatches.getSize(frame, start)) {
+      long lastNumber = frame.getLong(row + 2 * Long.BYTES);
+      if (frame.getLong(row) > 0 && lastNumber != LogRequest.NO_NUMBER
+          && (!hasNames || frame.getLong(row + rowBytes - Long.BYTES) == nameDigest)) {
+        batches.add(new Response.NumberedBatches.Batch(RecordBatches.getBaseOffset(frame, start),
+            RecordBatches.getEndOffset(frame, start) - 1, lastNumber));
+      }
+      row += rowBytes;
+    }
+    return batches;
+  }
+
   static int computePayloadBytes(int batchCount, int totalBatchBytes, boolean hasDigests) {
-    return totalBatchBytes + batchCount * getRowBytes(hasDigests) + Integer.BYTES;
+    return totalBatchBytes + batchCount * getRowBytes(hasDigests ? NUMBERED_FLAGS : 0) + Integer.BYTES;
   }
 
   static boolean hasDigest(Proposal.Batch batch, int formatVersion) {
     LogRequest.Append append = batch.append();
-    return append.digest() != 0 && hasNumbers(append.sessionId(), append.lastNumber(), formatVersion);
+    return hasNumbers(append.sessionId(), append.lastNumber(), formatVersion);
   }
 
   /** Copies the batches into {@code frame} and numbers their records from {@code firstOffset}. */
   static void writePayload(ByteBuf frame, long firstOffset, List<Proposal.Batch> batches, int formatVersion,
-      boolean hasDigests) {
+      boolean hasDigests, SessionTable sessions) {
     long offset = firstOffset;
     for (Proposal.Batch batch : batches) {
       int start = frame.writerIndex();
@@ -59,15 +85,16 @@ public final class DataEntries {
       frame.writeLong(append.sessionId()).writeLong(append.sequence() | (isSparse ? SPARSE_FLAG : 0))
           .writeLong(append.lastNumber());
       if (hasDigests) {
-        frame.writeLong(append.digest());
+        frame.writeLong(append.digest()).writeLong(sessions.getNameDigest(append.sessionId()));
       }
     }
-    frame.writeInt(batches.size() | (hasDigests ? DIGEST_FLAG : 0));
+    frame.writeInt(batches.size() | (hasDigests ? NUMBERED_FLAGS : 0));
   }
 
   static void recordBatches(Entry entry, SessionTable sessions, int formatVersion) {
     ByteBuf frame = entry.frame();
     int tableIndex = findTable(entry);
+    int rowBytes = getRowBytes(getCountField(entry));
     boolean hasDigests = (getCountField(entry) & DIGEST_FLAG) != 0;
     int row = tableIndex;
     for (int start = EntryHeader.BYTES; start < tableIndex; start += RecordBatches.getSize(frame, start)) {
@@ -81,7 +108,7 @@ public final class DataEntries {
         sequence &= ~SPARSE_FLAG;
       }
       sessions.recordBatch(sessionId, sequence, lastNumber, baseOffset, ProducerHeader.readHeader(frame, start));
-      row += getRowBytes(hasDigests);
+      row += rowBytes;
     }
   }
 
@@ -91,14 +118,14 @@ public final class DataEntries {
 
   private static int findTable(Entry entry) {
     int countField = getCountField(entry);
-    return entry.getSize() - Integer.BYTES - (countField & ~DIGEST_FLAG) * getRowBytes((countField & DIGEST_FLAG) != 0);
+    return entry.getSize() - Integer.BYTES - (countField & ~NUMBERED_FLAGS) * getRowBytes(countField);
   }
 
   private static int getCountField(Entry entry) {
     return entry.frame().getInt(entry.getSize() - Integer.BYTES);
   }
 
-  private static int getRowBytes(boolean hasDigests) {
-    return hasDigests ? ROW_BYTES + Long.BYTES : ROW_BYTES;
+  private static int getRowBytes(int countField) {
+    return ROW_BYTES + Integer.bitCount(countField & NUMBERED_FLAGS) * Long.BYTES;
   }
 }

@@ -235,7 +235,7 @@ final class Sequencer {
     ByteBuf frame =
         leader.allocateFrame(DataEntries.computePayloadBytes(openBatches.size(), openBatchBytes, hasOpenDigest));
     DataEntries.writePayload(frame, leader.getTail().getEndOffset(), openBatches,
-        state.getRetention().getFormatVersion(), hasOpenDigest);
+        state.getRetention().getFormatVersion(), hasOpenDigest, Objects.requireNonNull(speculativeSessions));
     appendEntry(EntryType.DATA, openRecordCount, frame);
     openBatches.forEach(batch -> batch.bytes().release());
     openBatches.clear();

@@ -27,6 +27,8 @@ final class Session {
   private long lastNumber;
   private long lastUseOffset;
   private NumberHistory numbers;
+  /** 0 until its first use. */
+  private long nameDigest;
 
   Session(Image image) {
     sessionId = image.sessionId();
@@ -57,6 +59,13 @@ final class Session {
 
   String getName() {
     return name;
+  }
+
+  long getNameDigest() {
+    if (nameDigest == 0) {
+      nameDigest = SessionTable.computeNameDigest(name);
+    }
+    return nameDigest;
   }
 
   long getLastNumber() {

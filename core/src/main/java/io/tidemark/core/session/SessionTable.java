@@ -11,6 +11,8 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NumberHistory;
 import io.tidemark.protocol.record.ProducerHeader;
+import io.tidemark.protocol.record.RecordDigests;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -108,6 +110,17 @@ public final class SessionTable {
     return session == null ? NumberHistory.EMPTY : session.getNumbers();
   }
 
+  /** Data entries store the result, so the function is a disk format. */
+  public static long computeNameDigest(String name) {
+    return RecordDigests.computeDigest(0, null, name.getBytes(StandardCharsets.UTF_8), List.of());
+  }
+
+  /** Returns {@link #computeNameDigest} of the session's name, or 0 if {@code sessionId} is unknown. */
+  public long getNameDigest(long sessionId) {
+    Session session = sessionsById.get(sessionId);
+    return session == null ? 0 : session.getNameDigest();
+  }
+
   /** Returns whether the id belongs to another session than the one that was opened with a nonzero token. */
   public boolean isOtherSession(long sessionId, long sessionToken) {
     Session session = sessionsById.get(sessionId);
@@ -152,7 +165,7 @@ public final class SessionTable {
               && (formatVersion < FormatVersion.V2 || other.getName().isEmpty() == name.isEmpty()));
     }
     return new Response.SessionOpened(session.getSessionId(), session.getLastNumber(), maxRecordBytes,
-        getNumbers(name), session.getToken());
+        getNumbers(name), session.getToken(), formatVersion >= FormatVersion.V2);
   }
 
   private Response closeSession(long sessionId) {

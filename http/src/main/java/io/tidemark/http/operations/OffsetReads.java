@@ -15,7 +15,8 @@ import java.util.function.Predicate;
 public final class OffsetReads {
   private static final int MAX_READER_COUNT = 1024;
   private static final int MAX_RANGE_COUNT = 32;
-  private static final int MAX_CONSUMER_COUNT = 32;
+  /** For all readers together; twice the limit of one log. */
+  private static final int MAX_CONSUMER_COUNT = 8192;
 
   /** All readers of one log that have one identity. */
   record ReaderKey(String logName, Identity identity) {}
@@ -82,8 +83,9 @@ public final class OffsetReads {
         ? Math.max(earlier.endOffset(), coverage.endOffset())
         : coverage.endOffset();
     coverageByConsumer.putLast(consumerName, new Coverage(coverage.epoch(), coverage.startOffset(), endOffset));
-    if (coverageByConsumer.size() > MAX_CONSUMER_COUNT) {
-      coverageByConsumer.pollFirstEntry();
+    if (readers.values().stream().mapToInt(reader -> reader.coverageByConsumer.size()).sum() > MAX_CONSUMER_COUNT) {
+      readers.values().stream().filter(reader -> !reader.coverageByConsumer.isEmpty()).findFirst()
+          .ifPresent(reader -> reader.coverageByConsumer.pollFirstEntry());
     }
     return endOffset;
   }

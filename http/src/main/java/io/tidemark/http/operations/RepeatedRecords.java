@@ -26,7 +26,7 @@ record RepeatedRecords(IdlePool<String, TidemarkClient> nodeClients, RecordMemor
       return;
     }
     try (var lease = nodeClients.acquireLease("");
-        var check = new DuplicateCheck(opened.getNumberHistory(), opened.getLastNumber(),
+        var check = new DuplicateCheck(opened.getNumberHistory(), opened.getLastNumber(), opened.createNumberLookup(),
             createSource(lease.getValue(), logName, exchange),
             () -> lease.getValue().getAdmin().getOffsets(logName))) {
       for (int index = 0; index < records.size(); index++) {

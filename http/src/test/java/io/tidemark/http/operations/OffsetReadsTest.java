@@ -3,13 +3,27 @@ package io.tidemark.http.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.model.Identity;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class OffsetReadsTest {
   private static final OffsetReads.ReaderKey READER = new OffsetReads.ReaderKey("orders", Identity.ofUser("indexer"));
 
   private final OffsetReads reads = new OffsetReads();
+
+  @Test
+  void coversEveryConsumerOfALogThatReadsAgain() {
+    List<OffsetReads.Fence> fences = IntStream.range(0, 4096)
+        .mapToObj(index -> new OffsetReads.Fence("consumer-" + index, 1, 10, Optional.empty())).toList();
+    fences.forEach(fence -> reads.findCoveredEndOffset(READER, fence, _ -> true));
+
+    reads.recordDelivery(READER, new OffsetReads.Range(10, 100, "present"));
+
+    assertThat(fences.stream().map(fence -> reads.findCoveredEndOffset(READER, fence, _ -> true)).distinct())
+        .containsExactly(100L);
+  }
 
   @Test
   void coversOnlyWhatFollowsTheKeptRecordsInThePresentHistory() {

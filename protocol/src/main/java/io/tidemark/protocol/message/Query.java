@@ -19,6 +19,10 @@ public sealed interface Query {
   @WireTag(2)
   record FindOffset(long timeMillis) implements Query {}
 
+  /** Answered with {@link Response.NumberedBatches}. Send it only if {@link Response.SessionOpened} allows that. */
+  @WireTag(3)
+  record ListNumberedBatches(String sessionName, long fromOffset) implements Query {}
+
   /** Answered with {@link Response.Settings}. */
   @WireTag(10)
   record GetSettings() implements RetentionQuery {}

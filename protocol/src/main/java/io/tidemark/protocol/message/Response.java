@@ -26,7 +26,8 @@ public sealed interface Response extends Message
     Response.LogLocation, Response.LogList, Response.Appended, Response.SessionOpened, Response.Subscribed,
     Response.Records, Response.ReplicaReport, Response.Offsets, Response.OffsetFound, Response.Settings,
     Response.ConsumerResult, Response.ConsumerList, Response.Eviction, Response.UploadOpened,
-    Response.SnapshotPublished, Response.SnapshotList, Response.Trimmed, Response.DecisionList, Response.Explanation {
+    Response.SnapshotPublished, Response.SnapshotList, Response.Trimmed, Response.DecisionList, Response.Explanation,
+    Response.NumberedBatches {
   Done DONE = new Done();
 
   @WireTag(101)
@@ -96,12 +97,13 @@ public sealed interface Response extends Message
    *
    * @param lastNumber the highest number committed under the name, or {@link LogRequest#NO_NUMBER}
    * @param sessionToken a random number that tells the session from one with the same id in another history
+   * @param listsBatches whether every replica answers {@link Query.ListNumberedBatches}
    */
   @WireTag(106)
   record SessionOpened(long sessionId, long lastNumber, int maxRecordBytes,
-      NumberHistory numbers, long sessionToken) implements Response {
+      NumberHistory numbers, long sessionToken, boolean listsBatches) implements Response {
     public SessionOpened withNumbers(NumberHistory newNumbers) {
-      return new SessionOpened(sessionId, lastNumber, maxRecordBytes, newNumbers, sessionToken);
+      return new SessionOpened(sessionId, lastNumber, maxRecordBytes, newNumbers, sessionToken, listsBatches);
     }
   }
 
@@ -163,6 +165,16 @@ public sealed interface Response extends Message
 
   @WireTag(111)
   record OffsetFound(long offset) implements Response {}
+
+  /**
+   * The numbered batches of a session name from the requested offset to {@code endOffset}, which is above it. Those of
+   * format 1 name no session, and are all included.
+   */
+  @WireTag(122)
+  record NumberedBatches(List<Batch> batches, long endOffset) implements Response {
+    /** {@code lastNumber} is the highest number of the records from {@code firstOffset} to {@code lastOffset}. */
+    public record Batch(long firstOffset, long lastOffset, long lastNumber) {}
+  }
 
   @WireTag(112)
   record Settings(LogSettings settings, long budgetBytes) implements Response {}

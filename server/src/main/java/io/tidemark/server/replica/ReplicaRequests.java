@@ -4,11 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.replica.CommandHistory;
+import io.tidemark.core.replica.DataEntries;
 import io.tidemark.core.replica.Proposal;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.core.watermark.Watermarks;
@@ -30,6 +33,7 @@ import java.util.Set;
 final class ReplicaRequests {
   private static final int MAX_COMMAND_BYTES = 64 << 10;
   private static final int MAX_OPEN_REQUESTS = 65_536;
+  private static final int MAX_LISTED_ENTRY_BYTES = 256 << 10;
 
   /** A request that is answered at the latest when the run ends. */
   private final class OpenRequest implements Responder {
@@ -148,6 +152,7 @@ final class ReplicaRequests {
       case Query.GetOffsets _ ->
           responder.respond(new Response.Offsets(watermarks.getFloor().offset(), watermarks.getVisible().getOffset()));
       case Query.FindOffset find -> findOffset(find.timeMillis(), responder);
+      case Query.ListNumberedBatches list -> listNumberedBatches(list, responder);
       case Query.RetentionQuery _ -> delegateRequest(inspect, Unpooled.EMPTY_BUFFER, responder);
     }
   }
@@ -169,6 +174,34 @@ final class ReplicaRequests {
       long neededOffset = oldestStored ? Math.max(0, first.firstOffset() - 1) : first.firstOffset();
       Optional<Failure> failure = replica.getRetention().checkRead(neededOffset, "");
       responder.respond(failure.isPresent() ? failure.get() : new Response.OffsetFound(first.firstOffset()));
+    });
+  }
+
+  private void listNumberedBatches(Query.ListNumberedBatches query, Responder responder) {
+    long fromOffset = query.fromOffset();
+    long endOffset = raft.getWatermarks().getVisible().getOffset();
+    Optional<Failure> refusal = fromOffset < 0 || fromOffset >= endOffset
+        ? Optional.of(
+            Failure.of(ErrorCode.OFFSET_OUT_OF_RANGE, "fromOffset=" + fromOffset + " is not in [0, " + endOffset + ")"))
+        : replica.getRetention().checkRead(fromOffset, "");
+    if (refusal.isPresent()) {
+      responder.respond(refusal.get());
+      return;
+    }
+    raft.readVisibleEntries(new ReadTarget(ReadTarget.Key.OFFSET, fromOffset), MAX_LISTED_ENTRY_BYTES, entries -> {
+      List<Entry> dataEntries = entries.stream()
+          .filter(entry -> entry.header().type() == EntryType.DATA && entry.header().getEndOffset() > fromOffset)
+          .toList();
+      // The floor may have passed fromOffset during the read.
+      Optional<Failure> failure = replica.getRetention().checkRead(fromOffset, "");
+      if (failure.isPresent() || dataEntries.isEmpty() || dataEntries.getFirst().header().firstOffset() > fromOffset) {
+        responder.respond(failure.orElseGet(replica::createUnavailableFailure));
+        return;
+      }
+      responder.respond(new Response.NumberedBatches(
+          dataEntries.stream().flatMap(entry -> DataEntries.listNumberedBatches(entry, query.sessionName()).stream())
+              .toList(),
+          dataEntries.getLast().header().getEndOffset()));
     });
   }
 

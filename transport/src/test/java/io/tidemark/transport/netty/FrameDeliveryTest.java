@@ -191,6 +191,24 @@ class FrameDeliveryTest extends LoopbackTest {
     assertThat(client.getSendProgress()).isGreaterThan(initialProgress + 1_000);
   }
 
+  /** A known issue: TCP shows the sender no read that leaves the receive window closed. */
+  @Test
+  void expectedToFailReportsSendProgressWhileThePeerReadsSlowly() throws Exception {
+    try (Socket socket = fixture.connectSocket()) {
+      Connection sender = fixture.acceptedEndpoints.take().connection();
+      fixture.sendFrame(sender, 1, 16 << 20);
+      boolean hasProgress = true;
+      for (int readCount = 0; hasProgress && readCount < 300; readCount++) {
+        long previousProgress = sender.getSendProgress();
+        socket.getInputStream().skipNBytes(10);
+        Thread.sleep(100);
+        hasProgress = sender.getSendProgress() > previousProgress;
+      }
+
+      assertThatThrownBy(assertThat(hasProgress)::isTrue).isInstanceOf(AssertionError.class);
+    }
+  }
+
   @Test
   void refusesToSendAnOversizedFrameAndStaysUsable() throws Exception {
     Connection connection = fixture.connect(fixture.listen()).connection();
