@@ -9,3 +9,6 @@ Only the host that lost power could end the connection.
 **Rejected.** Answering a waiting join early with a retriable error: the client repeats it, and a join that is sent to the dead host waits as long.
 
 **Workaround.** A lower `max.poll.interval.ms`.
+
+**Test.** `fault-tests/known-issues/kafka-join-outlasts-power-loss.py` is expected to fail. It pauses the coordinator while a join is pending, and
+waits until another group has joined at the next one. With SIGKILL instead, which closes the connection, the member joins.
