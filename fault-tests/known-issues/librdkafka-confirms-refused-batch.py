@@ -119,7 +119,7 @@ def send_refused_batch(cluster: Cluster, producer: Producer) -> Breakpoint:
 def send_later_batch(producer: Producer, failed: Breakpoint) -> None:
     delivered = producer.add_breakpoint(rf"{LOG} \[0\]: MessageSet .* delivered")
     if producer.send_record(LOG, "later"):
-        delivered.wait_for_hit()
+        delivered.hit_event.wait(5)  # Times out if the log refuses the gap.
     failed.resume_event.set()
     time.sleep(1)  # The client logs nothing after it has queued the batch again.
     delivered.resume_event.set()
