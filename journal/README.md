@@ -94,19 +94,23 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [Alerts resolved when a log's leader changed](bug-alerts-resolve-on-leader-change.md)
 - [Appends were acknowledged behind a log's deletion](bug-append-behind-deletion.md)
 - [An append erased acknowledged entries after two failed reads](bug-append-erases-unreadable-block.md)
+- [`append` printed no result for a repeated line until more input arrived](bug-append-withholds-duplicate.md)
 - [Decision archives of small logs were in no budget](bug-archives-exceed-capacity.md)
 - [Blocked log output hung nodes, and a blocked event loop stranded idle logs](bug-blocked-log-output.md)
+- [A budget did not grow for a snapshot, and grew in vain for an append](bug-budget-ignores-refused-snapshot.md)
 - [The catalog and the rights were not stored again after a full disk](bug-catalog-write-not-retried.md)
 - [A returning node filled its own disk](bug-catch-up-fills-disk.md)
 - [A renewed certificate without the node's host replaced the working one](bug-certificate-lacks-own-host.md)
 - [A checkpoint of a discarded history passed new records](bug-checkpoint-of-discarded-history.md)
 - [A checkpoint without an epoch passed unread records silently](bug-checkpoint-without-epoch.md)
 - [Closing a client only logged failed records](bug-client-close-hides-failure.md)
+- [After a clock error, a disk of a discarded history won elections](bug-clock-error-orders-histories.md)
 - [`close()` hid failed records](bug-close-hides-failure.md)
 - [Closed standard streams became files of the JVM](bug-closed-standard-streams.md)
 - [A codec failure dropped a batch](bug-codec-failure-drops-batch.md)
 - [`read --commit` checkpointed records in a socket's buffer](bug-commit-past-socket-buffer.md)
 - [Another service's certificate was accepted as the user admin](bug-common-name-grants-admin.md)
+- [`NUMBER_CONFLICT` named a later line than the first wrong one](bug-conflict-names-later-line.md)
 - [The console showed old state as current](bug-console-shows-stale-state.md)
 - [A stopped consumer's lag in seconds stayed near 0](bug-consumer-lag-seconds-frozen.md)
 - [A cut during a Kafka lookup by time failed it](bug-cut-fails-lookup-by-time.md)
@@ -114,6 +118,8 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A cut's decision named a replica that held every deleted record](bug-decision-names-current-replica.md)
 - [Two decommissionings counted on one spare node](bug-decommissions-share-spare.md)
 - [Highly compressed batches caused elections](bug-decompression-causes-elections.md)
+- [An exception in a deferred validation left its request unanswered](bug-deferred-validation-unanswered.md)
+- [After a restore, a deleted log was founded again as an empty one](bug-deleted-log-founded-again.md)
 - [A deletion without a leader deleted a log that had moved](bug-deletion-without-leader-deletes-moved-log.md)
 - [Idle connections halted nodes](bug-descriptor-limit-halts-nodes.md)
 - [A disk of a discarded history keeps that history's voters and tombstones](bug-discarded-history-keeps-placement.md)
@@ -128,6 +134,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A record was a "duplicate" of another record under its number](bug-duplicate-of-another-record.md)
 - [Skipped numbers were reported as duplicates](bug-duplicate-of-skipped-number.md)
 - [Two replicas with one name failed every scrape of their node](bug-equal-names-fail-metrics.md)
+- [A record was a "duplicate" of an equal one under another number](bug-equal-record-hides-other-number.md)
 - [An HTTP thread ended with a NullPointerException](bug-error-line-after-failed-close.md)
 - [An Error left a replica running with half-updated state](bug-errors-leave-partial-state.md)
 - [`read` sent escape sequences to the terminal](bug-escapes-reach-terminal.md)
@@ -140,6 +147,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A Kafka fetch of many small entries closed its connection](bug-fetch-of-small-entries-disconnects.md)
 - [A full log had no room for its first snapshot](bug-first-snapshot-has-no-room.md)
 - [Declaring a snapshot kind cut another log](bug-first-snapshot-room-cuts-other-log.md)
+- [A replica kept the floor of a discarded history](bug-floor-of-discarded-history.md)
 - [A stalled disk exhausted direct memory](bug-flush-stall-exhausts-memory.md)
 - [`read --follow` ended if it started during an outage](bug-follow-ends-at-timeout.md)
 - [Formatting three replaced disks reused an acknowledged offset](bug-formatted-disks-outvote-data.md)
@@ -147,6 +155,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A replica on a full disk looked healthy](bug-full-disk-looks-healthy.md)
 - [A full log refused to replace the snapshot that held its floor](bug-full-log-refuses-replacement.md)
 - [An interrupted deletion stayed half done, and left no decision](bug-half-deleted-log.md)
+- [Leadership was handed to faulty or drained nodes](bug-handover-to-faulty-node.md)
 - [A backup of hard links was overwritten](bug-hard-links-overwritten.md)
 - [The projection that held a full log could not start](bug-holder-cannot-start.md)
 - [HTTP 413 followed a stored prefix](bug-http-413-stores-prefix.md)
@@ -159,23 +168,30 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [Two elections counted as one long isolation](bug-isolation-joins-elections.md)
 - [Kafka records with acks=0 were discarded](bug-kafka-acks-zero.md)
 - [Kafka clients stayed on a node that could not serve them](bug-kafka-clients-stay-on-cut-off-node.md)
+- [A late commit on an unsubscribed log fenced a native consumer](bug-kafka-commit-on-unsubscribed-log.md)
+- [After a power loss, a Kafka reader's commits were refused for good](bug-kafka-commit-refused-after-power-loss.md)
+- [A Kafka producer with event times could get a batch stored twice](bug-kafka-event-times-duplicate-batch.md)
 - [A user with a Kafka group's name on another log could block the group](bug-kafka-group-blocked-by-other-team.md)
 - [A new Kafka group skipped cut records](bug-kafka-group-skips-after-cut.md)
 - [A user without a grant could block a Kafka group](bug-kafka-group-without-grant.md)
 - [A join let a new Kafka group overwrite an operator's registration](bug-kafka-join-adopts-registration.md)
 - [A Java member waits 305 s if the coordinator loses power during its join](bug-kafka-join-outlasts-power-loss.md)
+- [librdkafka reported unstored records as delivered](bug-kafka-librdkafka-confirms-refused-batch.md)
 - [A Kafka lookup by time was approximate, or ended as a timeout](bug-kafka-lookup-approximate.md)
+- [Concurrent lookups by time deposed the leader](bug-kafka-lookups-depose-leader.md)
 - [Kafka consumers stopped on names and on missing logs](bug-kafka-names.md)
 - [A Kafka reader continued at a position of a deleted log, or of a discarded history](bug-kafka-position-of-discarded-history.md)
 - [A Kafka producer could not start](bug-kafka-producer-cannot-start.md)
 - [Kafka producers were fenced in ordinary use](bug-kafka-producer-fenced.md)
 - [Kafka readers undid an operator's rewind](bug-kafka-reader-undoes-rewind.md)
 - [A replaced Kafka reader reconnected, and its commit undid a rewind](bug-kafka-reconnected-reader-undoes-rewind.md)
+- [A Kafka reader that had started over got error 44 on an old connection](bug-kafka-returning-reader-refused.md)
 - [The sequence wrap accepted a gap](bug-kafka-sequence-wrap.md)
 - [A static member of librdkafka ended after a pause of the coordinator](bug-kafka-static-member-fenced.md)
 - [The Kafka listener gave outdated or wrong facts](bug-kafka-wrong-answers.md)
 - [kafkajs ended its process when it left a group](bug-kafkajs-exits-on-leave.md)
 - [kafkajs loses a `sendBatch()`, and exits or stalls in `commitOffsets()`](bug-kafkajs-retries.md)
+- [The check of a snapshot kind used outdated rights](bug-kind-check-uses-stale-rights.md)
 - [A large frame on a slow link looked like silence](bug-large-frame-looks-like-silence.md)
 - [A sharing log did not grow for a large record](bug-large-record-not-reported.md)
 - [A late or repeated command took effect](bug-late-command-takes-effect.md)
@@ -187,7 +203,10 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A `local` follower stayed on an isolated replica](bug-local-follower-isolated.md)
 - [A `local` read returns records of a deleted log](bug-local-read-of-deleted-log.md)
 - [A log that was created during an outage stayed down](bug-log-created-during-outage.md)
+- [More than 32 HTTP readers with `from` stayed fenced](bug-many-http-readers-stay-fenced.md)
 - [A restored or foreign catalog deleted healthy logs](bug-missing-catalog-entry-deletes-log.md)
+- [`log move` could report a running or completed move as cancelled](bug-move-reported-as-cancelled.md)
+- [After a restore of all nodes, a log that had moved waits for `log trust-disks`](bug-moved-log-waits-after-restore.md)
 - [GET /moves answered 403](bug-moves-need-admin.md)
 - [A new producer epoch repeated a batch that a paused leader had not answered](bug-new-epoch-repeats-batch-of-former-leader.md)
 - [A new producer epoch stored records twice](bug-new-epoch-stores-twice.md)
@@ -196,8 +215,10 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [`read` and `append` failed on non-blocking pipes](bug-non-blocking-pipes.md)
 - [Readers and projections continued at an offset of another history](bug-offsets-outlive-their-history.md)
 - [`node ok-to-stop` counted a voter that only receives](bug-ok-to-stop-counts-silent-voter.md)
+- [`node ok-to-stop` counted an idle voter whose disk hung](bug-ok-to-stop-misses-idle-hung-disk.md)
 - [One restored node ended the clients of a live log](bug-one-node-denies-live-log.md)
 - [A cluster's only founder can answer for a second cluster](bug-only-founder-starts-second-cluster.md)
+- [An operator's rewind or checkpoint removed the fence of a restore](bug-operator-move-clears-restore.md)
 - [The outbox recipe lost rows with concurrent writers](bug-outbox-row-ids.md)
 - [Overload and a missing codec were reported as an outage](bug-overload-and-codec-reported-as-outage.md)
 - [Logs were unwritable for long after a rack was paused](bug-paused-rack.md)
@@ -215,6 +236,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A reader of a log that a restore had discarded hung](bug-reader-of-discarded-log-hangs.md)
 - [Slow readers ended nodes](bug-readers-exhaust-memory.md)
 - [A killed node without replicas was ready](bug-ready-without-replicas.md)
+- [An HTTP read waited 10 s per batch without a majority](bug-recorded-read-delays-stream.md)
 - [The fault tests' recorder reported a false violation of real-time order](bug-recorder-times-end-offset-early.md)
 - [Records used up the reserve for commands](bug-records-use-command-reserve.md)
 - [OffsetFetch returned 0 for a log that was created again](bug-recreated-log-committed-zero.md)
@@ -226,6 +248,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A repair never left a node that had no room for a snapshot](bug-repair-stuck-on-snapshot.md)
 - [A retried upload could be published twice](bug-repeated-finish-publishes-twice.md)
 - [A replaced host could elect a stale leader](bug-replaced-host-after-unanimous-election.md)
+- [Replacements of snapshots took a full log beyond its budget](bug-replacements-exceed-budget.md)
 - [Replaying commands blocked an event loop](bug-replay-blocks-event-loop.md)
 - [A reader was told that a current replica does not exist](bug-replica-denied-from-old-location.md)
 - [Readers skipped records after the restore of a backup from 0.1.0](bug-restore-of-format-1-backup.md)
@@ -274,9 +297,12 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [Text with an unpaired surrogate was stored altered](bug-unpaired-surrogates.md)
 - [Unread responses ended a node](bug-unread-responses-exhaust-memory.md)
 - [Stock readers could not decode acknowledged batches](bug-unreadable-compressed-batches.md)
+- [An unreadable block of zeros at the end of a log ended the node](bug-unreadable-zeros-end-node.md)
+- [Room that no upload could take cut other logs and blocked repairs](bug-unusable-room-is-reported.md)
 - [A record that could not be compared was reported as a duplicate](bug-unverified-duplicates.md)
 - [The upgrade changed a backup of hard links](bug-upgrade-changes-hard-link-backup.md)
 - [A node that missed a deletion under 0.1.0 kept the replica after its upgrade](bug-upgrade-keeps-deleted-replica.md)
+- [An upload that spanned a restore was confirmed with another publisher's snapshot](bug-upload-confirmed-by-other-snapshot.md)
 - [Projections failed at the limit of 16 open uploads](bug-upload-limit-fails-projections.md)
 - [An evicted projection stopped although a snapshot of its kind covered the floor](bug-upload-names-other-kind.md)
 - [`retention verify` accepted an export without its first decisions](bug-verify-missing-first-decisions.md)

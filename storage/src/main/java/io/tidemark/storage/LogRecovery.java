@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import io.netty.util.ByteProcessor;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.HardState;
@@ -10,7 +11,9 @@ import io.tidemark.protocol.model.Membership;
 import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.fs.FileSystem;
 import io.tidemark.storage.fs.FileSystem.OpenOption;
+import io.tidemark.storage.fs.UnreadableBlockException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -182,8 +185,10 @@ final class LogRecovery {
       }
       try (SegmentScanner scanner = new SegmentScanner(file, context.allocator(), segment, salt.get(), start,
           Blocks.MAX_TRANSFER_BYTES)) {
+        long zeroBlockPosition = -1;
         for (Entry entry = scanner.readEntry(); entry != null; entry = scanner.readEntry()) {
           index.addEntry(entry.header());
+          zeroBlockPosition = findTrailingZeroBlock(segment, entry);
           if (entry.header().type() == EntryType.MEMBERSHIP) {
             memberships.add(Membership.CODEC.decode(entry.slicePayload()));
           }
@@ -191,8 +196,36 @@ final class LogRecovery {
             termStarts.put(entry.getIndex(), entry.header().term());
           }
         }
+        if (zeroBlockPosition >= 0) {
+          replaceIfUnreadable(file, zeroBlockPosition);
+        }
         return scanner.getTail();
       }
+    }
+  }
+
+  /** Returns the position of the block inside which the entry ends, if it has only zeros up to there; otherwise -1. */
+  private static long findTrailingZeroBlock(Segment segment, Entry entry) {
+    long endPosition = segment.getFilePosition(entry.header().getTailAfter());
+    int length = (int) (endPosition % FileSystem.BLOCK_BYTES);
+    // The first four bytes of a frame are stored with the salt.
+    return length > 0 && length <= entry.getSize() - Integer.BYTES
+        && entry.frame().forEachByte(entry.getSize() - length, length, ByteProcessor.FIND_NON_NUL) < 0
+            ? endPosition - length
+            : -1;
+  }
+
+  /**
+   * An unreadable block reads as zeros, so no checksum reveals one that held zeros. Every append would then fail,
+   * because {@link BlockWriter} continues no unreadable block.
+   */
+  private void replaceIfUnreadable(FileHandle file, long zeroBlockPosition) throws IOException {
+    try {
+      file.read(ByteBuffer.allocate(FileSystem.BLOCK_BYTES), zeroBlockPosition);
+    } catch (UnreadableBlockException _) {
+      new BlockWriter(file, context.allocator(), zeroBlockPosition)
+          .appendBytes(List.of(ByteBuffer.allocate(FileSystem.BLOCK_BYTES)));
+      file.flush();
     }
   }
 }

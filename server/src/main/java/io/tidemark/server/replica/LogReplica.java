@@ -259,7 +259,7 @@ public final class LogReplica {
           run == null ? 0 : run.getReplica().getRaft().getTail().getIndex());
       restart(describeFullDisk(cause));
     } else if (cause instanceof UnreadableBlockException) {
-      restart("a block is unreadable; check the disk (" + cause.getMessage() + ")");
+      restart(describeUnreadableBlock(cause));
     } else {
       environment.onFatalError().accept(cause);
     }
@@ -341,6 +341,11 @@ public final class LogReplica {
           reportFailure(describeFullDisk(e));
           onFilesReleased();
         });
+      } catch (UnreadableBlockException e) {
+        eventLoop.execute(() -> {
+          reportFailure(describeUnreadableBlock(e));
+          onFilesReleased();
+        });
       } catch (IOException | RuntimeException | Error e) {
         environment.onFatalError().accept(e);
       }
@@ -385,6 +390,10 @@ public final class LogReplica {
   private String describeFullDisk(IOException cause) {
     return "the disk is full; free space on the file system of " + config.dataDirectory() + " (" + cause.getMessage()
         + ")";
+  }
+
+  private static String describeUnreadableBlock(IOException cause) {
+    return "a block is unreadable; check the disk (" + cause.getMessage() + ")";
   }
 
   private Failure createUnavailableFailure() {

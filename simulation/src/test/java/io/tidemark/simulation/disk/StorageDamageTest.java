@@ -4,6 +4,7 @@ import static io.tidemark.simulation.disk.StorageFixture.createCheckpoint;
 import static io.tidemark.simulation.disk.StorageFixture.describeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.HardState;
@@ -85,6 +86,27 @@ class StorageDamageTest {
     fixture.disk.markUnreadable(fixture.listFiles(".segment").getLast(), 2 * FRAME_BYTES + 10_000);
 
     assertThat(fixture.restartProcess().tail().getIndex()).isEqualTo(32);
+  }
+
+  /** The entry passes its checksum, because an unreadable block reads as zeros. */
+  @Test
+  void appendContinuesAfterEntryWhoseTrailingZerosAreUnreadable() throws IOException {
+    Entry zeroEntry = Entry.seal(
+        StorageFixture.createEntry(fixture.restartProcess().tail(), 1, false, PAYLOAD_BYTES).header(),
+        Unpooled.wrappedBuffer(new byte[FRAME_BYTES]));
+    fixture.store.appendEntry(zeroEntry);
+    fixture.awaitCompletion(fixture.store::flush);
+    fixture.restartProcess();
+    Path segment = fixture.listFiles(".segment").getLast();
+    fixture.disk.markUnreadable(segment, fixture.disk.getFileSize(segment) - 1);
+
+    Entry nextEntry = StorageFixture.createEntry(fixture.restartProcess().tail(), 1, false, 100);
+    fixture.store.appendEntry(nextEntry);
+    fixture.awaitCompletion(fixture.store::flush);
+
+    assertThat(fixture.restartHost().tail().getIndex()).isEqualTo(ENTRY_COUNT + 2);
+    assertThat(fixture.readRange(ENTRY_COUNT + 1, ENTRY_COUNT + 2))
+        .isEqualTo(describeEntries(List.of(zeroEntry, nextEntry)));
   }
 
   @Test
