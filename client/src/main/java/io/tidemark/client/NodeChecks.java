@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.client.internal.LogStatusQuery;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
@@ -118,13 +119,12 @@ final class NodeChecks {
 
   /** Returns, by node id, why a node has completed no flush. A replica of an idle log is current without one. */
   private Map<Integer, String> probeDisks(List<NodeInfo> nodes) {
-    List<Response> responses = client.awaitAll(nodes, MAX_CONCURRENT_SAMPLES,
-        node -> client.async.callNode(node, new NodeRequest.DescribeNode(true), DISK_PROBE_TIMEOUT));
+    List<Response> responses = client.awaitAll(nodes, MAX_CONCURRENT_SAMPLES, this::probeDisk);
     Map<Integer, String> problems = new LinkedHashMap<>();
     for (int index = 0; index < nodes.size(); index++) {
       int nodeId = nodes.get(index).nodeId();
       if (responses.get(index) instanceof Failure failure) {
-        problems.put(nodeId, "node " + nodeId + " completes no flush (" + failure.message() + "); check its disk");
+        problems.put(nodeId, describeFailedProbe(nodeId, failure));
       }
     }
     return problems;
@@ -138,21 +138,36 @@ final class NodeChecks {
           .map(role -> role == Membership.Role.VOTER || role == Membership.Role.READ_REPLICA).orElse(true);
       return isMember ? sample.describeReplica(nodeId, commit) : "";
     });
+    if (!problems.isEmpty()) {
+      return problems;
+    }
     // Catching up is what starts a warm-up, so it is checked second.
-    return problems.isEmpty() && isWarmingUp(nodeId, logs)
-        ? logs.stream().map(log -> new LogProblem(log.name(), "node " + nodeId + " is warming up")).toList()
-        : problems;
+    return logs.stream().flatMap(log -> log.replicas().stream()).filter(node -> node.nodeId() == nodeId).findAny()
+        .flatMap(this::findNodeProblem)
+        .map(problem -> logs.stream().map(log -> new LogProblem(log.name(), problem)).toList()).orElse(List.of());
   }
 
   boolean answersPing(NodeInfo node) {
     return client.await(client.async.callNode(node, new NodeRequest.Ping(), client.timeout)) instanceof Response.Done;
   }
 
-  private boolean isWarmingUp(int nodeId, List<Response.LogLocation> logs) {
-    return logs.stream().flatMap(log -> log.replicas().stream()).filter(node -> node.nodeId() == nodeId).findAny()
-        .map(node -> client.await(client.async.callNode(node, new NodeRequest.DescribeNode(), client.timeout)))
-        .filter(response -> response instanceof Response.NodeDescription description && description.warmingUp())
-        .isPresent();
+  /** Reports a failing disk or a running warm-up, which a node reveals only to an administrator of the cluster. */
+  private Optional<String> findNodeProblem(NodeInfo node) {
+    Response response = client.await(probeDisk(node));
+    if (response instanceof Failure failure && failure.code() != ErrorCode.ACCESS_DENIED) {
+      return Optional.of(describeFailedProbe(node.nodeId(), failure));
+    }
+    return response instanceof Response.NodeDescription description && description.warmingUp()
+        ? Optional.of("node " + node.nodeId() + " is warming up")
+        : Optional.empty();
+  }
+
+  private CompletableFuture<Response> probeDisk(NodeInfo node) {
+    return client.async.callNode(node, new NodeRequest.DescribeNode(true), DISK_PROBE_TIMEOUT);
+  }
+
+  private static String describeFailedProbe(int nodeId, Failure failure) {
+    return "node " + nodeId + " completes no flush (" + failure.message() + "); check its disk";
   }
 
   /** During a move, the target's voters need a majority too, since the log may switch to them at any moment. */

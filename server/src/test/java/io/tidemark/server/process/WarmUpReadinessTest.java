@@ -8,6 +8,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.server.WarmUpControl;
 import io.tidemark.server.config.NodeConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,6 +43,19 @@ class WarmUpReadinessTest {
       warmUp.running = false;
       assertThat(admin.checkReadiness(1)).isEmpty();
       assertThat(admin.checkReadiness(2)).containsExactly(new LogProblem("", "node 2 does not answer"));
+    }
+  }
+
+  @Test
+  void idleNodeIsNotReadyWhileItsDiskProbeFails(@TempDir Path directory) throws IOException {
+    NodeConfig config = TestNode.formatCluster(directory);
+    try (NodeProcess _ = NodeProcess.start(config, new FakeWarmUp());
+        TidemarkClient client = TidemarkClient.connect(config.listenAddress().toString())) {
+      client.getAdmin().createLog("orders");
+      Files.createDirectory(config.dataDirectory().resolve("disk-probe"));
+
+      assertThat(client.getClusterAdmin().checkReadiness(1))
+          .anyMatch(problem -> problem.problem().startsWith("node 1 completes no flush"));
     }
   }
 }
