@@ -16,4 +16,4 @@ during the pause after a failed transfer, which then never ended. It now stays a
 **Open.** The balancer can still give an idle log to a voter whose links became slow while it slept; its followers [take it back](bug-slow-leader-keeps-leading.md)
 under load. An election after a crash can choose a drained node, which then hands over.
 
-**Test.** `SuccessorChoiceTest`. A stopping node's choice was checked only on real processes.
+**Test.** `SuccessorChoiceTest`.

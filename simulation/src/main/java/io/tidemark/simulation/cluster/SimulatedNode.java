@@ -60,7 +60,8 @@ public final class SimulatedNode implements NodeDisk {
   private final Map<Long, LogReplica> checkedReplicas = new HashMap<>();
   private @Nullable SimulatedProcess process;
   private @Nullable Network sockets;
-  private @Nullable Node node;
+  @Nullable
+  Node node;
   private @Nullable Throwable fatalError;
   private List<SimulatedEventLoop> eventLoops = List.of();
   private boolean stopping;
@@ -334,10 +335,7 @@ public final class SimulatedNode implements NodeDisk {
     fileSystem.restoreImage(image);
   }
 
-  /**
-   * Kills the process, and gives the next one other witnesses, as another host or {@code witness-directory} does.
-   * Returns the previous ones.
-   */
+  /** Kills the process, and gives the next one other witnesses, as another host does. Returns the previous ones. */
   public Map<Long, WitnessStore> replaceWitnesses(Map<Long, WitnessStore> replacement) {
     kill();
     traceAction("has other witnesses");

@@ -1,6 +1,7 @@
 package io.tidemark.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.LogRequest;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -44,6 +46,27 @@ class SuccessorChoiceTest extends ControllerScenario {
     startWithOneLeader("10s", fault);
 
     cluster.runFor(Duration.ofSeconds(35));
+
+    assertThat(targetIds).isNotEmpty().doesNotContain(faultyId);
+  }
+
+  /** A known issue: the balancer tests the disk of its target, but does not compare the delay of its links. */
+  @Test
+  void expectedToFailBalancerSkipsVoterWithSlowLinks() {
+    startWithOneLeader("10s", Fault.SLOW_LINK);
+
+    cluster.runFor(Duration.ofSeconds(35));
+
+    assertThatThrownBy(() -> assertThat(targetIds).doesNotContain(faultyId)).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void stoppingNodeSkipsDrainedVoter() {
+    startWithOneLeader("off", Fault.DRAINED);
+    cluster.awaitConvergence(METADATA_LOG_ID);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    cluster.awaitResult(cluster.getNode(leaderId).node.transferLeaderships());
 
     assertThat(targetIds).isNotEmpty().doesNotContain(faultyId);
   }
