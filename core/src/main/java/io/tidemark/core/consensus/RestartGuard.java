@@ -197,9 +197,9 @@ final class RestartGuard {
     } else if (proof != null) {
       acceptProof(proof);
     } else if (log.getWatermarks().getDurable().getIndex() >= unanimousEntryIndex) {
-      acceptProof(ReplicaEvent.ACTIVE_BY_UNANIMOUS_ELECTION);
+      acceptEntryProof(ReplicaEvent.ACTIVE_BY_UNANIMOUS_ELECTION);
     } else if (isWaitingForSnapshots() && host.holdsRequiredSnapshots()) {
-      acceptProof(ReplicaEvent.ACTIVE_BY_REJOIN);
+      acceptEntryProof(ReplicaEvent.ACTIVE_BY_REJOIN);
     }
   }
 
@@ -315,6 +315,15 @@ final class RestartGuard {
   private void storeOwnActivation(LogPosition position) {
     activations
         .mergeActivations(Map.of(config.nodeId(), new Activation(config.nonce(), position.term(), position.index())));
+  }
+
+  /**
+   * The witness is not written between the proof and the activation, although the table of activations can change. It
+   * must therefore not keep a former read replica's hash of that table.
+   */
+  private void acceptEntryProof(ReplicaEvent event) {
+    writeInactiveWitness(0);
+    acceptProof(event);
   }
 
   /**

@@ -22,6 +22,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read replica copies committed entries from a follower, serves current reads, and is part of no quorum. */
 class ReadReplicaTest extends MoveScenario {
@@ -49,6 +51,40 @@ class ReadReplicaTest extends MoveScenario {
 
     assertThat(getStatus(readReplica).visibleOffset()).isEqualTo(offset + 1);
     assertThat(sources).singleElement().isNotSameAs(nodeA).matches(source -> shareRack(source, readReplica));
+  }
+
+  /** The kill follows the commit of the replica's rejoin entry and the arrival of another, and precedes activation. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void keepsEntriesWhenKilledDuringPromotion(int operationCount) {
+    SimulatedNode restarted = founders.stream().filter(node -> !List.of(nodeA, nodeB).contains(node)).findFirst()
+        .orElseThrow();
+    // The hash of a table with a single activation can equal that activation's nonce.
+    restarted.losePower();
+    restarted.start();
+    cluster.awaitConvergence(logId);
+    restarted.losePower();
+    MessageRule heldReports =
+        filter.holdMessages(ConsensusMessage.Progress.class, frame -> frame.senderId() != readReplica.getNodeId());
+    long durableIndex = getStatus(readReplica).durableIndex();
+    startMove(replaceVoters(nodeB));
+    runUntil("the membership and rejoin entries", () -> getStatus(readReplica).durableIndex() >= durableIndex + 2);
+    heldReports.remove();
+    runUntil("the commit of the rejoin entry", () -> !readReplica.findReplica(logId).orElseThrow().getRaft().isLost());
+    readReplica.stallDisk();
+    restarted.start();
+    runUntil("the rejoin of the restarted voter", () -> restarted.isActive(logId));
+    readReplica.crashAfterDiskOperations(operationCount, false);
+    readReplica.resumeDisk();
+    cluster.runFor(ofMillis(100));
+    readReplica.kill();
+    readReplica.start();
+
+    runUntil("the activation", () -> {
+      readReplica.findReplica(logId)
+          .ifPresent(replica -> assertThat(replica.getRaft().getTail().getIndex()).isPositive());
+      return readReplica.isActive(logId);
+    });
   }
 
   @Test
