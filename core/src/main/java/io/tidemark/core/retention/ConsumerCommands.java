@@ -38,7 +38,12 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     ConsumerRecord consumer = new ConsumerRecord(name, entry.index(), command.evictable(), command.snapshotKind(),
         command.owner(), 0, start, start, start, Optional.empty());
     boolean mayHaveReader = data.unregisteredNames.remove(name) || existing != null;
-    return storeConsumer(mayHaveReader ? takeOver(consumer, Ownership.Holder.NONE, EpochUse.EXCLUSIVE) : consumer);
+    Optional<Long> restoredEndOffset = existing == null
+        ? Optional.ofNullable(data.restoredEndOffsetsByName.remove(name))
+        : existing.getOwnership().restoredEndOffset();
+    return storeConsumer(mayHaveReader
+        ? keepPossibleRestore(takeOver(consumer, Ownership.Holder.NONE, EpochUse.EXCLUSIVE), restoredEndOffset)
+        : consumer);
   }
 
   Response openConsumer(Command.OpenConsumer command) {
@@ -124,10 +129,14 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     ConsumerRecord consumer = requireRegistered(data, command.name());
     ConsumerRecord rewound =
         takeOver(moveBack(consumer, command.offset()), Ownership.Holder.READER, EpochUse.AWAITING_READER);
-    // A rewind does not reset a reader whose position is in a discarded history.
-    return storeConsumer(consumer.getOwnership().restoredEndOffset()
-        .map(endOffset -> rewound.withOwnership(rewound.getOwnership().withPossibleRestore(endOffset)))
-        .orElse(rewound));
+    return storeConsumer(keepPossibleRestore(rewound, consumer.getOwnership().restoredEndOffset()));
+  }
+
+  /** Neither a rewind nor a registration resets a reader whose position is in a discarded history. */
+  private static ConsumerRecord keepPossibleRestore(ConsumerRecord consumer, Optional<Long> restoredEndOffset) {
+    return restoredEndOffset
+        .map(endOffset -> consumer.withOwnership(consumer.getOwnership().withPossibleRestore(endOffset)))
+        .orElse(consumer);
   }
 
   Response reopenConsumer(Command.ReopenConsumer command) {
@@ -197,9 +206,11 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     new DecisionWriter(data, entry, actor).addDecision(Decision.Type.UNREGISTRATION, consumer.name(),
         "unregistered at checkpoint " + consumer.getCheckpointOffset());
     data.consumers.remove(consumer.name());
+    consumer.getOwnership().restoredEndOffset()
+        .ifPresent(endOffset -> data.restoredEndOffsetsByName.put(consumer.name(), endOffset));
     if (tracksOwnership() && data.unregisteredNames.add(consumer.name())
         && data.unregisteredNames.size() > MAX_UNREGISTERED_NAMES) {
-      data.unregisteredNames.removeFirst();
+      data.restoredEndOffsetsByName.remove(data.unregisteredNames.removeFirst());
     }
     data.removeObsoleteSnapshots();
     return Response.DONE;

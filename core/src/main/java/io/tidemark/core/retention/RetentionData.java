@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedSet;
@@ -42,12 +43,14 @@ final class RetentionData {
   private record Image(long floorOffset, LogSettings settings, long budgetBytes, long fencingToken, boolean canGrow,
       boolean deleted, long originTimeMillis, Optional<Refusal> refusal, List<ConsumerRecord> consumers,
       SnapshotCatalog.Image snapshots, DecisionLog.Image decisions, int formatVersion, long generationId,
-      List<String> unregisteredNames, List<Long> abortedUploadIds) {}
+      List<String> unregisteredNames, List<Long> abortedUploadIds, Map<String, Long> restoredEndOffsetsByName) {}
 
   final LogDescriptor descriptor;
   final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
   /** The last names that were unregistered and are not in use again, oldest first. Their readers may still run. */
   final SequencedSet<String> unregisteredNames;
+  /** {@link Ownership#restoredEndOffset} of those {@link #unregisteredNames} that have one. */
+  final Map<String, Long> restoredEndOffsetsByName;
   /** The last uploads that ended without a snapshot, oldest first; empty in format 1. */
   final SequencedSet<Long> abortedUploadIds;
   final SnapshotCatalog snapshots;
@@ -79,6 +82,7 @@ final class RetentionData {
     formatVersion = FormatVersion.fromField(image.formatVersion());
     generationId = image.generationId();
     unregisteredNames = new LinkedHashSet<>(image.unregisteredNames());
+    restoredEndOffsetsByName = new TreeMap<>(image.restoredEndOffsetsByName());
     abortedUploadIds = new LinkedHashSet<>(image.abortedUploadIds());
     floorOffset = image.floorOffset();
     budget = new Budget(image.budgetBytes(), image.settings());
@@ -93,7 +97,7 @@ final class RetentionData {
     return new RetentionData(descriptor,
         new Image(0, descriptor.initialSettings(), descriptor.initialBudgetBytes(), 0, false, false, 0,
             Optional.empty(), List.of(), new SnapshotCatalog.Image(List.of(), List.of()), DecisionLog.Image.EMPTY,
-            FormatVersion.V1, 0, List.of(), List.of()));
+            FormatVersion.V1, 0, List.of(), List.of(), Map.of()));
   }
 
   static RetentionData decode(LogDescriptor descriptor, byte[] bytes) {
@@ -103,7 +107,8 @@ final class RetentionData {
   Supplier<byte[]> captureState() {
     Image image = new Image(floorOffset, budget.settings(), budget.totalBytes(), fencingToken, canGrow, deleted,
         originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage(),
-        formatVersion, generationId, List.copyOf(unregisteredNames), List.copyOf(abortedUploadIds));
+        formatVersion, generationId, List.copyOf(unregisteredNames), List.copyOf(abortedUploadIds),
+        new TreeMap<>(restoredEndOffsetsByName));
     return () -> CODEC.encode(image);
   }
 

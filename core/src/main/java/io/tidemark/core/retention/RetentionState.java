@@ -131,6 +131,7 @@ public final class RetentionState {
     if (data.formatVersion >= FormatVersion.V2) {
       data.generationId = historyId;
       data.updateOwnerships(ownership -> ownership.withPossibleRestore(entry.firstOffset()));
+      data.unregisteredNames.forEach(name -> data.restoredEndOffsetsByName.putIfAbsent(name, entry.firstOffset()));
     } else {
       unrecordedRestore = Optional.of(new LeaderCommand.PossibleRestore(entry.index(), entry.firstOffset()));
     }

@@ -181,6 +181,7 @@ class OwnershipTest {
       applyPossibleRestore(historyId);
       log.appendUnplanned(1);
 
+      assertFenced(checkpointAsReader(100, discardedEpoch));
       assertFenced(checkpointAsReader(newEndOffset, discardedEpoch));
       assertFenced(checkpointAsReader(newEndOffset, UNKNOWN_EPOCH));
       assertThat(checkpointAsReader(60, getReadEpoch())).isEqualTo(Response.DONE);
@@ -227,6 +228,34 @@ class OwnershipTest {
     log.applyCommand(new Command.RecordRead("audit", getReadEpoch(), 110));
     assertThat(checkpointAsReader(110, UNKNOWN_EPOCH)).isEqualTo(Response.DONE);
     assertThat(findStart().needsRecordedRead()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void registeringANameAgainKeepsTheFenceOfARestore(boolean isRemovedBeforeRestore) {
+    startInFormat2();
+    log.registerConsumer("evicted", 50, false, "");
+    if (!isRemovedBeforeRestore) {
+      applyPossibleRestore(1);
+    }
+    log.applyCommand(new Command.UnregisterConsumer("audit"));
+    log.applyCommand(new Command.EvictConsumer("evicted", "test"));
+    if (isRemovedBeforeRestore) {
+      applyPossibleRestore(1);
+    }
+    log.state = RetentionState.decode(log.descriptor, log.state.captureState().get());
+
+    log.registerConsumer("audit", 100, false, "");
+    log.registerConsumer("evicted", 100, false, "");
+    log.appendUnplanned(10);
+
+    assertFenced(checkpointAsReader(110, UNKNOWN_EPOCH));
+    assertThat(findStart("evicted").restoredEndOffset()).contains(100L);
+    log.applyCommand(new Command.RecordRead("audit", getReadEpoch(), 110));
+    assertThat(checkpointAsReader(110, UNKNOWN_EPOCH)).isEqualTo(Response.DONE);
+    assertThat(findStart().needsRecordedRead()).isFalse();
+    log.applyCommand(new Command.OpenConsumer("evicted"));
+    assertThat(findStart("evicted").restoredEndOffset()).isEmpty();
   }
 
   @Test
