@@ -210,6 +210,19 @@ class RecordsTest {
   }
 
   @Test
+  void acceptsACheckpointAfterARewindOnceItsReaderHasReadAgainFromTheFloor() {
+    String consumer = "logs/" + logName + "/consumers/audit/";
+    api.send("POST", records, "[{'value':'a'},{'value':'b'}]").assertSuccess();
+    api.send("POST", "logs/" + logName + "/consumers", "{'name':'audit','from':1}").assertSuccess();
+    api.send("POST", consumer + "rewind", "{'offset':0}").assertSuccess();
+    api.send("POST", consumer + "checkpoint", "{'offset':2}").assertFailure(409, "CONSUMER_FENCED");
+
+    assertThat(readValues("?from=floor")).hasSize(2);
+
+    api.send("POST", consumer + "checkpoint", "{'offset':2}").assertSuccess();
+  }
+
+  @Test
   void confirmsTheRetainedPartOfAMergedRunAfterACut() {
     String numbered = records + "?session=s&first_number=";
     for (int number = 0; number < 60; number++) {

@@ -50,7 +50,7 @@ public final class ReadRoute {
     long remainingCount = arguments.findNumber("limit").orElse(Long.MAX_VALUE);
     ReadOptions options = selectStart(arguments).follow(follow).local(arguments.isSet("local"))
         .node(arguments.findValue("node", TextArguments::parseNodeId).orElse(0));
-    boolean hasStartOffset = arguments.findValue("from", TextArguments::parseStartOffset).orElse(-1L) >= 0;
+    boolean hasStartOffset = arguments.findValue("from", TextArguments::parseStartOffset).isPresent();
     // The epoch is read before the checkpoint, so a rewind in between fences this reader and no other.
     Optional<ConsumerRead> consumer =
         arguments.findText("consumer").flatMap(name -> call.getAdmin().beginConsumerRead(call.getLogName(), name));
