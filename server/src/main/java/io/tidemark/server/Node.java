@@ -93,7 +93,7 @@ public final class Node {
     return Optional.ofNullable(replicas.findReplica(logId));
   }
 
-  /** Returns how much of the metadata log this node's catalog covers. Only for use on that log's event loop. */
+  /** Returns how much of the metadata log this node's catalog covers. Callable from any thread. */
   public long getCatalogOffset() {
     return metadata.getCatalogOffset();
   }

@@ -15,17 +15,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /** The operations of {@code tidemark log}. */
 public final class LogRoutes {
   private LogRoutes() {}
 
-  public static List<Route> listRoutes() {
+  public static List<Route> listRoutes(DeletionGuard deletionGuard) {
     return List.of(
         Route.of("GET /api/v1/logs", LogRoutes::listLogs).withQuery("search", "after", "limit"),
-        Route.of("POST /api/v1/logs", LogRoutes::createLog).withFields("log", "settings"),
+        Route.of("POST /api/v1/logs", call -> createLog(call, deletionGuard)).withFields("log", "settings"),
         Route.of("GET /api/v1/logs/{log}", LogRoutes::getStatus),
-        Route.of("DELETE /api/v1/logs/{log}", LogRoutes::deleteLog).withQuery("log_id"),
+        Route.of("DELETE /api/v1/logs/{log}", call -> deleteLog(call, deletionGuard)).withQuery("log_id"),
         Route.of("GET /api/v1/logs/{log}/settings", LogRoutes::getSettings),
         Route.of("PATCH /api/v1/logs/{log}/settings", LogRoutes::updateSettings).withFields("settings"),
         Route.of("POST /api/v1/logs/{log}/transfer-leadership", LogRoutes::transferLeadership).withFields("node"));
@@ -50,18 +51,20 @@ public final class LogRoutes {
     call.sendArray(selectLogs(call), Results::convertLocation);
   }
 
-  private static void createLog(Call call) {
+  private static void createLog(Call call, DeletionGuard deletionGuard) {
     Map<String, String> changes = call.getArguments().getObject("settings");
     LogSettings settings = LogSettings.DEFAULTS.withChanges(changes);
-    call.sendObject(HttpResponseStatus.CREATED,
-        Results.convertCreatedLog(call.getAdmin().createLog(call.getLogName(), changes), settings));
+    Response.LogLocation location = call.getAdmin().createLog(call.getLogName(), changes);
+    deletionGuard.recordCreation(location.logId());
+    call.sendObject(HttpResponseStatus.CREATED, Results.convertCreatedLog(location, settings));
   }
 
   private static void getStatus(Call call) {
     call.sendObject(Results.convertLogStatus(call.getAdmin().getLogStatus(call.getLogName())));
   }
 
-  private static void deleteLog(Call call) {
+  private static void deleteLog(Call call, DeletionGuard deletionGuard) {
+    LongPredicate mayDeleteByName = deletionGuard.beginDeletion();
     Optional<Long> expectedId = call.getArguments().findNumber("log_id");
     call.getAdmin().deleteLog(call.getLogName(), logId -> {
       if (expectedId.filter(expected -> expected != logId).isPresent()) {
@@ -71,6 +74,10 @@ public final class LogRoutes {
       // A client that has given up may have deleted the log through another node, and created it again.
       if (!call.getExchange().pollConnection()) {
         throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT, "the client closed the connection before the deletion");
+      }
+      if (expectedId.isEmpty() && !mayDeleteByName.test(logId)) {
+        throw TidemarkException.of(ErrorCode.OVERLOADED, "log '" + call.getLogName() + "' may have been created while "
+            + "the request waited in this node, so it was not deleted; to delete it, retry, or send log_id=" + logId);
       }
     });
     call.sendObject(Results.convertDeletedLog(call.getLogName()));

@@ -51,7 +51,7 @@ public final class Catalog {
   private final Map<String, LogEntry> logsByName = new HashMap<>();
   private final SequencedSet<Long> deletedLogIds = new LinkedHashSet<>();
   private String clusterUuid = "";
-  private long nextOffset;
+  private volatile long nextOffset;
   private long controllerEpoch;
   private long epochBase;
   private int formatVersion = FormatVersion.V1;
@@ -180,7 +180,8 @@ public final class Catalog {
   }
 
   void applyRecord(CatalogRecord record) {
-    long version = ++nextOffset;
+    long version = nextOffset + 1;
+    nextOffset = version;
     switch (record) {
       case CatalogRecord.LogCreated creation -> createLog(new LogDescriptor(
           version + (formatVersion >= FormatVersion.V2 ? creation.idBase() : 0), creation.name(),

@@ -1,0 +1,65 @@
+package io.tidemark.http.operations;
+
+import io.tidemark.core.log.LogDescriptor;
+import java.time.Duration;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps a deletion by name that has waited in this node from deleting a log that was created meanwhile. A request can
+ * wait unread while the node is paused, which shows as a gap between two samples. Thread-safe.
+ */
+public final class DeletionGuard {
+  public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
+  /** Any request may be for a log that this node's catalog lacks so far, so a shorter wait refuses nothing. */
+  private static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+  /** A request that starts this soon after a pause may have arrived during it. */
+  private static final long BACKLOG_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final LongSupplier getNanoTime;
+  private final LongSupplier getCatalogOffset;
+  private long sampleNanos;
+  private long backlogEndNanos;
+  /** The logs up to this creation version existed before the arrival of every request that may have waited unread. */
+  private long knownVersion;
+
+  public DeletionGuard(LongSupplier getNanoTime, LongSupplier getCatalogOffset) {
+    this.getNanoTime = getNanoTime;
+    this.getCatalogOffset = getCatalogOffset;
+    sampleNanos = getNanoTime.getAsLong();
+    backlogEndNanos = sampleNanos;
+  }
+
+  /** Call it once per {@link #SAMPLE_INTERVAL}, on the thread that reads the requests. */
+  public synchronized void recordSample() {
+    // Read before the time, so that an offset from after a pause is never taken for an earlier one.
+    long catalogOffset = getCatalogOffset.getAsLong();
+    long nowNanos = getNanoTime.getAsLong();
+    if (nowNanos - sampleNanos > MAX_WAIT_NANOS) {
+      backlogEndNanos = nowNanos + BACKLOG_NANOS;
+    }
+    sampleNanos = nowNanos;
+    if (!mayHaveBacklog()) {
+      knownVersion = Math.max(knownVersion, catalogOffset);
+    }
+  }
+
+  /** Notes a log that was created through this listener, so that its creator can delete it at once. */
+  synchronized void recordCreation(long logId) {
+    knownVersion = Math.max(knownVersion, LogDescriptor.getCreationVersion(logId));
+  }
+
+  /** Call it when a request starts. The result tells whether that request may, by then, delete the log with an id. */
+  synchronized LongPredicate beginDeletion() {
+    recordSample();
+    long startNanos = sampleNanos;
+    long startVersion = knownVersion;
+    boolean mayHaveWaited = mayHaveBacklog();
+    return logId -> LogDescriptor.getCreationVersion(logId) <= startVersion
+        || (!mayHaveWaited && getNanoTime.getAsLong() - startNanos <= MAX_WAIT_NANOS);
+  }
+
+  private boolean mayHaveBacklog() {
+    return sampleNanos - backlogEndNanos < 0;
+  }
+}
