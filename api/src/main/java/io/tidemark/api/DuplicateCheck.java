@@ -109,8 +109,11 @@ public final class DuplicateCheck implements AutoCloseable {
   }
 
   private boolean checkTracked(long number, NewRecord record) {
-    NumberHistory.Run run = history.findRun(number).filter(found -> !found.hasGaps())
-        .orElseThrow(() -> createGap(number));
+    NumberHistory.Run run = history.findRun(number).orElseThrow(() -> createGap(number));
+    if (run.hasGaps()) {
+      requireSparseRecord(number, record, run);
+      return true;
+    }
     if (number == run.firstNumber()) {
       coversRunStart = true;
       digest = 0;
@@ -141,6 +144,19 @@ public final class DuplicateCheck implements AutoCloseable {
     return result == RecordSearch.Result.FOUND;
   }
 
+  /** Only the entries say which numbers of {@code run} were stored. Such a record confirms no earlier line. */
+  private void requireSparseRecord(long number, NewRecord record, NumberHistory.Run run) {
+    long offset = search.findOffset(number, Math.max(foundEndOffset, run.firstOffset()), run.lastOffset())
+        .orElseThrow(() -> createGap(number));
+    RecordSearch.Result result = findRecord(number, record, offset, offset);
+    if (result == RecordSearch.Result.ABSENT) {
+      throw createConflict("another record under number " + number);
+    }
+    if (result == RecordSearch.Result.UNKNOWN || pendingCount > 1) {
+      throw createUnverified();
+    }
+  }
+
   private boolean deferRecord(NewRecord record, long lastDeferredNumber) {
     if (deferredCount == deferredDigests.length) {
       deferredDigests = Arrays.copyOf(deferredDigests, 2 * deferredCount);
@@ -160,15 +176,19 @@ public final class DuplicateCheck implements AutoCloseable {
             run.getMaxOffset(currentNumber) + 1);
     int foundCount = digests.length - match.missingCount();
     if (match.missingCount() > 0) {
+      if (match.isTruncated() && run != null && run.digest() != 0) {
+        // The missing records may be deleted, whatever equal records of other numbers or sessions the log has.
+        throw createUnverified();
+      }
       if (!match.isTruncated() || hasFoundDeferred || search.hasOnlyMissingRecord(digests, match)) {
         if (match.storedPrefixCount() > 0) {
           firstPendingLine = currentLine - digests.length + 1 + match.storedPrefixCount();
         }
         long number = currentNumber - foundCount;
-        throw run == null ? createGap(number) : createConflict("another record under number " + number);
-      }
-      if (run != null && run.digest() != 0) {
-        throw createUnverified();
+        if (run == null) {
+          throw createGap(number);
+        }
+        throw match.isTruncated() ? createUnverified() : createConflict("another record under number " + number);
       }
     }
     hasFoundDeferred = foundCount > 0;

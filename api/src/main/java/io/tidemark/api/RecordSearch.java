@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -84,6 +85,20 @@ public final class RecordSearch implements AutoCloseable {
     return scanForward(stored -> hasEqualContent(expected, stored)
         && (minOffset == maxOffset || numbers.isEmpty() || numbers.get().findNumber(stored.offset()) == number),
         minOffset, maxOffset);
+  }
+
+  /** Returns the offset of {@code number}, if the log still shows it from {@code minOffset} to {@code maxOffset}. */
+  OptionalLong findOffset(long number, long minOffset, long maxOffset) {
+    if (numbers.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    while (true) {
+      try {
+        return numbers.get().findOffset(number, Math.max(minOffset, firstReadableOffset), maxOffset);
+      } catch (TidemarkException e) {
+        skipUnreadable(e);
+      }
+    }
   }
 
   static long computeDigest(NewRecord record) {

@@ -16,6 +16,7 @@ import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
+import io.tidemark.protocol.model.NumberRange;
 import io.tidemark.protocol.record.CodecUnavailableException;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.server.metadata.MetadataService;
@@ -123,6 +124,8 @@ final class ClientConnection implements ConnectionListener {
     int largestRecordBytes;
     try {
       largestRecordBytes = RecordBatches.validateBatch(batch);
+      NumberRange.validateRanges(append.numberRanges(), RecordBatches.getRecordCount(batch, batch.readerIndex()),
+          append.firstNumber(), append.lastNumber());
       if (append.logId() == LogDescriptor.METADATA_LOG_ID) {
         MetadataService.validateCatalogRecords(batch);
       }

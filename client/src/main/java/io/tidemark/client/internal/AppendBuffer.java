@@ -130,10 +130,13 @@ final class AppendBuffer {
   private PendingBatch selectBatch(int recordBytes) {
     int batchBytes = context.options.getBatchBytes();
     PendingBatch last = batches.peekLast();
-    if (last != null && last.getSize() + recordBytes <= batchBytes) {
+    if (last != null && last.getSize() + recordBytes <= batchBytes && last.canAddNumberRange()) {
       return last;
     }
     int expectedBytes = last != null ? batchBytes : Math.min(previousBatchBytes, batchBytes);
+    if (last != null && !last.canAddNumberRange()) {
+      expectedBytes = last.getSize();
+    }
     ByteBuf buffer = context.allocator.ioBuffer(Math.max(expectedBytes, RecordBatches.HEADER_BYTES + recordBytes));
     PendingBatch batch = new PendingBatch(nextSequence++, context.loop.getNanoTime(), buffer);
     batches.addLast(batch);

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.client.AppendException;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NumberRange;
 import io.tidemark.protocol.record.Compression;
 import io.tidemark.protocol.record.Header;
 import io.tidemark.protocol.record.RecordBatchBuilder;
@@ -34,6 +35,7 @@ final class PendingBatch {
   private final ByteBuf buffer;
   private final RecordBatchBuilder builder;
   private final List<CompletableFuture<Long>> futures = new ArrayList<>();
+  private final List<NumberRange> numberRanges = new ArrayList<>();
   private int uncompressedBytes;
   private long firstNumber = LogRequest.NO_NUMBER;
   private long lastNumber = LogRequest.NO_NUMBER;
@@ -52,6 +54,7 @@ final class PendingBatch {
     builder.addRecord(timestampMillis, key, value, headers);
     uncompressedBytes = builder.getSize();
     if (number != LogRequest.NO_NUMBER) {
+      addNumber(number);
       firstNumber = firstNumber == LogRequest.NO_NUMBER ? number : firstNumber;
       lastNumber = number;
       digest += RecordDigests.computeDigest(number, key, value, headers);
@@ -59,6 +62,21 @@ final class PendingBatch {
     CompletableFuture<Long> future = new CompletableFuture<>();
     futures.add(future);
     return future;
+  }
+
+  private void addNumber(long number) {
+    NumberRange last = numberRanges.isEmpty() ? null : numberRanges.get(numberRanges.size() - 1);
+    if (last != null && last.getLastNumber() == number - 1
+        && last.firstIndex() + last.recordCount() == futures.size()) {
+      numberRanges.set(numberRanges.size() - 1,
+          new NumberRange(last.firstIndex(), last.recordCount() + 1, last.firstNumber()));
+    } else {
+      numberRanges.add(new NumberRange(futures.size(), 1, number));
+    }
+  }
+
+  boolean canAddNumberRange() {
+    return numberRanges.size() < NumberRange.MAX_COUNT;
   }
 
   /** Returns the size before compression. */
@@ -83,7 +101,9 @@ final class PendingBatch {
   }
 
   LogRequest.Append createRequest(long logId, long sessionId, long sessionToken) {
-    return new LogRequest.Append(logId, sessionId, sequence, firstNumber, lastNumber, sessionToken, digest);
+    boolean isConsecutive = numberRanges.size() == 1 && numberRanges.get(0).recordCount() == futures.size();
+    return new LogRequest.Append(logId, sessionId, sequence, firstNumber, lastNumber, sessionToken, digest,
+        isConsecutive ? List.of() : List.copyOf(numberRanges));
   }
 
   List<ByteBuf> retainPayload() {

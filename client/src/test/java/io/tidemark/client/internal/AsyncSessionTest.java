@@ -16,6 +16,7 @@ import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NumberHistory;
+import io.tidemark.protocol.model.NumberRange;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.protocol.record.RecordDigests;
 import java.util.ArrayList;
@@ -246,7 +247,8 @@ class AsyncSessionTest {
     Request request = cluster.takeRequest(0);
     long digest =
         RecordDigests.computeDigest(41, null, null, List.of()) + RecordDigests.computeDigest(50, null, null, List.of());
-    assertThat(request.message()).isEqualTo(new LogRequest.Append(LOCATION.logId(), 3, 0, 41, 50, 0, digest));
+    assertThat(request.message()).isEqualTo(new LogRequest.Append(LOCATION.logId(), 3, 0, 41, 50, 0, digest,
+        List.of(new NumberRange(0, 1, 41), new NumberRange(1, 1, 50))));
     assertThat(session.getLastNumber()).isEqualTo(40);
 
     request.answer(new Response.Appended(0));

@@ -48,6 +48,7 @@ final class Sequencer {
   private static final int MAX_QUEUED_BYTES = 64 << 20;
   /** What a queued proposal costs besides its payload. */
   private static final int PROPOSAL_OVERHEAD_BYTES = 512;
+  private static final int NUMBER_RANGE_HEAP_BYTES = 40;
 
   /** An answer that waits for entry {@code index}. Without a response of its own it gets that of the entry. */
   private record HeldAnswer(long index, @Nullable Response response, Consumer<Response> onResponse) {}
@@ -67,6 +68,7 @@ final class Sequencer {
   private long queuedBytes;
   private int openBatchBytes;
   private int openRecordCount;
+  private int openRangeCount;
   private boolean hasOpenDigest;
   private int proposedFormatVersion;
   /** The latest entry that may delete the log. Whether later proposals are refused is known once it is applied. */
@@ -90,7 +92,7 @@ final class Sequencer {
           Failure.of(ErrorCode.OVERLOADED, "the leader has " + queuedBytes + " bytes queued; retry later"));
       return;
     }
-    queuedBytes += proposal.getSize() + PROPOSAL_OVERHEAD_BYTES;
+    queuedBytes += computeQueuedBytes(proposal);
     queue.add(proposal);
   }
 
@@ -115,7 +117,7 @@ final class Sequencer {
     while (!queue.isEmpty() && leader.canAppend() && deletionIndex <= raft.getWatermarks().getVisible().getIndex()
         && leader.getTail().bytePosition() - visiblePosition < MAX_UNCOMMITTED_BYTES) {
       Proposal proposal = queue.removeFirst();
-      queuedBytes -= proposal.getSize() + PROPOSAL_OVERHEAD_BYTES;
+      queuedBytes -= computeQueuedBytes(proposal);
       switch (proposal) {
         case Proposal.Batch batch -> admitBatch(batch, speculativeSessions);
         case Proposal.Control control -> appendControl(control, speculativeSessions);
@@ -157,6 +159,11 @@ final class Sequencer {
     proposal.onResponse().accept(response);
   }
 
+  private static int computeQueuedBytes(Proposal proposal) {
+    int rangeCount = proposal instanceof Proposal.Batch batch ? batch.append().numberRanges().size() : 0;
+    return proposal.getSize() + PROPOSAL_OVERHEAD_BYTES + rangeCount * NUMBER_RANGE_HEAP_BYTES;
+  }
+
   private void proposeFormat(int formatVersion) {
     if (proposedFormatVersion < formatVersion && leader.canAppend()) {
       proposedFormatVersion = formatVersion;
@@ -191,7 +198,9 @@ final class Sequencer {
       }
       return;
     }
-    if (openBatchBytes + batch.getSize() > Math.min(MAX_ENTRY_BYTES, state.getRetention().getSegmentBytes())) {
+    int rangeCount = DataEntries.getStoredRanges(batch, state.getRetention().getFormatVersion()).size();
+    int entryBytes = openBatchBytes + batch.getSize() + DataEntries.computeRangeBytes(openRangeCount + rangeCount);
+    if (entryBytes > Math.min(MAX_ENTRY_BYTES, state.getRetention().getSegmentBytes())) {
       appendOpenBatches();
     }
     long baseOffset = leader.getTail().getEndOffset() + openRecordCount;
@@ -201,6 +210,7 @@ final class Sequencer {
     hasOpenDigest |= DataEntries.hasDigest(batch, state.getRetention().getFormatVersion());
     openBatchBytes += batch.getSize();
     openRecordCount += batch.getRecordCount();
+    openRangeCount += rangeCount;
     heldAnswers.add(new HeldAnswer(leader.getTail().getIndex() + 1, appended, batch.onResponse()));
   }
 
@@ -218,9 +228,10 @@ final class Sequencer {
     if (retention.isDeleted()) {
       return Failure.of(ErrorCode.UNKNOWN_LOG, "log " + batch.append().logId() + " was deleted");
     }
+    int rangeCount = openRangeCount + DataEntries.getStoredRanges(batch, retention.getFormatVersion()).size();
     long endPosition = leader.getTail().bytePosition() + EntryHeader.BYTES
         + DataEntries.computePayloadBytes(openBatches.size() + 1, openBatchBytes + batch.getSize(),
-            hasOpenDigest || DataEntries.hasDigest(batch, retention.getFormatVersion()));
+            hasOpenDigest || DataEntries.hasDigest(batch, retention.getFormatVersion()), rangeCount);
     Optional<Failure> failure = retention.checkAppend(raft.getSegments(), endPosition);
     if (failure.isEmpty() && raft.mustReclaimBefore(endPosition)) {
       return Failure.of(ErrorCode.OVERLOADED, "the leader is deleting segments to make room; retry the append");
@@ -232,8 +243,8 @@ final class Sequencer {
     if (openBatches.isEmpty()) {
       return;
     }
-    ByteBuf frame =
-        leader.allocateFrame(DataEntries.computePayloadBytes(openBatches.size(), openBatchBytes, hasOpenDigest));
+    ByteBuf frame = leader.allocateFrame(
+        DataEntries.computePayloadBytes(openBatches.size(), openBatchBytes, hasOpenDigest, openRangeCount));
     DataEntries.writePayload(frame, leader.getTail().getEndOffset(), openBatches,
         state.getRetention().getFormatVersion(), hasOpenDigest, Objects.requireNonNull(speculativeSessions));
     appendEntry(EntryType.DATA, openRecordCount, frame);
@@ -241,6 +252,7 @@ final class Sequencer {
     openBatches.clear();
     openBatchBytes = 0;
     openRecordCount = 0;
+    openRangeCount = 0;
     hasOpenDigest = false;
   }
 

@@ -5,6 +5,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.NumberRange;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -35,13 +36,14 @@ public sealed interface LogRequest extends Message {
    * @param lastNumber the highest caller-supplied number in the batch
    * @param sessionToken that of {@link Response.SessionOpened}, or 0. After a restore, another session may have the id
    * @param digest the sum of the numbered records' {@code RecordDigests}, or 0
+   * @param numberRanges the numbered records, unless every record has a number and those are consecutive
    */
   @WireTag(20)
   record Append(long logId, long sessionId, long sequence, long firstNumber, long lastNumber,
-      long sessionToken, long digest) implements LogRequest {
+      long sessionToken, long digest, List<NumberRange> numberRanges) implements LogRequest {
     /** Names the session by its id alone. */
     public Append(long logId, long sessionId, long sequence, long firstNumber, long lastNumber) {
-      this(logId, sessionId, sequence, firstNumber, lastNumber, 0, 0);
+      this(logId, sessionId, sequence, firstNumber, lastNumber, 0, 0, List.of());
     }
   }
 
