@@ -197,7 +197,9 @@ public final class SessionTable {
             session -> !isExpirable(session) && session.isFenced() && session.getLastNumber() == LogRequest.NO_NUMBER)
         .findFirst();
     unused.ifPresent(session -> {
-      removeSession(session);
+      // Its replaced sessions are removed too, because decode() takes the last session of a name as its current one.
+      sessionsById.values().stream().filter(other -> other.getName().equals(session.getName())).toList()
+          .forEach(this::removeSession);
       sessionsByName.remove(session.getName());
     });
     return unused.isPresent();

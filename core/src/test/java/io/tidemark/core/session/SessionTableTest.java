@@ -12,6 +12,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NumberHistory;
+import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +55,21 @@ class SessionTableTest {
 
     assertThat(openSession("new-service", 0).lastNumber()).isEqualTo(LogRequest.NO_NUMBER);
     assertThat(openSession("pod-0", 0).lastNumber()).isEqualTo(7);
+  }
+
+  @Test
+  void decodedTableAgreesWithItsOriginalAfterANameWithAReplacedSessionWasRemoved() {
+    long replacedId = openSession("unused", 0).sessionId();
+    applyCommand(new Command.CloseSession(openSession("unused", 0).sessionId()));
+    for (int index = 0; index < SessionTable.MAX_NAMED_SESSIONS; index++) {
+      openSession("pod-" + index, 0);
+    }
+
+    for (SessionTable replica : List.of(table, SessionTable.decode(table.captureState().get()))) {
+      table = replica;
+      assertRefused(applyCommand(new Command.OpenSession("one-more")), ErrorCode.LIMIT_EXCEEDED);
+      assertThat(checkBatch(replacedId, 0)).isInstanceOf(Failure.class);
+    }
   }
 
   @Test
