@@ -8,4 +8,6 @@
 
 **Fix.** The recipe lets the one relay number rows after they have committed. The first version numbered them in a subquery, which PostgreSQL may run once per row; an independent model-run test saw rows out of order, so it is now `MATERIALIZED`. The SQLite example is unchanged, since SQLite has one writer.
 
+The old recipe cannot be made to fail safely: a row that commits late leaves the same gap as one that was rolled back, and gaps are allowed.
+
 **Test.** The script that showed it, with the new statements: eight writers, 4,000 rows. The build has no test, because it needs PostgreSQL.

@@ -7,7 +7,7 @@ import io.tidemark.http.metrics.MonitoringRoutes;
 import io.tidemark.http.operations.AppendRoute;
 import io.tidemark.http.operations.ClusterRoutes;
 import io.tidemark.http.operations.ConsumerRoutes;
-import io.tidemark.http.operations.DeletionGuard;
+import io.tidemark.http.operations.LateCommandGuard;
 import io.tidemark.http.operations.LogRoutes;
 import io.tidemark.http.operations.MemoryBudget;
 import io.tidemark.http.operations.OffsetReads;
@@ -45,13 +45,13 @@ public final class HttpListener implements AutoCloseable {
   private final NodeConfig config;
   private final Node node;
   private final HttpServer server;
-  private final DeletionGuard deletionGuard;
+  private final LateCommandGuard commandGuard;
   private @Nullable Router router;
 
   private HttpListener(NodeConfig config, Node node, Address listenAddress) {
     this.config = config;
     this.node = node;
-    deletionGuard = new DeletionGuard(System::nanoTime, node::getCatalogOffset);
+    commandGuard = new LateCommandGuard(System::nanoTime, node::getCatalogOffset);
     server = new HttpServer(new HttpServer.Options(listenAddress, MAX_CONNECTION_COUNT, IDLE_TIMEOUT,
         channel -> Authenticator.prepareChannel(node.getSecurity(), channel)),
         exchange -> getRouter().handleExchange(exchange));
@@ -64,7 +64,7 @@ public final class HttpListener implements AutoCloseable {
     }
     var listener = new HttpListener(config, node, config.httpListenAddress().get());
     listener.server.listen();
-    listener.server.schedulePeriodicTask(listener.deletionGuard::recordSample, DeletionGuard.SAMPLE_INTERVAL);
+    listener.server.schedulePeriodicTask(listener.commandGuard::recordSample, LateCommandGuard.SAMPLE_INTERVAL);
     LOGGER.info("node {} serves its metrics, API and console at {}://{}/", config.nodeId(),
         node.getSecurity().getTls().isPresent() ? "https" : "http", config.getOwnNode().httpAddress().orElseThrow());
     return Optional.of(listener);
@@ -81,12 +81,12 @@ public final class HttpListener implements AutoCloseable {
     var recordMemory = new RecordMemory(node.getResources());
     var offsetReads = new OffsetReads();
     return Stream.of(new MonitoringRoutes(config, node).listRoutes(), ClusterRoutes.listRoutes(),
-        LogRoutes.listRoutes(deletionGuard), ConsumerRoutes.listRoutes(offsetReads),
+        LogRoutes.listRoutes(commandGuard), ConsumerRoutes.listRoutes(offsetReads),
         new SnapshotRoutes(memory).listRoutes(), RetentionRoutes.listRoutes(),
         List.of(new AppendRoute(memory, recordMemory, () -> connectClient(node.getNetwork())).getRoute(),
             new ReadRoute(memory, recordMemory, offsetReads).getRoute(),
             StaticRoutes.getDescriptionRoute()))
-        .flatMap(List::stream).toList();
+        .flatMap(List::stream).map(commandGuard::guardRoute).toList();
   }
 
   private synchronized Router getRouter() {

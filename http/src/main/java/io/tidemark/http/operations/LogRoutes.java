@@ -21,12 +21,12 @@ import java.util.function.LongPredicate;
 public final class LogRoutes {
   private LogRoutes() {}
 
-  public static List<Route> listRoutes(DeletionGuard deletionGuard) {
+  public static List<Route> listRoutes(LateCommandGuard commandGuard) {
     return List.of(
         Route.of("GET /api/v1/logs", LogRoutes::listLogs).withQuery("search", "after", "limit"),
-        Route.of("POST /api/v1/logs", call -> createLog(call, deletionGuard)).withFields("log", "settings"),
+        Route.of("POST /api/v1/logs", call -> createLog(call, commandGuard)).withFields("log", "settings"),
         Route.of("GET /api/v1/logs/{log}", LogRoutes::getStatus),
-        Route.of("DELETE /api/v1/logs/{log}", call -> deleteLog(call, deletionGuard)).withQuery("log_id"),
+        Route.of("DELETE /api/v1/logs/{log}", call -> deleteLog(call, commandGuard)).withQuery("log_id"),
         Route.of("GET /api/v1/logs/{log}/settings", LogRoutes::getSettings),
         Route.of("PATCH /api/v1/logs/{log}/settings", LogRoutes::updateSettings).withFields("settings"),
         Route.of("POST /api/v1/logs/{log}/transfer-leadership", LogRoutes::transferLeadership).withFields("node"));
@@ -51,11 +51,11 @@ public final class LogRoutes {
     call.sendArray(selectLogs(call), Results::convertLocation);
   }
 
-  private static void createLog(Call call, DeletionGuard deletionGuard) {
+  private static void createLog(Call call, LateCommandGuard commandGuard) {
     Map<String, String> changes = call.getArguments().getObject("settings");
     LogSettings settings = LogSettings.DEFAULTS.withChanges(changes);
     Response.LogLocation location = call.getAdmin().createLog(call.getLogName(), changes);
-    deletionGuard.recordCreation(location.logId());
+    commandGuard.recordCreation(location.logId());
     call.sendObject(HttpResponseStatus.CREATED, Results.convertCreatedLog(location, settings));
   }
 
@@ -63,8 +63,8 @@ public final class LogRoutes {
     call.sendObject(Results.convertLogStatus(call.getAdmin().getLogStatus(call.getLogName())));
   }
 
-  private static void deleteLog(Call call, DeletionGuard deletionGuard) {
-    LongPredicate mayDeleteByName = deletionGuard.beginDeletion();
+  private static void deleteLog(Call call, LateCommandGuard commandGuard) {
+    LongPredicate mayDeleteByName = commandGuard.beginDeletion();
     Optional<Long> expectedId = call.getArguments().findNumber("log_id");
     call.getAdmin().deleteLog(call.getLogName(), logId -> {
       if (expectedId.filter(expected -> expected != logId).isPresent()) {

@@ -1,19 +1,20 @@
 package io.tidemark.http.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 
-class DeletionGuardTest {
+class LateCommandGuardTest {
   private static final long OLD_LOG_ID = 10;
   private static final long NEW_LOG_ID = 12;
 
   private final AtomicLong nanoTime = new AtomicLong();
   private final AtomicLong catalogOffset = new AtomicLong(OLD_LOG_ID);
-  private final DeletionGuard guard = new DeletionGuard(nanoTime::get, catalogOffset::get);
+  private final LateCommandGuard guard = new LateCommandGuard(nanoTime::get, catalogOffset::get);
 
   @Test
   void keepsALogThatWasCreatedDuringAPauseUntilTheWaitingRequestsAreRead() {
@@ -50,9 +51,22 @@ class DeletionGuardTest {
     assertThat(guard.beginDeletion()).accepts(NEW_LOG_ID);
   }
 
+  @Test
+  void refusesACommandWhoseClientHasLeftOrThatFollowsALongPause() {
+    assertThatThrownBy(() -> guard.checkCommand(() -> false)).hasMessageContaining("closed the connection");
+    nanoTime.addAndGet(Duration.ofSeconds(4).toNanos());
+    guard.checkCommand(() -> true);
+
+    nanoTime.addAndGet(Duration.ofSeconds(6).toNanos());
+
+    assertThatThrownBy(() -> guard.checkCommand(() -> true)).hasMessageContaining("paused");
+    recordSamples(4);
+    guard.checkCommand(() -> true);
+  }
+
   private void recordSamples(int sampleCount) {
     for (int index = 0; index < sampleCount; index++) {
-      nanoTime.addAndGet(DeletionGuard.SAMPLE_INTERVAL.toNanos());
+      nanoTime.addAndGet(LateCommandGuard.SAMPLE_INTERVAL.toNanos());
       guard.recordSample();
     }
   }
