@@ -110,7 +110,7 @@ public final class MetadataService {
     nodeReporter = new NodeReporter(replicas, metadataLog, capacityBytes, environment.onFatalError());
     logReporter = new LogReporter(replicas, metadataLog);
     adoptionReporter = new AdoptionReporter(replicas, metadataLog);
-    duplicateCheck = new DuplicateCheck(shard, config.getOwnNode(), processNonce, onFatalError);
+    duplicateCheck = new DuplicateCheck(shard, catalog, config.getOwnNode(), processNonce, onFatalError);
     controllerHost = new ControllerHost(replicas, metadataLog, environment);
     diskProbe = new DiskProbe(environment.storage(), config.dataDirectory(), eventLoop);
     metadataPort = new SecurityPort(this, metadataLog, replicas);

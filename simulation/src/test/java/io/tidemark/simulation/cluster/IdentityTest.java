@@ -332,6 +332,16 @@ class IdentityTest extends RestoreScenario {
   }
 
   @Test
+  void endsBackupThatStartsAtOtherAddressWhileOriginalRuns() {
+    startCluster(5, 6);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.startCopyAtOtherAddress(1);
+
+    assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(1)))
+        .hasMessageContaining("is running as node 1 at node-1:7400");
+  }
+
+  @Test
   void resolvesRecreatedLogThroughIsolatedNode() {
     startCluster(5, 5);
     Response.LogLocation deleted = createLog("orders");

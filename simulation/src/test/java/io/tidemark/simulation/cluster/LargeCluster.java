@@ -98,6 +98,15 @@ final class LargeCluster {
     new SimulatedNode(world, NodeConfig.parse(own), CLIENT_HOST_ID - 1).start();
   }
 
+  /** Starts a copy of a founder's disk on a host whose configuration gives every founder another address. */
+  void startCopyAtOtherAddress(int nodeId) {
+    Map<String, String> own = createSettings(nodeId, "");
+    own.computeIfPresent("nodes", (_, founders) -> founders.replace("@node-", "@copy-"));
+    SimulatedNode copy = new SimulatedNode(world, NodeConfig.parse(own), CLIENT_HOST_ID - 1);
+    copy.restoreDisk(getNode(nodeId).getFileSystem().copyImage());
+    copy.start();
+  }
+
   /** Cuts the links between a node and the other nodes. */
   void isolateNode(int nodeId) {
     for (SimulatedNode other : nodes) {
@@ -106,6 +115,10 @@ final class LargeCluster {
         world.network().cutLink(other.getNodeId(), nodeId);
       }
     }
+  }
+
+  SimulatedNetwork getNetwork() {
+    return world.network();
   }
 
   void restoreAllLinks() {
