@@ -26,5 +26,10 @@ more happens until all five hosts lose power. In the second, voters 1 to 3 commi
 reboot. Every disk and witness is the same in both, and the first must resume by itself, so the second does too. The
 election needs all five votes, so a voter that does hold more always wins or blocks it.
 
+| Attempt | Result |
+| --- | --- |
+| [Comparing the voters' histories](bug-clock-error-orders-histories.md) | No disk holds the lost one. The model case `restore-rebooted-majority` loses records with that rule |
+| A witness that survives a reboot | Not built. It needs a second durable device that no restore touches, and a flush to it before each report |
+
 Likewise, three or four witnessed rollbacks beside voters without evidence arise both from a restore of all nodes and from
 a restore of only those disks. Only the operator knows whether the loss is intended, so that log waits.

@@ -12,7 +12,7 @@ matching and voting then exclude the discarded disk, and a conflict with its com
 An only voter is exempt: restored from before the log grew, it must not supersede the real voters.
 
 **Limits.** If the candidate's clock is behind the discarded history and no witness is left, the terms still differ by a
-random part, but their order is wrong, so that disk can win [unless a majority is active](bug-clock-error-orders-histories.md). A read replica that reaches nobody cannot learn of the
+random part, but their order is wrong, which [other rules cover](bug-clock-error-orders-histories.md). A read replica that reaches nobody cannot learn of the
 restore, and answers `local` reads from its disk.
 
 **Cost.** Terms have 16 digits after such an election.

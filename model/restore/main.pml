@@ -46,6 +46,7 @@ byte highest_term; /* Stands for the wall clock: no restore lowers it, unless CL
 #ifdef CLOCK_SET_BACK
 byte used_terms; /* Stands for the random part, which keeps the terms of two histories apart. */
 byte activation_rank; /* The position of the entry that last activated all voters. */
+byte history_terms; /* The terms that start a history, which a real term shows by its range. */
 byte full_restore_count;
 #endif
 
@@ -54,6 +55,7 @@ short acknowledged;
 byte faulty_voters, entry_count, backup_count, fault_count;
 
 hidden int voter, position, new_term, vote_count, intact_count, rollback_count, kept_length, descriptor_rank;
+hidden int skipped_terms, shared_count;
 
 #define holds_rank(id, rank) (get_digit(disks[id].terms, (rank) % 8) == (rank) / 8)
 #define is_active(id) has_bit(active_voters, id)
@@ -118,11 +120,28 @@ inline commit_entry(receivers) {
 #define must_yield(id, ids) false
 #endif
 
+#define get_term_bit(id, position) get_bit(get_digit(disks[id].terms, position))
+#define get_history_terms(id) (history_terms & \
+  (get_term_bit(id, 1) | get_term_bit(id, 2) | get_term_bit(id, 3) | get_term_bit(id, 4) | get_term_bit(id, 5)))
+
+/* Counts the voters that share a history with `candidate` which is later than every one that its log has skipped. */
+inline count_shared_histories(candidate) {
+  shared_count = VOTERS;
+#if defined(CLOCK_SET_BACK) && !defined(IGNORE_SKIPPED_HISTORIES)
+  skipped_terms = (get_history_terms(0) | get_history_terms(1) | get_history_terms(2)) &
+                  ~get_history_terms(candidate) & (get_bit(get_rank(candidate) / 8) - 1);
+  for (voter : 0 .. VOTERS - 1) {
+    shared_count = shared_count - ((get_history_terms(voter) & get_history_terms(candidate)) < skipped_terms)
+  }
+#endif
+}
+
 /* Asks the voters in `electorate`, and commits the first entry on them if `candidate` wins. */
 inline run_election(candidate, electorate) {
   vote_count = 0;
   intact_count = 0;
   new_term = 0;
+  count_shared_histories(candidate);
   rollback_count = (rollback_ranks[0] > 0) + (rollback_ranks[1] > 0) + (rollback_ranks[2] > 0);
   for (voter : 0 .. VOTERS - 1) {
     if
@@ -136,7 +155,8 @@ inline run_election(candidate, electorate) {
   }
   if
   :: vote_count == count_bits(electorate) && !must_yield(candidate, electorate) &&
-     (count_bits(electorate & active_voters) >= 2 || (vote_count == VOTERS && intact_count >= 2)) ->
+     (count_bits(electorate & active_voters) >= 2 ||
+      (vote_count == VOTERS && intact_count >= 2 && shared_count >= 2)) ->
 #ifdef CLOCK_SET_BACK
      new_term = (count_bits(electorate & active_voters) >= 2 -> new_term : get_max(new_term, highest_term + 1));
      do
@@ -144,6 +164,7 @@ inline run_election(candidate, electorate) {
      :: else -> break
      od;
      used_terms = used_terms | get_bit(new_term);
+     history_terms = history_terms | (count_bits(electorate & active_voters) >= 2 -> 0 : get_bit(new_term));
      activation_rank = (count_bits(electorate & active_voters) >= 2 ->
                         activation_rank : 8 * new_term + get_length(disks[candidate].terms) + 1);
 #elif !defined(REPEAT_TERMS)
@@ -246,6 +267,9 @@ active proctype Cluster() {
        :: d_step {
             can_fail && choice < backup_count && count_bits(ids) != 2 && !has_moved -> restore_disks(ids, choice, true)
           }
+#ifdef REBOOTED_MAJORITY
+       :: d_step { can_fail && choice < backup_count && !has_moved -> restore_disks(ids, choice, true) }
+#endif
        :: d_step { can_fail && !has_moved -> format_disk(choice) }
        :: d_step { can_fail && has_quorum(7) -> stop_voters(7, false); has_moved = true; has_tombstones = true }
        :: skip

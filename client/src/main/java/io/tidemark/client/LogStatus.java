@@ -4,7 +4,6 @@ import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,11 +24,13 @@ public record LogStatus(long logId, String name, boolean confirmed, int leaderId
    */
   public record Replica(NodeInfo node, Optional<ReplicaStatus> status, String problem) {}
 
-  /** Returns the newest membership that a replica reports, with the leader's view of a change if it has that one. */
+  /**
+   * Returns the newest membership that an active replica reports, or any replica if none is active, with the leader's
+   * view of a change if it has that one.
+   */
   public Optional<MembershipStatus> findMembership() {
     return replicas.stream().flatMap(replica -> replica.status().stream())
-        .max(Comparator.<ReplicaStatus>comparingLong(status -> status.membership().membership().index())
-            .thenComparing(status -> status.nodeId() == leaderId))
+        .max(ReplicaStatus.MEMBERSHIP_ORDER.thenComparing(status -> status.nodeId() == leaderId))
         .map(ReplicaStatus::membership);
   }
 

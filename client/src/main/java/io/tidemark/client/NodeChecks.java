@@ -9,7 +9,6 @@ import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -46,8 +45,7 @@ final class NodeChecks {
     }
 
     Optional<Membership> findNewestMembership() {
-      return streamReports().map(status -> status.membership().membership())
-          .max(Comparator.comparingLong(Membership::index));
+      return streamReports().max(ReplicaStatus.MEMBERSHIP_ORDER).map(status -> status.membership().membership());
     }
 
     /** Like {@link #describeReplica}, but a voter counts only if its replies reach the leader of the newest term. */

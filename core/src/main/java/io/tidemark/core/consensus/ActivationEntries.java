@@ -67,7 +67,7 @@ final class ActivationEntries {
   private long appendNonces(EntryType type, List<Long> nonces, boolean mayFollowRestore) {
     ReplicaLog log = context.log();
     Optional<Membership> membership = Optional.of(log.getMemberships().getCommitted())
-        .filter(_ -> RecoveryTerms.isOfLaterHistory(log.getTerm(), log.getMembership().term()));
+        .filter(_ -> RecoveryTerms.mayBeOfLaterHistory(log.getTerm(), log.getMembership().term()));
     return leader.appendPayload(type, NonceList.CODEC
         .encode(new NonceList(nonces, context.activations().getActivations(), mayFollowRestore, membership)));
   }

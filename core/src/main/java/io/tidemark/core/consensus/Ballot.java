@@ -99,7 +99,7 @@ final class Ballot {
     announcedActivations = activations;
   }
 
-  private boolean hasActiveQuorum() {
+  boolean hasActiveQuorum() {
     return membership.isQuorum(voter -> hasGrant(voter, Grant::active));
   }
 

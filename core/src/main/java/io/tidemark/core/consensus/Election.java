@@ -3,6 +3,7 @@ package io.tidemark.core.consensus;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.Activation;
+import io.tidemark.protocol.model.HistoryStart;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,8 @@ final class Election {
   /** The peers that were active in another history at their last reply to a pre-vote. */
   private final Set<Integer> otherHistoryVoters = new TreeSet<>();
   private final VoteHistory history;
+  private final StateMachine stateMachine;
+  private final VoterHistories voterHistories;
   private final long startNanos;
 
   private Phase phase = Phase.IDLE;
@@ -67,12 +71,14 @@ final class Election {
   /** The vote of the current term, possibly for this replica, until it is durable. */
   private @Nullable HeldVote heldVote;
 
-  Election(ConsensusContext context) {
+  Election(ConsensusContext context, StateMachine stateMachine) {
     this.context = context;
+    this.stateMachine = stateMachine;
     config = context.config();
     log = context.log();
     startNanos = context.getNanoTime();
     history = new VoteHistory(log, config.nonce());
+    voterHistories = new VoterHistories(config.nodeId());
     preVoteBallot = createBallot();
     List<Integer> voters = preVoteBallot.getVoters();
     scheduleAfterRank(voters.get((int) (config.logId() % voters.size())) - 1);
@@ -87,6 +93,12 @@ final class Election {
     long oldestNanos = context.getNanoTime() - getSilenceTimeoutNanos();
     return listPeers().stream()
         .filter(peer -> replyNanosByVoter.getOrDefault(peer, oldestNanos) - oldestNanos <= 0).toList();
+  }
+
+  /** Returns the peers whose logs were of another history at their last reply to a pre-vote. */
+  List<Integer> findDivergedPeers() {
+    return voterHistories.findDivergedVoters(log.getMembership()).stream()
+        .filter(peer -> !findSilentPeers().contains(peer)).toList();
   }
 
   /** Returns whether the peers that answer pre-votes include an active majority, which needs no help from this one. */
@@ -184,7 +196,8 @@ final class Election {
       phase = Phase.IDLE;
     }
     context.outbox().send(senderId, new ConsensusMessage.PreVoteReply(envelope.senderNonce(), request.round(), granted,
-        context.guard().isVoteLost(), history.getToken(), log.getHardState().rollback(), context.guard().isRemoved()));
+        context.guard().isVoteLost(), history.getToken(), log.getHardState().rollback(), context.guard().isRemoved(),
+        listHistoryStarts()));
     if (phase == Phase.PRE_VOTE && !preVoteBallot.hasGrant(senderId) && preVoteBallot.getVoters().contains(senderId)
         && !isAtLeastAsCurrent(request.lastIndex(), request.lastTerm())) {
       // The sender is reachable, has no leader and cannot get this vote, so it need not wait for the next round.
@@ -205,6 +218,8 @@ final class Election {
       otherHistoryVoters.remove(senderId);
     }
     voteTokensByVoter.put(senderId, reply.voteToken());
+    voterHistories.recordStarts(senderId, reply.historyStarts());
+    voterHistories.recordStarts(config.nodeId(), listHistoryStarts());
     if (phase == Phase.PRE_VOTE && reply.candidateNonce() == config.nonce() && reply.round() == round
         && reply.granted()) {
       addGrant(preVoteBallot, senderId, envelope, reply.lost(), reply.rollback(), reply.removed());
@@ -294,7 +309,8 @@ final class Election {
       phase = Phase.IDLE;
       return;
     }
-    if (!preVoteBallot.isWon() || findWonBallot().isPresent()) {
+    if (!preVoteBallot.isWon() || findWonBallot().isPresent()
+        || (!preVoteBallot.hasActiveQuorum() && !voterHistories.permitsElection(log.getMembership()))) {
       return;
     }
     phase = Phase.VOTE;
@@ -353,6 +369,11 @@ final class Election {
   private ConsensusMessage.Vote createVote(int candidateId, long candidateNonce) {
     return new ConsensusMessage.Vote(candidateNonce, context.guard().isVoteLost(), log.getHardState().rollback(),
         context.guard().isRemoved(), Optional.of(log.getHardState().getActivation(candidateId)));
+  }
+
+  private List<HistoryStart> listHistoryStarts() {
+    return Stream.concat(stateMachine.getHistoryStarts().stream(), log.getTerms().listHistoryStarts().stream())
+        .distinct().toList();
   }
 
   private List<Integer> listPeers() {

@@ -51,7 +51,7 @@ final class FeedReceiver {
   void onAnnouncement(int senderId, ConsensusMessage.Announcement announcement) {
     Membership own = log.getMemberships().getCommitted();
     if (announcement.leaderReady() && own.isNewerThan(announcement.membership())
-        && RecoveryTerms.isOfLaterHistory(announcement.commit().term(), own.term())) {
+        && RecoveryTerms.mayBeOfLaterHistory(announcement.commit().term(), own.term())) {
       context.guard().replaceMembership(announcement.membership());
       context.host().discardReplica("its entries may hold that membership; copying the log from its peers");
       return;

@@ -60,12 +60,13 @@ final class Follower {
    */
   boolean detectAbandonedHistory(ConsensusMessage.FromLeader message) {
     LogPosition own = log.getCommittedPrefix();
-    if (!RecoveryTerms.isOfLaterHistory(term, own.term())) {
+    if (!RecoveryTerms.mayBeOfLaterHistory(term, own.term())) {
       return false;
     }
     List<LogPosition> positions = listPositions(message);
     abandoned |= positions.stream().anyMatch(position -> RecoveryTerms.areInConflict(own, position));
-    if (abandoned && !positions.isEmpty() && RecoveryTerms.isOfLaterHistory(positions.getFirst().term(), own.term())) {
+    if (abandoned && !positions.isEmpty()
+        && RecoveryTerms.mayBeOfLaterHistory(positions.getFirst().term(), own.term())) {
       context.guard().revokeActivation();
       context.host()
           .discardReplica("the log was recovered from trusted or restored disks that lack entries which this"

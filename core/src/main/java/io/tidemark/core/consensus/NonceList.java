@@ -15,7 +15,7 @@ import java.util.Optional;
  * @param nonces the runs of replicas that the entry makes active
  * @param activations the leader's whole {@link ActivationTable}, with those runs
  * @param mayFollowRestore whether the term was won without a proof that the voters kept their committed entries
- * @param membership a committed membership; present if the newest one is of an earlier history than the entry
+ * @param membership a committed membership; present if the newest one may be of an earlier history than the entry
  */
 public record NonceList(List<Long> nonces, Map<Integer, Activation> activations, boolean mayFollowRestore,
     Optional<Membership> membership) {

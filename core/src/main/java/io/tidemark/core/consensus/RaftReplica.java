@@ -56,7 +56,7 @@ public final class RaftReplica {
     context = new ConsensusContext(config, host, log, activations, guard, new Outbox(config, host, log, guard));
     snapshots = new SnapshotRecovery(context);
     applier = new Applier(context, stateMachine, recovered.checkpoint());
-    election = new Election(context);
+    election = new Election(context, stateMachine);
     barriers = new ReadBarriers(context);
     feeds = new Feeds(context, applier);
     leaderContactNanos = host.getNanoTime();
@@ -176,6 +176,11 @@ public final class RaftReplica {
   /** Returns whether the replica has asked its peers for long enough to tell that no active majority is reachable. */
   public boolean lacksActiveQuorum() {
     return getLeaderSilenceNanos() >= election.getSilenceTimeoutNanos() && !election.hasActiveQuorumOfPeers();
+  }
+
+  /** Returns the peers that answer this replica's pre-votes with a log of another history. */
+  public List<Integer> findDivergedPeers() {
+    return election.findDivergedPeers();
   }
 
   /** Returns the peers that do not answer this replica's pre-votes. */
@@ -392,7 +397,9 @@ public final class RaftReplica {
   }
 
   private void sendMessages() {
-    if (getLeaderId() != 0) {
+    // A read replica's disk has no proof. Only a commit point of this term shows that it is of a discarded history.
+    if (getLeaderId() != 0
+        && (!context.isReadReplica() || getWatermarks().getCommit().position().term() == log.getTerm())) {
       barriers.startRequest().ifPresent(requestId -> {
         if (leader != null) {
           leader.addReadRequest(config.nodeId(), config.nonce(), requestId);

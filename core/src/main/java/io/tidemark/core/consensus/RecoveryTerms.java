@@ -8,7 +8,10 @@ import io.tidemark.protocol.model.LogPosition;
  * terms. A disk of an earlier history therefore loses every later election, and can tell that its committed entries
  * were abandoned on purpose.
  */
-final class RecoveryTerms {
+public final class RecoveryTerms {
+  /** How many history starts a state checkpoint keeps. */
+  public static final int MAX_HISTORY_COUNT = 64;
+
   private static final long TERMS_PER_HISTORY = 1_000_000;
   /** Keeps terms below 2^53, so that JSON readers and metrics represent them exactly. */
   private static final long MAX_CLOCK_SECONDS = 8_000_000_000L;
@@ -29,8 +32,16 @@ final class RecoveryTerms {
     return (term / TERMS_PER_HISTORY + 1) * TERMS_PER_HISTORY;
   }
 
-  static boolean isOfLaterHistory(long term, long earlierTerm) {
+  public static boolean isOfLaterHistory(long term, long earlierTerm) {
     return term >= computeNextHistoryStart(earlierTerm);
+  }
+
+  /**
+   * Like {@link #isOfLaterHistory}, but also true within one range. After a clock error two histories can share a
+   * range, and the current one adopts the higher term of a discarded disk.
+   */
+  static boolean mayBeOfLaterHistory(long term, long earlierTerm) {
+    return term > earlierTerm && isOfLaterHistory(term, 0);
   }
 
   /** Returns whether no single log can hold both positions. */

@@ -3,6 +3,8 @@ package io.tidemark.core.consensus;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.watermark.Floor;
+import io.tidemark.protocol.model.HistoryStart;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** The replicated state, to which committed entries are applied in order. */
@@ -19,6 +21,9 @@ public interface StateMachine {
   void restoreState(byte[] encoded);
 
   Floor getFloor();
+
+  /** Returns the last histories that the applied entries have started, oldest first. */
+  List<HistoryStart> getHistoryStarts();
 
   /** Returns whether entries of this total size leave less than the reserve of the log's budget. */
   boolean exceedsBudget(SegmentTable segments, long entryBytes);

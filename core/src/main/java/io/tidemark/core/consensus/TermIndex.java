@@ -1,10 +1,13 @@
 package io.tidemark.core.consensus;
 
+import io.tidemark.protocol.model.HistoryStart;
 import io.tidemark.protocol.model.LogPosition;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The term of each entry from a base index on, stored as runs. */
 final class TermIndex {
@@ -33,6 +36,13 @@ final class TermIndex {
   /** Returns the index of the first entry that has the term of the last one, or the base if that has it too. */
   long getLastTermStartIndex() {
     return termsByFirstIndex.lastKey();
+  }
+
+  /** Returns the histories that start after the base, oldest first. */
+  List<HistoryStart> listHistoryStarts() {
+    List<Long> terms = List.copyOf(termsByFirstIndex.values());
+    return IntStream.range(1, terms.size()).mapToObj(index -> new HistoryStart(terms.get(index - 1), terms.get(index)))
+        .filter(start -> RecoveryTerms.isOfLaterHistory(start.term(), start.previousTerm())).toList();
   }
 
   /** Returns the highest index up to {@code maxIndex} whose term is not known to exceed {@code maxTerm}. */

@@ -1,6 +1,7 @@
 package io.tidemark.core.replica;
 
 import io.tidemark.core.consensus.NonceList;
+import io.tidemark.core.consensus.RecoveryTerms;
 import io.tidemark.core.consensus.StateMachine;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
@@ -15,7 +16,9 @@ import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.HistoryStart;
 import io.tidemark.protocol.model.NumberHistory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -29,7 +32,8 @@ final class LogState implements StateMachine {
   private static final Codec<Image> IMAGE_CODEC = Codec.of(Image.class);
 
   private record Image(int formatVersion, byte[] sessions, byte[] retention, List<CommandHistory.Answer> answers,
-      List<TermHistory.Term> terms, long forgottenIndex, CommandHistory.Image trimsAndSessions) {}
+      List<TermHistory.Term> terms, long forgottenIndex, CommandHistory.Image trimsAndSessions,
+      List<HistoryStart> historyStarts) {}
 
   private final LogDescriptor descriptor;
   private final BiConsumer<EntryHeader, Response> onApplied;
@@ -37,6 +41,7 @@ final class LogState implements StateMachine {
   private final CommandHistory commands = new CommandHistory(REMEMBERED_RESPONSE_COUNT);
   /** Consulted only by the leader. */
   private final CommandHistory trimsAndSessions = new CommandHistory(REMEMBERED_RESPONSE_COUNT);
+  private final List<HistoryStart> historyStarts = new ArrayList<>();
   private SessionTable sessions = new SessionTable();
   private RetentionState retention;
   private TermHistory history = new TermHistory(List.of());
@@ -92,6 +97,11 @@ final class LogState implements StateMachine {
   }
 
   @Override
+  public List<HistoryStart> getHistoryStarts() {
+    return List.copyOf(historyStarts);
+  }
+
+  @Override
   public boolean exceedsBudget(SegmentTable segments, long entryBytes) {
     return retention.exceedsBudget(segments, entryBytes);
   }
@@ -112,6 +122,7 @@ final class LogState implements StateMachine {
         yield result;
       }
       case TERM_START -> {
+        recordHistoryStart(entry.header());
         long historyId = history.applyTermStart(entry);
         if (NonceList.decode(entry).mayFollowRestore()) {
           retention.applyPossibleRestore(entry.header(), historyId);
@@ -130,9 +141,10 @@ final class LogState implements StateMachine {
     List<TermHistory.Term> terms = history.listTerms();
     CommandHistory.Image commandImage = commands.createImage();
     CommandHistory.Image otherImage = trimsAndSessions.createImage();
+    List<HistoryStart> starts = getHistoryStarts();
     int formatVersion = retention.getFormatVersion();
     return () -> IMAGE_CODEC.encode(new Image(formatVersion, sessionEncoder.get(), retentionEncoder.get(),
-        commandImage.answers(), terms, commandImage.forgottenIndex(), otherImage));
+        commandImage.answers(), terms, commandImage.forgottenIndex(), otherImage, starts));
   }
 
   @Override
@@ -151,6 +163,18 @@ final class LogState implements StateMachine {
     history = new TermHistory(image.terms());
     commands.restoreImage(new CommandHistory.Image(image.answers(), image.forgottenIndex()));
     trimsAndSessions.restoreImage(image.trimsAndSessions());
+    historyStarts.clear();
+    historyStarts.addAll(image.historyStarts());
+  }
+
+  private void recordHistoryStart(EntryHeader header) {
+    long previousTerm = header.getTailBefore().position().term();
+    if (RecoveryTerms.isOfLaterHistory(header.term(), previousTerm)) {
+      historyStarts.add(new HistoryStart(previousTerm, header.term()));
+      if (historyStarts.size() > RecoveryTerms.MAX_HISTORY_COUNT) {
+        historyStarts.removeFirst();
+      }
+    }
   }
 
   private Response applyClientCommand(EntryHeader header, LogRequest.Control request) {

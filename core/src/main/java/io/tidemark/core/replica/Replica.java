@@ -184,6 +184,11 @@ public final class Replica {
           .map(voters -> (voters.size() / 2 + 1) + " active voters or all of " + voters)
           .collect(Collectors.joining(", and "))
           + (silentPeers.isEmpty() ? "" : "; nodes " + silentPeers + " do not answer");
+      List<Integer> divergedPeers = raft.findDivergedPeers();
+      if (!divergedPeers.isEmpty()) {
+        return wait + "; nodes " + divergedPeers + " hold another history than this node. Empty the data directory of"
+            + " each node that was restored from a history which a restore of all nodes had discarded";
+      }
       return (active && !raft.isTrusted()) || !raft.lacksActiveQuorum() ? wait : wait + describeTrustAdvice();
     }
     if (raft.isWaitingForSnapshots()) {

@@ -2,6 +2,7 @@ package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.Activation;
+import io.tidemark.protocol.model.HistoryStart;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
 import java.util.List;
@@ -27,10 +28,15 @@ public sealed interface ConsensusMessage {
   @WireTag(1)
   record PreVoteRequest(long round, long lastIndex, long lastTerm, boolean transfer) implements ConsensusMessage {}
 
-  /** {@code voteToken} changes whenever the sender votes. The other fields are as in {@link Vote}. */
+  /**
+   * The fields that are not described here are as in {@link Vote}.
+   *
+   * @param voteToken changes whenever the sender votes
+   * @param historyStarts the last histories in the sender's log
+   */
   @WireTag(2)
   record PreVoteReply(long candidateNonce, long round, boolean granted, boolean lost, long voteToken,
-      Optional<LogPosition> rollback, boolean removed) implements ConsensusMessage {}
+      Optional<LogPosition> rollback, boolean removed, List<HistoryStart> historyStarts) implements ConsensusMessage {}
 
   /**
    * Only the replica with {@code voterNonce} may answer.

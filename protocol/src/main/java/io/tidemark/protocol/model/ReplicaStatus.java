@@ -1,5 +1,6 @@
 package io.tidemark.protocol.model;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,6 +19,15 @@ public record ReplicaStatus(int nodeId, long nonce, State state, long term, int 
     long commitOffset, long visibleOffset, long floorOffset, long firstStoredOffset, long usedBytes,
     String waitingFor, MembershipStatus membership, Optional<LogPosition> lastPosition, long durableIndex,
     long commitIndex, List<Integer> silentFollowerIds) {
+  /**
+   * Orders reports by how current their membership is. A disk without a proof may be of a discarded history, whose
+   * memberships can have any position, so its report is below that of every active replica or leader.
+   */
+  public static final Comparator<ReplicaStatus> MEMBERSHIP_ORDER = Comparator
+      .<ReplicaStatus, Boolean>comparing(status -> status.state == State.ACTIVE || status.leaderId == status.nodeId)
+      .thenComparingLong(status -> status.membership.membership().term())
+      .thenComparingLong(status -> status.membership.membership().index());
+
   /** Creates a status without a {@code lastPosition} and indexes. */
   public ReplicaStatus(int nodeId, long nonce, State state, long term, int leaderId, long durableOffset,
       long commitOffset, long visibleOffset, long floorOffset, long firstStoredOffset, long usedBytes,

@@ -13,10 +13,10 @@ import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.MoveInfo;
 import io.tidemark.protocol.model.MoveReason;
+import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.metadata.CatalogRecord;
 import io.tidemark.server.metadata.LogEntry;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -168,7 +168,7 @@ final class MoveDriver {
     LogStatusQuery.describeReplicas(context.client, logs.locateLog(entry))
         .thenAccept(replicas -> context.runGuarded(() -> {
           List<Integer> voters = replicas.stream().flatMap(replica -> replica.status().stream())
-              .map(status -> status.membership().membership()).max(Comparator.comparingLong(Membership::index))
+              .max(ReplicaStatus.MEMBERSHIP_ORDER).map(status -> status.membership().membership())
               .map(Membership::voters).orElse(move.voters());
           if (stopped || voters.equals(move.voters())) {
             scheduleStep();

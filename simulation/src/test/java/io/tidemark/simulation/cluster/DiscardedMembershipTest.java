@@ -1,7 +1,9 @@
 package io.tidemark.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.LogStatus;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Membership;
@@ -48,6 +50,62 @@ class DiscardedMembershipTest extends RestoreScenario {
     cluster.getNode(nodeId).start();
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(getMembership(log, nodeId).voters()).isEqualTo(voters);
+  }
+
+  /** Node 6 is a read replica, and was a voter in the discarded history. */
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "6, false", "6, true"})
+  void replacesVotersOfDiscardedHistoryAfterClockError(int nodeId, boolean wereClocksAhead) {
+    Response.LogLocation log = resolveLog("payments");
+    cluster.callAnyNode(new NodeRequest.ChangeReplicas(log.logId(), List.of(), List.of(6), List.of(), ""));
+    if (wereClocksAhead) {
+      rebootWithClocksAhead();
+    }
+    SimulatedFileSystem.Image disk = copyDiskOfDiscardedHistory(nodeId, () -> {
+      rebootAllHosts();
+      moveLog(log, List.of(1, 2, 3, 5, 6));
+      replaceDisk(nodeId);
+      cluster.getNodes().forEach(node -> node.shiftWallClock(Duration.ofHours(-1)));
+    });
+    appendValue(log, "current");
+
+    cluster.getNode(nodeId).losePower();
+    restoreNode(nodeId, disk);
+
+    assertThat(getMembership(log, nodeId).voters()).isEqualTo(FOUNDER_IDS);
+    assertThat(readValues(resolveLog("payments"), nodeId)).containsExactly("current");
+  }
+
+  /** A known issue: only a leader can have a tombstone removed, and its election needs the node that has it. */
+  @Test
+  void expectedToFailResumesDespiteTombstoneAfterRebootOfAllHosts() {
+    Response.LogLocation log = resolveLog("payments");
+    SimulatedFileSystem.Image disk = copyDiskOfDiscardedHistory(3, () -> moveLog(log, List.of(1, 2, 4, 5, 6)));
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    restoreNode(3, disk);
+    boolean wasActive = cluster.getNode(1).isActive(log.logId());
+
+    replaceDisk(3);
+
+    assertThat(appendValue(log, "current")).isZero();
+    assertThatThrownBy(() -> assertThat(wasActive).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void reportsVotersOfCurrentHistoryWhileRestoredNodeIsIsolated() {
+    Response.LogLocation log = resolveLog("payments");
+    SimulatedFileSystem.Image disk = copyDiskOfDiscardedHistory(3, () -> {
+      moveLog(log, List.of(1, 2, 3, 6, 7));
+      replaceDisk(3);
+    });
+    cluster.isolateNode(3);
+    restoreNode(3, disk);
+    assertThat(getMembership(log, 3).voters()).contains(7);
+
+    var status = new LogStatus(log.logId(), log.name(), false, 0, 0, 0, 0, 0, log.replicas().stream()
+        .map(node -> new LogStatus.Replica(node, cluster.getNode(node.nodeId()).findStatus(log.logId()), "")).toList());
+
+    assertThat(status.findMembership().orElseThrow().membership().voters()).isEqualTo(FOUNDER_IDS);
   }
 
   @Test

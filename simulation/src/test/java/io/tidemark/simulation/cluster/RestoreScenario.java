@@ -49,6 +49,19 @@ abstract class RestoreScenario {
     cluster.runFor(Duration.ofSeconds(5));
   }
 
+  void rebootAllHosts() {
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(5));
+  }
+
+  /** Leaves every log with terms that the corrected clocks reach only after a day. */
+  void rebootWithClocksAhead() {
+    cluster.getNodes().forEach(node -> node.shiftWallClock(Duration.ofDays(1)));
+    rebootAllHosts();
+    cluster.getNodes().forEach(node -> node.shiftWallClock(Duration.ofDays(-1)));
+  }
+
   /** Restores and starts the nodes that have a backup, and starts no other. */
   void restoreStoppedNodes() {
     backups.forEach((nodeId, image) -> cluster.getNode(nodeId).restoreDisk(image));

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
+import io.tidemark.simulation.network.MessageRule;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -212,7 +215,7 @@ class RestoreTest extends RestoreScenario {
   /** A known issue: only a leader can tell a read replica that its disk is of another history. */
   @Test
   void expectedToFailIsolatedReadReplicaServesNoRecordOfDiscardedHistory() {
-    Response.LogLocation log = startWithDiskOfDiscardedHistory(6, Duration.ZERO, () -> cluster.isolateNode(6));
+    Response.LogLocation log = startWithDiskOfDiscardedHistory(6, Duration.ZERO, false, () -> cluster.isolateNode(6));
 
     List<String> values =
         awaitResult(cluster.client.readRecords(log, new SubscriptionSpec(0, false, true, 6, "", TIMEOUT))).stream()
@@ -221,23 +224,65 @@ class RestoreTest extends RestoreScenario {
     assertThatThrownBy(() -> assertThat(values).doesNotContain("discard")).isInstanceOf(AssertionError.class);
   }
 
-  @Test
-  void keepsHistoryOfActiveMajorityAfterClocksWereSetBack() {
-    Response.LogLocation log = startWithDiskOfDiscardedHistory(3, Duration.ofHours(-1), () -> {});
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "6, false", "6, true"})
+  void keepsHistoryOfActiveMajorityAfterClocksWereSetBack(int nodeId, boolean wereClocksAhead) {
+    Response.LogLocation log = startWithDiskOfDiscardedHistory(nodeId, Duration.ofHours(-1), wereClocksAhead, () -> {});
 
     assertThat(readValues(log, 2)).containsExactly("kept", "current");
+    assertThat(readValues(log, nodeId)).containsExactly("kept", "current");
+  }
+
+  /** The read reaches the replica before an announcement of the new leader's first commit. */
+  @Test
+  void readReplicaConfirmsNoRecordOfDiscardedHistoryAfterElection() {
+    Response.LogLocation log = restoreDiskOfDiscardedHistory(6, Duration.ZERO, created -> {
+      // The next leader must know the read replica from a state checkpoint that both histories have.
+      cluster.runFor(Duration.ofSeconds(1));
+      appendSegments(created);
+    });
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    MessageRule lostAnnouncements = cluster.getNetwork()
+        .addRule(frame -> frame.findConsensusBody(log.logId(), ConsensusMessage.Announcement.class)
+            .filter(ConsensusMessage.Announcement::leaderReady).isPresent());
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runUntil("a leader",
+        () -> cluster.getNode(6).findStatus(log.logId()).filter(status -> status.leaderId() != 0).isPresent());
+
+    var records = cluster.client.readRecords(log, new SubscriptionSpec(0, false, false, 6, "", TIMEOUT));
+    cluster.runFor(Duration.ofMillis(200));
+    lostAnnouncements.remove();
+
+    assertThat(awaitResult(records)).map(record -> new String(record.value(), StandardCharsets.UTF_8))
+        .filteredOn(value -> !value.startsWith("x")).containsExactly("kept", "current");
+  }
+
+  /** The clocks were set back across the restore, or had been ahead before the backup. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electsNoDiskOfDiscardedHistoryAfterClockErrorAndPowerLoss(boolean wereClocksAhead) {
+    Response.LogLocation log = startWithDiskOfDiscardedHistory(3, Duration.ofHours(-1), wereClocksAhead,
+        () -> cluster.getNodes().forEach(SimulatedNode::losePower));
+
+    assertThat(FOUNDER_IDS).noneMatch(nodeId -> cluster.getNode(nodeId).isActive(log.logId()));
+    assertThat(cluster.getNode(2).findStatus(log.logId()).orElseThrow().waitingFor())
+        .contains("nodes [3] hold another history").doesNotContain("trust-disks");
+    cluster.getNode(3).eraseDisk();
+    cluster.getNode(3).start();
+    cluster.runFor(Duration.ofSeconds(10));
+
     assertThat(readValues(log, 3)).containsExactly("kept", "current");
   }
 
-  /** A known issue: without an active majority, the wall clock orders the terms of two histories. */
+  /** A known issue: no disk shows which of two histories is the discarded one, so an operator must choose. */
   @Test
-  void expectedToFailKeepsCurrentHistoryAfterClocksWereSetBack() {
-    Response.LogLocation log = startWithDiskOfDiscardedHistory(3, Duration.ofHours(-1),
+  void expectedToFailResumesByItselfAfterClockErrorAndPowerLoss() {
+    Response.LogLocation log = startWithDiskOfDiscardedHistory(3, Duration.ofHours(-1), false,
         () -> cluster.getNodes().forEach(SimulatedNode::losePower));
 
-    List<String> values = readValues(log, 2);
+    boolean isActive = cluster.getNode(2).isActive(log.logId());
 
-    assertThatThrownBy(() -> assertThat(values).contains("current")).isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> assertThat(isActive).isTrue()).isInstanceOf(AssertionError.class);
   }
 
   /** A known issue: only a leader can have a log listed again, and only a listed log can be deleted. */
@@ -259,18 +304,40 @@ class RestoreTest extends RestoreScenario {
     assertThatThrownBy(() -> assertThat(isStored).isFalse()).isInstanceOf(AssertionError.class);
   }
 
+  private Response.LogLocation startWithDiskOfDiscardedHistory(int nodeId, Duration clockShift, boolean wereClocksAhead,
+      Runnable beforeStart) {
+    Response.LogLocation log = restoreDiskOfDiscardedHistory(nodeId, clockShift, _ -> {
+      if (wereClocksAhead) {
+        rebootWithClocksAhead();
+      }
+    });
+    beforeStart.run();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(10));
+    return log;
+  }
+
+  /** A state checkpoint follows, so a replica knows without a leader that the earlier entries are committed. */
+  private void appendSegments(Response.LogLocation log) {
+    IntStream.range(0, 4).forEach(_ -> appendValue(log, "x".repeat(300_000)));
+    appendValue(log, "x");
+  }
+
   /** Restores all nodes twice, shifting the clocks in between, and then gives one node its disk of the first time. */
-  private Response.LogLocation startWithDiskOfDiscardedHistory(int nodeId, Duration clockShift, Runnable beforeStart) {
+  private Response.LogLocation restoreDiskOfDiscardedHistory(int nodeId, Duration clockShift,
+      Consumer<Response.LogLocation> beforeBackup) {
     startCluster(5, 6);
     Response.LogLocation log = createLog("payments");
     moveLog(log, FOUNDER_IDS);
     cluster.callAnyNode(new NodeRequest.ChangeReplicas(log.logId(), List.of(), List.of(6), List.of(), ""));
     appendValue(log, "kept");
+    beforeBackup.accept(log);
     backUpNodes(List.of(1, 2, 3, 4, 5, 6));
     restoreBackups();
+    // If the clocks are behind the terms, only a further history makes the discarded terms the higher ones.
+    rebootAllHosts();
     appendValue(log, "discard");
-    // A state checkpoint follows these segments, so a replica knows without a leader that the record is committed.
-    IntStream.range(0, 4).forEach(_ -> appendValue(log, "x".repeat(300_000)));
+    appendSegments(log);
     cluster.runFor(Duration.ofSeconds(1));
     SimulatedNode restored = cluster.getNode(nodeId);
     SimulatedFileSystem.Image discardedDisk = restored.getFileSystem().copyImage();
@@ -280,9 +347,6 @@ class RestoreTest extends RestoreScenario {
     cluster.runFor(Duration.ofSeconds(1));
     restored.losePower();
     restored.restoreDisk(discardedDisk);
-    beforeStart.run();
-    cluster.getNodes().forEach(SimulatedNode::start);
-    cluster.runFor(Duration.ofSeconds(10));
     return log;
   }
 }
