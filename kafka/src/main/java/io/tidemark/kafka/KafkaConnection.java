@@ -5,6 +5,7 @@ import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.ConnectionExecutor;
 import io.tidemark.kafka.data.ProduceHandler;
 import io.tidemark.kafka.wire.ApiKey;
+import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.kafka.wire.ResponseWriter;
@@ -48,7 +49,7 @@ final class KafkaConnection implements RawFrameListener {
   private final Deque<OpenRequest> openRequests = new ArrayDeque<>();
   /** Created for the first request that needs an identity. */
   private @Nullable RequestDispatcher dispatcher;
-  private boolean isJavaClient;
+  private ClientSoftware software = ClientSoftware.UNNAMED;
   private boolean advancing;
   private boolean reading = true;
   private boolean closing;
@@ -168,7 +169,9 @@ final class KafkaConnection implements RawFrameListener {
     Request request = new Request(frame);
     CompletableFuture<Reply> reply = switch (request.getKey()) {
       case API_VERSIONS -> {
-        isJavaClient |= request.readIsJavaClient();
+        if (software == ClientSoftware.UNNAMED) {
+          software = request.readClientSoftware();
+        }
         yield CompletableFuture.completedFuture(output -> ApiKey.writeVersions(request, output));
       }
       case SASL_HANDSHAKE -> CompletableFuture.completedFuture(authenticator.handleHandshake(request));
@@ -187,7 +190,7 @@ final class KafkaConnection implements RawFrameListener {
         closeSocket();
         return CompletableFuture.completedFuture(_ -> {});
       }
-      dispatcher = new RequestDispatcher(listener, new Caller(listener.cluster(), socket, identity), isJavaClient);
+      dispatcher = new RequestDispatcher(listener, new Caller(listener.cluster(), socket, identity), software);
     }
     return dispatcher.dispatchRequest(request);
   }

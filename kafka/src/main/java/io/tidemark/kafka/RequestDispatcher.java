@@ -12,6 +12,7 @@ import io.tidemark.kafka.topic.DescribeConfigsHandler;
 import io.tidemark.kafka.topic.ListOffsetsHandler;
 import io.tidemark.kafka.topic.MetadataHandler;
 import io.tidemark.kafka.wire.ApiKey;
+import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.MalformedDataException;
@@ -28,11 +29,12 @@ final class RequestDispatcher {
   private final OffsetHandler offsets;
   private final GroupListHandler groupLists;
 
-  RequestDispatcher(KafkaListener listener, Caller caller, boolean isJavaClient) {
+  RequestDispatcher(KafkaListener listener, Caller caller, ClientSoftware software) {
     this.listener = listener;
     this.caller = caller;
-    produce = new ProduceHandler(caller, listener.refusals(), listener.producerIds(), isJavaClient);
-    listOffsets = new ListOffsetsHandler(caller, listener.refusals(), listener.timestampIndex(), isJavaClient);
+    produce = new ProduceHandler(caller, listener.refusals(), listener.producerIds(), software);
+    listOffsets =
+        new ListOffsetsHandler(caller, listener.refusals(), listener.timestampIndex(), software == ClientSoftware.JAVA);
     fetch = new FetchHandler(listener.cluster(), caller, listener.refusals());
     membership = new MembershipHandler(listener.cluster(), listener.coordinator(), caller);
     ObservedEpochs observedEpochs = new ObservedEpochs();

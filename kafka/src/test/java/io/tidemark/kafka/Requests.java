@@ -50,9 +50,14 @@ final class Requests {
 
   /** Opens as kafka-clients does. Call it before any other request. */
   static void identifyAsJavaClient(WireClient client) {
-    client.send(new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java").setClientSoftwareVersion("4"),
-        4);
+    identifyClient(client, "apache-kafka-java");
+  }
+
+  /** Names the client's software, and repeats the request in a supported version. */
+  static void identifyClient(WireClient client, String softwareName) {
+    client.send(new ApiVersionsRequestData().setClientSoftwareName(softwareName).setClientSoftwareVersion("4"), 4);
     client.receive(0);
+    client.call(new ApiVersionsRequestData(), 0);
   }
 
   static long allocateProducerId(WireClient client) {

@@ -106,7 +106,7 @@ final class AcknowledgedBatches {
         && header.sequence() == ((previous.sequence() + previous.recordCount()) & Integer.MAX_VALUE);
   }
 
-  private static boolean hasSameEpoch(ProducerHeader header, ProducerHeader other) {
+  static boolean hasSameEpoch(ProducerHeader header, ProducerHeader other) {
     return header.producerId() == other.producerId() && header.epoch() == other.epoch();
   }
 }

@@ -6,6 +6,7 @@ import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Futures;
 import io.tidemark.kafka.access.Refusals;
 import io.tidemark.kafka.wire.ApiKey;
+import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.kafka.wire.Partition;
 import io.tidemark.kafka.wire.Reply;
@@ -36,12 +37,12 @@ public final class ProduceHandler {
   private final Refusals refusals;
   private final AcknowledgedBatches acknowledged = new AcknowledgedBatches();
   private final AcksZeroProducer acksZeroProducer;
-  /** kafka-clients closes a connection whose response it discards, so it never repeats a record acknowledged here. */
-  private final boolean isJavaClient;
+  private final EpochStartGuard epochStartGuard = new EpochStartGuard();
+  private final ClientSoftware software;
   private boolean resolving;
 
-  public ProduceHandler(Caller caller, Refusals refusals, ProducerIds producerIds, boolean isJavaClient) {
-    this.isJavaClient = isJavaClient;
+  public ProduceHandler(Caller caller, Refusals refusals, ProducerIds producerIds, ClientSoftware software) {
+    this.software = software;
     this.caller = caller;
     this.refusals = refusals;
     acksZeroProducer = new AcksZeroProducer(caller, producerIds);
@@ -107,8 +108,13 @@ public final class ProduceHandler {
 
   private CompletableFuture<Response> submitBatch(Response.LogLocation location, ByteBuf bytes, ProducerHeader header) {
     long logId = location.logId();
+    Failure refusal = software == ClientSoftware.OTHER ? epochStartGuard.checkBatch(logId, header) : null;
+    if (refusal != null) {
+      return CompletableFuture.completedFuture(refusal);
+    }
     long endOffset = acknowledged.findPrecedingEndOffset(logId, header);
-    List<Long> repeatableOffsets = isJavaClient || endOffset <= 0
+    // kafka-clients closes a connection whose response it discards, so it never repeats a record acknowledged here.
+    List<Long> repeatableOffsets = software == ClientSoftware.JAVA || endOffset <= 0
         ? List.of()
         : acknowledged.listRepeatableOffsets(logId, header);
     if (repeatableOffsets.isEmpty()) {
@@ -125,15 +131,22 @@ public final class ProduceHandler {
 
   private CompletableFuture<Response> submitToLog(Response.LogLocation location, ByteBuf bytes, ProducerHeader header,
       long acknowledgedEndOffset) {
-    var produce = new LogRequest.Produce(location.logId(), acknowledgedEndOffset, Optional.empty());
+    boolean isEarliestRetry = acknowledgedEndOffset == LogRequest.Produce.NO_PENDING_PREDECESSOR;
+    // librdkafka can retry a batch while another thread holds its failed predecessor, so the log must refuse the gap.
+    boolean mayHavePredecessor = isEarliestRetry && software == ClientSoftware.OTHER;
+    var produce =
+        new LogRequest.Produce(location.logId(), mayHavePredecessor ? 0 : acknowledgedEndOffset, Optional.empty());
     return caller.submitBatch(location, produce, bytes).thenApply(response -> {
       if (response instanceof Response.Appended appended && appended.baseOffset() != ProducerTable.UNKNOWN_OFFSET) {
         acknowledged.addBatch(location.logId(), header, appended);
-      } else if (response instanceof Failure failure && failure.code() == ErrorCode.SEQUENCE_GAP
-          && acknowledgedEndOffset == LogRequest.Produce.NO_PENDING_PREDECESSOR) {
-        // Retries cannot fill this gap. After a permanent error the client raises its epoch.
+      } else if (response instanceof Failure failure && failure.code() == ErrorCode.SEQUENCE_GAP && isEarliestRetry) {
+        // Retries may never fill this gap. After a permanent error the client raises its epoch.
+        epochStartGuard.recordPermanentFailure(location.logId(), header);
         return Failure.of(ErrorCode.INVALID_ARGUMENT, "the records of producer " + header.producerId()
-            + " before sequence " + header.sequence() + " are missing, as after a restore; the batch was not stored");
+            + " before sequence " + header.sequence() + " are missing, as in a restored or re-created log; "
+            + "the batch was not stored");
+      } else if (response instanceof Failure failure && !failure.code().isRetriable()) {
+        epochStartGuard.recordPermanentFailure(location.logId(), header);
       }
       return response;
     });

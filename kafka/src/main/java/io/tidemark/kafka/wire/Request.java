@@ -41,14 +41,18 @@ public final class Request extends FieldReader {
     return clientId;
   }
 
-  /** Reads the body of ApiVersions, and returns whether it names kafka-clients as the client's software. */
-  public boolean readIsJavaClient() {
+  /** Reads the body of ApiVersions, and returns the software that it names. */
+  public ClientSoftware readClientSoftware() {
+    if (version < 3) {
+      return ClientSoftware.UNNAMED;
+    }
     try {
       // No tagged fields in the header, and then a compact string.
-      return version >= 3 && readByte() == 0 && readByte() == JAVA_SOFTWARE_NAME.length() + 1
+      boolean isJava = readByte() == 0 && readByte() == JAVA_SOFTWARE_NAME.length() + 1
           && JAVA_SOFTWARE_NAME.chars().allMatch(expected -> readByte() == expected);
+      return isJava ? ClientSoftware.JAVA : ClientSoftware.OTHER;
     } catch (MalformedDataException _) {
-      return false;
+      return ClientSoftware.OTHER;
     }
   }
 
