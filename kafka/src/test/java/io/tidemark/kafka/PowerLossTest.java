@@ -26,11 +26,7 @@ class PowerLossTest {
       String skippedLog = cluster.createLog(2);
       assertThat(commitAtCoordinator(cluster, continuedLog, 2)).isEqualTo(Errors.NONE);
       assertThat(commitAtCoordinator(cluster, skippedLog, 2)).isEqualTo(Errors.NONE);
-      NODE_IDS.forEach(cluster::stopNode);
-      Files.move(directory.resolve("witness"), directory.resolve("lost-witness"));
-      for (int nodeId : NODE_IDS) {
-        cluster.startNode(nodeId);
-      }
+      simulatePowerLoss(cluster, directory);
 
       cluster.appendRecords(skippedLog, 3);
       assertThat(commitAtCoordinator(cluster, skippedLog, 3)).isEqualTo(Errors.POLICY_VIOLATION);
@@ -42,6 +38,28 @@ class PowerLossTest {
         fetchRange(cluster, nodeId, continuedLog, nodeId + 1, nodeId + 2);
       }
       assertThat(commitAtCoordinator(cluster, continuedLog, 5)).isEqualTo(Errors.NONE);
+    }
+  }
+
+  @Test
+  void refusesALaterOffsetAfterCommitsOfKeptOnes(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, NODE_IDS.size())) {
+      String log = cluster.createLog(3);
+      assertThat(commitAtCoordinator(cluster, log, 1)).isEqualTo(Errors.NONE);
+      simulatePowerLoss(cluster, directory);
+      cluster.appendRecords(log, 2);
+
+      assertThat(commitOnOneConnection(cluster, log, List.of(1L, 3L, 2L, 5L)))
+          .containsExactly(Errors.NONE, Errors.NONE, Errors.NONE, Errors.POLICY_VIOLATION);
+      assertThat(commitAtCoordinator(cluster, log, 5)).isEqualTo(Errors.POLICY_VIOLATION);
+    }
+  }
+
+  private static void simulatePowerLoss(TestCluster cluster, Path directory) throws IOException {
+    NODE_IDS.forEach(cluster::stopNode);
+    Files.move(directory.resolve("witness"), directory.resolve("lost-witness"));
+    for (int nodeId : NODE_IDS) {
+      cluster.startNode(nodeId);
     }
   }
 
@@ -58,12 +76,16 @@ class PowerLossTest {
   }
 
   private static Errors commitAtCoordinator(TestCluster cluster, String log, long offset) {
+    return commitOnOneConnection(cluster, log, List.of(offset)).getFirst();
+  }
+
+  private static List<Errors> commitOnOneConnection(TestCluster cluster, String log, List<Long> offsets) {
     return repeatUntil(() -> {
       try (WireClient client = cluster.connectTo(cluster.findCoordinator())) {
-        return commitOffset(client, "indexer", null, log, offset);
+        return offsets.stream().map(offset -> commitOffset(client, "indexer", null, log, offset)).toList();
       } catch (IOException e) {
         throw new AssertionError("cannot close the connection", e);
       }
-    }, error -> !(error.exception() instanceof RetriableException));
+    }, errors -> errors.stream().noneMatch(error -> error.exception() instanceof RetriableException));
   }
 }

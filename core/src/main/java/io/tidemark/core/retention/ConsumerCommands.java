@@ -86,8 +86,9 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     requireReadable(data, entry, command.offset(), consumer.snapshotKind());
     if (command.offset() > previousOffset) {
       // A reader of a discarded history has the kept records too, so a checkpoint of those confirms nothing.
-      boolean confirmsHistory = !isFromOperator(command) && (command.readEpoch() != Command.Checkpoint.UNKNOWN_EPOCH
-          || command.offset() > consumer.getOwnership().restoredEndOffset().orElse(0L));
+      boolean hasReadEpoch = command.readEpoch() != 0 && command.readEpoch() != Command.Checkpoint.UNKNOWN_EPOCH;
+      boolean confirmsHistory = !isFromOperator(command)
+          && (hasReadEpoch || command.offset() > consumer.getOwnership().restoredEndOffset().orElse(0L));
       ConsumerRecord held = updateHolder(consumer, command);
       data.putConsumer((confirmsHistory ? confirmHistory(held) : held)
           .withProgress(ConsumerRecord.Progress.createAt(entry, command.offset())));
@@ -158,8 +159,11 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     }
     boolean keepsReaders = command.isShared() && command.offset() >= previousOffset
         && !consumer.getOwnership().epochUse().awaitsReader();
-    Response result = storeConsumer(takeOver(moved, Ownership.Holder.INSTANCE,
-        new EpochUse(false, command.isShared(), keepsReaders ? consumer.epoch() : 0)));
+    ConsumerRecord reopened = takeOver(moved, Ownership.Holder.INSTANCE,
+        new EpochUse(false, command.isShared(), keepsReaders ? consumer.epoch() : 0));
+    // The sender keeps its position, which may be in a discarded history unless it has passed the kept records.
+    Response result = storeConsumer(keepPossibleRestore(reopened, consumer.getOwnership().restoredEndOffset()
+        .filter(endOffset -> command.offset() <= Math.max(endOffset, previousOffset))));
     data.removeObsoleteSnapshots();
     return result;
   }

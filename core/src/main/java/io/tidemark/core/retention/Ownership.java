@@ -10,8 +10,8 @@ import java.util.Optional;
  *        before it is replaced
  * @param takeoverEndOffset the end of the log at the last takeover, up to which a replaced reader has read
  * @param readActor who has read since the takeover without opening the consumer, up to {@code readEndOffset}
- * @param restoredEndOffset the end of the log when it may have been restored, if no reader has opened or checkpointed
- *        the consumer since
+ * @param restoredEndOffset the end of the log when it may have been restored, if no reader has opened the consumer or
+ *        confirmed the new history since
  */
 record Ownership(Holder holder, long takeoverEpoch, long takeoverEndOffset, EpochUse epochUse, String readActor,
     long readEndOffset, Optional<Long> restoredEndOffset) {

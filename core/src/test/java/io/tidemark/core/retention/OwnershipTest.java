@@ -303,6 +303,21 @@ class OwnershipTest {
   }
 
   @Test
+  void keepsTheEndOfARestoreWhileAnInstanceCommitsKeptOffsets() {
+    startInFormat2();
+    applyPossibleRestore(1);
+    log.appendUnplanned(10);
+
+    long epoch = getEpoch(log.applyCommand(new Command.ReopenConsumer("audit", firstEpoch, 60, true)));
+    assertThat(findStart().restoredEndOffset()).contains(100L);
+    assertThat(log.applyCommand(new Command.Checkpoint("audit", epoch, 100))).isEqualTo(Response.DONE);
+    assertThat(findStart().restoredEndOffset()).contains(100L);
+
+    log.applyCommand(new Command.Checkpoint("audit", epoch, 101));
+    assertThat(findStart().restoredEndOffset()).isEmpty();
+  }
+
+  @Test
   void openingWithAKindThatCannotStartChangesNothing() {
     startInFormat2();
     log.trimLog();

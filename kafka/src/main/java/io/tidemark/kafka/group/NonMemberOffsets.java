@@ -12,6 +12,7 @@ import io.tidemark.protocol.model.EpochUse;
 import io.tidemark.protocol.model.FetchRange;
 import io.tidemark.server.security.Permission;
 import io.tidemark.transport.EventLoop;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -69,12 +70,14 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
             + " is refused; read the committed offset again and seek to it (" + checkpointOffset + ")"));
       }
       boolean hasEpoch = observedEpochs.hasEpoch(location, name);
+      // A reader of a discarded history has the kept records too, so a commit of those confirms nothing.
+      boolean confirmsHistory = start.restoredEndOffset().isEmpty() || offset > getKeptEndOffset(start);
       ConsumerLease lease = ConsumerLease.createForNonMember(location, name, eventLoop, start, hasEpoch);
       return lease.commitOffset(caller, offset).thenCompose(response -> {
         if (lease.mayHaveNewEpoch()) {
-          observedEpochs.forgetEpoch(location, name);
+          observedEpochs.recordCommit(location, name, OptionalLong.empty(), confirmsHistory);
         } else if (!(response instanceof Failure failure) || lease.getEpoch() != ConsumerLease.getEpoch(start)) {
-          observedEpochs.recordEpoch(location, name, lease.getEpoch());
+          observedEpochs.recordCommit(location, name, OptionalLong.of(lease.getEpoch()), confirmsHistory);
         } else if (failure.code() == ErrorCode.OFFSET_OUT_OF_RANGE) {
           observedEpochs.recordOffsetBeyondEnd(location, name, offset);
         } else if (!hasEpoch
@@ -98,12 +101,18 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
     if (observedEpochs.mayBeDiscarded(location, name, offset)) {
       return CompletableFuture.completedFuture(createHistoryFailure(offset));
     }
-    long keptEndOffset = start.restoredEndOffset().orElse(Long.MAX_VALUE);
+    long keptEndOffset = getKeptEndOffset(start);
     if (offset <= keptEndOffset || observedEpochs.hasConfirmedHistory(location, name)) {
       return CompletableFuture.completedFuture(start);
     }
     return caller.listFetchRanges(location, clientId).thenApply(
         ranges -> FetchRange.isReachedFrom(ranges, keptEndOffset, offset) ? start : createHistoryFailure(offset));
+  }
+
+  /** Returns the end of the records that a possible restore has kept, or that an operator has skipped since. */
+  private static long getKeptEndOffset(Response.StartPoint start) {
+    return Math.max(start.restoredEndOffset().orElse(Long.MAX_VALUE),
+        start.consumer().map(ConsumerInfo::checkpointOffset).orElse(0L));
   }
 
   private Failure createHistoryFailure(long offset) {

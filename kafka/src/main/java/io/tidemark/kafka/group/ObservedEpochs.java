@@ -17,7 +17,7 @@ public final class ObservedEpochs {
   private record Key(String logName, String groupId) {}
 
   /** {@code maxOffset} is the highest offset that the connection may commit. */
-  private record Observation(long logId, OptionalLong epoch, long maxOffset) {}
+  private record Observation(long logId, OptionalLong epoch, long maxOffset, boolean confirmsHistory) {}
 
   private final SequencedMap<Key, Observation> observations = new LinkedHashMap<>();
   private volatile boolean hasDescribedGroups;
@@ -32,19 +32,22 @@ public final class ObservedEpochs {
     return hasDescribedGroups || request.hasAdminClientId();
   }
 
+  /** Records the epoch of a client that has read the checkpoint, or has committed as a member. */
   synchronized void recordEpoch(Response.LogLocation log, String groupId, long epoch) {
-    putObservation(log, groupId, new Observation(log.logId(), OptionalLong.of(epoch), Long.MAX_VALUE));
+    putObservation(log, groupId, new Observation(log.logId(), OptionalLong.of(epoch), Long.MAX_VALUE, true));
   }
 
-  /** Records that the client has a position in the log's current history, under an unknown epoch. */
-  synchronized void forgetEpoch(Response.LogLocation log, String groupId) {
-    putObservation(log, groupId, new Observation(log.logId(), OptionalLong.empty(), Long.MAX_VALUE));
+  /** Records the commit of a non-member. {@code epoch} is empty if the commit's outcome is unknown. */
+  synchronized void recordCommit(Response.LogLocation log, String groupId, OptionalLong epoch,
+      boolean confirmsHistory) {
+    putObservation(log, groupId,
+        new Observation(log.logId(), epoch, Long.MAX_VALUE, confirmsHistory || hasConfirmedHistory(log, groupId)));
   }
 
   /** Records that {@code offset} was beyond the end. If that was the first commit, the client read another history. */
   synchronized void recordOffsetBeyondEnd(Response.LogLocation log, String groupId, long offset) {
     if (!hasEpoch(log, groupId)) {
-      putObservation(log, groupId, new Observation(log.logId(), OptionalLong.empty(), offset - 1));
+      putObservation(log, groupId, new Observation(log.logId(), OptionalLong.empty(), offset - 1, false));
     }
   }
 
@@ -64,10 +67,10 @@ public final class ObservedEpochs {
     return observation != null && (observation.logId() != log.logId() || offset > observation.maxOffset());
   }
 
-  /** A restore closes every connection, so a checkpoint that this one has read or committed is of the new history. */
+  /** A restore closes every connection, so a position that this one has confirmed is in the current history. */
   synchronized boolean hasConfirmedHistory(Response.LogLocation log, String groupId) {
     Observation observation = observations.get(new Key(log.name(), groupId));
-    return observation != null && observation.maxOffset() == Long.MAX_VALUE;
+    return observation != null && observation.confirmsHistory();
   }
 
   private OptionalLong findEpoch(Response.LogLocation log, String groupId) {

@@ -16,17 +16,20 @@ public record FetchRange(long firstOffset, long lastFetchOffset, long nextOffset
 
   /**
    * Returns whether a client has reached {@code offset} without a gap from at most {@code maxStartOffset}. Several
-   * readers may share {@code ranges}, so the result is false if any of them has started between the two offsets.
+   * readers may share {@code ranges}, so the result is false if any of them has started between the two offsets
+   * and may be at {@code offset}.
    */
   public static boolean isReachedFrom(List<FetchRange> ranges, long maxStartOffset, long offset) {
     List<FetchRange> reached = new ArrayList<>();
     for (FetchRange range : ranges.stream().filter(it -> it.firstOffset <= offset)
         .sorted(Comparator.comparingLong(FetchRange::firstOffset)).toList()) {
-      if (range.firstOffset > maxStartOffset && (range.nextOffset == BEYOND_END
-          || reached.stream().noneMatch(previous -> previous.isContinuedAt(range.firstOffset)))) {
+      if (range.firstOffset <= maxStartOffset || range.nextOffset != BEYOND_END
+          && reached.stream().anyMatch(previous -> previous.isContinuedAt(range.firstOffset))) {
+        reached.add(range);
+      } else if (range.nextOffset == BEYOND_END || range.nextOffset >= offset && range.nextOffset > range.firstOffset) {
+        // Any other range may be that of a reader that has returned to an earlier connection, and extended its range.
         return false;
       }
-      reached.add(range);
     }
     return reached.stream().anyMatch(range -> range.nextOffset >= offset);
   }

@@ -25,6 +25,14 @@ class FetchRangeTest {
     assertThat(isReached(150, FIRST, new FetchRange(150, 150, FetchRange.BEYOND_END))).isFalse();
   }
 
+  @Test
+  void followsAReaderThatReturnsToAnEarlierConnection() {
+    assertThat(isReached(110, FIRST, new FetchRange(110, 110, 110))).isTrue();
+    assertThat(isReached(150, FIRST, new FetchRange(110, 110, 115))).as("after a discarded response").isTrue();
+    assertThat(isReached(150, FIRST, new FetchRange(110, 110, 115), new FetchRange(115, 115, 150))).isFalse();
+    assertThat(isReached(160, FIRST, new FetchRange(160, 160, 160))).isFalse();
+  }
+
   /** A known issue: the node that served the offsets from 100 to 150 has restarted before the reader's commit. */
   @Test
   void expectedToFailFollowsAReaderWhoseEarlierRangeIsLost() {
