@@ -2,7 +2,8 @@
 """librdkafka reports a record as delivered, although the only response to its batch was NOT_LEADER_OR_FOLLOWER.
 
 The script orders the client's threads by blocking them in its log callback, which only the C API calls synchronously.
-RACE: no election may move the leaders meanwhile. CONTROL=1 follows the advice of docs/kafka.md.
+RACE: no election may move the leaders meanwhile. CONTROL=1 follows the advice of the README.
+FIRST_BATCH=1 overtakes the first batch of epoch 0 instead, which must lose no record.
 LIBRDKAFKA is the path of another version of the library. VERBOSE=1 prints the client's log.
 """
 import ctypes
