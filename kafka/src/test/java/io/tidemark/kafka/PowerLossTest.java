@@ -49,9 +49,9 @@ class PowerLossTest {
       simulatePowerLoss(cluster, directory);
       cluster.appendRecords(log, 2);
 
-      assertThat(commitOnOneConnection(cluster, log, List.of(1L, 3L, 2L, 5L)))
+      assertThat(commitOnOneConnection(cluster, log, List.of(1L, 3L, 2L, 4L)))
           .containsExactly(Errors.NONE, Errors.NONE, Errors.NONE, Errors.POLICY_VIOLATION);
-      assertThat(commitAtCoordinator(cluster, log, 5)).isEqualTo(Errors.POLICY_VIOLATION);
+      assertThat(commitAtCoordinator(cluster, log, 4)).isEqualTo(Errors.POLICY_VIOLATION);
     }
   }
 
@@ -82,7 +82,8 @@ class PowerLossTest {
   private static List<Errors> commitOnOneConnection(TestCluster cluster, String log, List<Long> offsets) {
     return repeatUntil(() -> {
       try (WireClient client = cluster.connectTo(cluster.findCoordinator())) {
-        return offsets.stream().map(offset -> commitOffset(client, "indexer", null, log, offset)).toList();
+        return offsets.stream().map(offset -> repeatUntil(() -> commitOffset(client, "indexer", null, log, offset),
+            error -> error != Errors.COORDINATOR_LOAD_IN_PROGRESS)).toList();
       } catch (IOException e) {
         throw new AssertionError("cannot close the connection", e);
       }

@@ -36,6 +36,7 @@ final class WireClient implements AutoCloseable {
 
   private final Socket socket;
   private final Deque<RequestHeader> openRequests = new ArrayDeque<>();
+  private String clientId = "test";
   private int correlationId;
 
   WireClient(Address address) {
@@ -50,6 +51,10 @@ final class WireClient implements AutoCloseable {
     } catch (Exception e) {
       throw new AssertionError("cannot connect", e);
     }
+  }
+
+  void setClientId(String clientId) {
+    this.clientId = clientId;
   }
 
   /** Half-closes the connection, as a client does that exits after its last request. */
@@ -79,7 +84,7 @@ final class WireClient implements AutoCloseable {
   }
 
   void send(ApiMessage request, int version) {
-    var header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "test", ++correlationId);
+    var header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, clientId, ++correlationId);
     openRequests.add(header);
     ByteBuffer frame = RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
     sendBytes(ByteBuffer.allocate(Integer.BYTES + frame.remaining()).putInt(frame.remaining()).put(frame).array());

@@ -31,6 +31,8 @@ final class ConsumerLease {
   private long epoch = NOT_OPENED;
   /** If the lease has only observed the epoch, the highest offset at which it takes one to commit; otherwise -1. */
   private long observedOffset = -1;
+  /** For members, the offset of their last commit; for a non-member, the checkpoint that it has found; or -1. */
+  private long knownOffset = -1;
   private boolean mayHaveNewEpoch;
   private CompletableFuture<Response> lastOperation = CompletableFuture.completedFuture(Response.DONE);
 
@@ -54,6 +56,7 @@ final class ConsumerLease {
       Response.StartPoint start, boolean hasReadCheckpoint) {
     var lease = new ConsumerLease(location, name, eventLoop, true);
     lease.epoch = getEpoch(start);
+    lease.knownOffset = start.consumer().map(ConsumerInfo::checkpointOffset).orElse(-1L);
     if (!start.epochUse().isShared()) {
       start.consumer().ifPresent(
           consumer -> lease.observedOffset = hasReadCheckpoint ? consumer.checkpointOffset() : Long.MAX_VALUE);
@@ -68,6 +71,10 @@ final class ConsumerLease {
 
   long getEpoch() {
     return epoch;
+  }
+
+  long getKnownOffset() {
+    return knownOffset;
   }
 
   /** Returns whether the last command would have changed the epoch, and has an unknown outcome. */
@@ -99,6 +106,9 @@ final class ConsumerLease {
 
   /** Moves the checkpoint in either direction, and registers the consumer at its first commit. */
   CompletableFuture<Response> commitOffset(Caller caller, long offset) {
+    if (!isShared) {
+      knownOffset = offset;
+    }
     return enqueue(() -> epoch == NOT_OPENED
         ? Futures.chainResponse(takeEpoch(caller, false), Response.class, _ -> storeOffset(caller, offset))
         : storeOffset(caller, offset));
@@ -180,6 +190,10 @@ final class ConsumerLease {
     return commitCommand(caller, new Command.Checkpoint(name, epoch, offset)).thenCompose(response -> {
       if (!(response instanceof Failure failure) || failure.code() != ErrorCode.INVALID_ARGUMENT) {
         return CompletableFuture.completedFuture(response);
+      }
+      if (isShared && offset >= knownOffset) {
+        // Another commit has overtaken this one, which therefore is no seek.
+        return CompletableFuture.completedFuture(LateCommitGuard.createRetryFailure(offset));
       }
       // The offset is below the checkpoint. Format 1 has no command that moves it back under an epoch.
       return commitCommand(caller, canReopen(caller)

@@ -145,15 +145,22 @@ public final class GroupCoordinator {
             return CompletableFuture.completedFuture(translateCommit(header, key,
                 Failure.of(ErrorCode.INVALID_ARGUMENT, "offset " + offset.value() + " is negative")));
           }
+          LateCommitGuard guard = observedEpochs.getLateCommitGuard();
+          Function<Response, KafkaError> finishCommit = response -> {
+            if (!(response instanceof Failure)) {
+              guard.recordCommit(location.logId(), key.groupId(), offset.value());
+            }
+            return translateCommit(header, key, caller.checkLocation(offset.topic(), response));
+          };
           // A lease on a log that the group has left would fence whoever reads that log now.
           if (key.generation() < 0
               ? group.isEmpty() || group.leases.isEmpty()
               : !group.readsLog(location.name()) && group.checkCommit(key) == KafkaError.NONE) {
             var offsets = new NonMemberOffsets(caller, location, key.groupId(), observedEpochs);
             return (key.generation() < 0 && observedEpochs.isTool(header)
-                ? offsets.commitForTool(offset.value())
+                ? offsets.commitForTool(eventLoop, header.hasAdminClientId(), offset.value())
                 : offsets.commitForReader(eventLoop, header.getClientId(), offset.value()))
-                .thenApply(response -> translateCommit(header, key, caller.checkLocation(offset.topic(), response)));
+                .thenApply(finishCommit);
           }
           resetIfRecreated(group, location);
           KafkaError error = group.checkCommit(key);
@@ -161,8 +168,12 @@ public final class GroupCoordinator {
             return CompletableFuture.completedFuture(error);
           }
           ConsumerLease lease = findLease(group, key.groupId(), location);
+          if (!guard.admitCommit(location.logId(), key.groupId(), lease.getKnownOffset(), offset.value(),
+              eventLoop.getNanoTime())) {
+            return CompletableFuture.completedFuture(KafkaError.COORDINATOR_LOAD_IN_PROGRESS);
+          }
           return lease.commitOffset(caller, offset.value()).thenApplyAsync(response -> {
-            KafkaError result = translateCommit(header, key, caller.checkLocation(offset.topic(), response));
+            KafkaError result = finishCommit.apply(response);
             if (result == KafkaError.NONE) {
               observedEpochs.recordEpoch(location, key.groupId(), lease.getEpoch());
             } else if (response instanceof Failure failure && failure.code() == ErrorCode.BELOW_FLOOR

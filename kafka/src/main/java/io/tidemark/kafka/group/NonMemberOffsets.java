@@ -47,13 +47,19 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
   }
 
   /** Moves the checkpoint as an operator's command does, which fences the readers even if the offset stays. */
-  CompletableFuture<Response> commitForTool(long offset) {
-    return Futures.chainResponse(findStart(), Response.StartPoint.class,
-        start -> caller.commitCommand(location, start.consumer()
-            .<Command>map(consumer -> offset > consumer.checkpointOffset()
-                ? new Command.Checkpoint(name, Command.Checkpoint.ANY_EPOCH, offset)
-                : new Command.RewindConsumer(name, offset))
-            .orElseGet(() -> new Command.RegisterConsumer(name, offset, false, "", caller.getActor()))));
+  CompletableFuture<Response> commitForTool(EventLoop eventLoop, boolean canRetry, long offset) {
+    return Futures.chainResponse(findStart(), Response.StartPoint.class, start -> {
+      boolean isUnchanged = start.consumer().filter(consumer -> consumer.checkpointOffset() == offset).isPresent();
+      if (caller.getChannel().isClosed() || canRetry && !isUnchanged
+          && !observedEpochs.getLateCommitGuard().admitRetry(location.logId(), name, eventLoop.getNanoTime())) {
+        return CompletableFuture.completedFuture(LateCommitGuard.createRetryFailure(offset));
+      }
+      return caller.commitCommand(location, start.consumer()
+          .<Command>map(consumer -> offset > consumer.checkpointOffset()
+              ? new Command.Checkpoint(name, Command.Checkpoint.ANY_EPOCH, offset)
+              : new Command.RewindConsumer(name, offset))
+          .orElseGet(() -> new Command.RegisterConsumer(name, offset, false, "", caller.getActor())));
+    });
   }
 
   /** A fenced reader that commits the current checkpoint continues from there, unless an instance has replaced it. */
@@ -68,6 +74,10 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
         return CompletableFuture.completedFuture(Failure.of(ErrorCode.CONSUMER_FENCED, "consumer '" + name
             + "' of log '" + location.name() + "' was moved, registered or opened elsewhere, so offset " + offset
             + " is refused; read the committed offset again and seek to it (" + checkpointOffset + ")"));
+      }
+      if (offset < checkpointOffset && caller.getChannel().isClosed() || !observedEpochs.getLateCommitGuard()
+          .admitCommit(location.logId(), name, checkpointOffset, offset, eventLoop.getNanoTime())) {
+        return CompletableFuture.completedFuture(LateCommitGuard.createRetryFailure(offset));
       }
       boolean hasEpoch = observedEpochs.hasEpoch(location, name);
       // A reader of a discarded history has the kept records too, so a commit of those confirms nothing.
