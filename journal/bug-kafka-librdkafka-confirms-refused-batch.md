@@ -22,8 +22,8 @@ another thread can send the next batch in between. The log normally refuses that
 batch gets error 87. The loss now needs the thread to stall for `retry.backoff.ms`; before, being overtaken once was enough. With the thread released
 after the next batch was sent, 2.0.2 and 2.14.1 lost the record before the change, and report error 87 after it. No request shows that a thread is stalled.
 
-The cost is one backoff per new epoch. With one oversized record in 300 of another log, the slowest delivery rose from 0.02 to 0.11 s in 2.0.2.
-A first version required the retry in the same or the next epoch, and starved that log for 7 s at one in 20.
+The cost is one backoff per new epoch. With one oversized record in 300 of another log, the slowest delivery rose from 0.02 to 0.11 s in 2.0.2,
+and from 0.13 to 0.52 s in 2.14.1, whose refused batches then held 548 records instead of 102. A first version required the retry in the same or the next epoch, and starved that log for 7 s at one in 20.
 
 **Fix of case 3.** The listener withholds `NO_PENDING_PREDECESSOR` from the log for a client that names any software but kafka-clients, and sends
 error 87 as after a restore. The new epoch waits for the stalled thread, and starts with the first batch. The cost: in a re-created log, whose requests
