@@ -56,7 +56,7 @@ final class ProjectionConsumer {
     }
   }
 
-  /** Returns the consumer if this run holds it and it is registered. */
+  /** Returns the consumer if this run holds it. A protected one stays evicted, so that its next use reports that. */
   private Optional<ConsumerInfo> findHeldConsumer(Response.LogLocation location) {
     if (epoch == 0) {
       return Optional.empty();
@@ -68,7 +68,7 @@ final class ProjectionConsumer {
           + " has epoch " + consumer.get().epoch() + ", not " + epoch
           + ": it was opened elsewhere or rewound; stop this instance");
     }
-    return consumer.filter(found -> found.state() == ConsumerInfo.State.REGISTERED);
+    return consumer.filter(found -> found.state() == ConsumerInfo.State.REGISTERED || !options.evictable());
   }
 
   private ConsumerInfo takeOver(Response.LogLocation location, long checkpointOffset) {

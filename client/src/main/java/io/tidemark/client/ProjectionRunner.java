@@ -89,13 +89,6 @@ public final class ProjectionRunner {
       throw new IllegalStateException("the projection failed at offset " + nextOffset + ", so its state is unknown; "
           + "reset it to its durable offset, and create a new runner");
     }
-    // Another instance may have advanced shared storage since this runner was created or last ran.
-    long durableOffset = projection.getDurableOffset();
-    if (!hasRun || durableOffset > nextOffset) {
-      nextOffset = durableOffset;
-      history.loadDurableHistory();
-    }
-    hasRun = true;
     ProjectionConsumer registration = new ProjectionConsumer(client, options);
     try {
       do {
@@ -114,6 +107,18 @@ public final class ProjectionRunner {
     }
   }
 
+  /** Adopts the offset of storage that another instance may have advanced. Returns whether it did. */
+  private boolean loadDurableOffset() {
+    long durableOffset = projection.getDurableOffset();
+    if (hasRun && durableOffset <= nextOffset) {
+      return false;
+    }
+    hasRun = true;
+    nextOffset = durableOffset;
+    history.loadDurableHistory();
+    return true;
+  }
+
   private boolean isRecoverable(TidemarkException exception) {
     if (exception instanceof BelowFloorException belowFloor) {
       return belowFloor.getSnapshot().filter(snapshots::isRestorable).isPresent();
@@ -125,6 +130,7 @@ public final class ProjectionRunner {
 
   /** Returns the consumer at a checkpoint that holds what a restart needs, with the projection at or beyond it. */
   private LogConsumer openConsumer(ProjectionConsumer registration, boolean follow) {
+    loadDurableOffset();
     checkLogIdentity();
     Optional<SnapshotInfo> snapshot = snapshots.findNewest();
     snapshotOffset = snapshot.map(SnapshotInfo::offset).orElse(0L);
@@ -134,6 +140,10 @@ public final class ProjectionRunner {
         : Math.max(nextOffset, snapshotOffset);
     LogConsumer consumer = registration.openConsumerAt(checkpointOffset, follow);
     try {
+      // The previous instance ran until the takeover, which an outage may have delayed.
+      if (loadDurableOffset()) {
+        history.verifyHistory(nextOffset);
+      }
       if (snapshot.isPresent() && snapshotOffset > nextOffset) {
         LOGGER.info("Projection {} restores snapshot {} at offset {}", options.consumerName(),
             snapshot.get().snapshotId(), snapshotOffset);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.BelowFloorException;
+import io.tidemark.client.ConsumerEvictedException;
 import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.client.LogRecord;
 import io.tidemark.client.Projection;
@@ -162,6 +163,35 @@ class AccountBalancesTest {
     assertThat(projection.balances.getBalances()).isEmpty();
   }
 
+  @Test
+  void standbySkipsRecordsThatAnotherInstanceStoredBeforeTheTakeover() {
+    appendTransfers(10);
+    long firstEpoch = cluster.admin.registerConsumer(logName, ConsumerRegistration.fromFloor("balances")).epoch();
+    projection.beforeOffsetRead =
+        () -> projection.durableOffset = getConsumer("balances").epoch() == firstEpoch ? 0 : 10;
+
+    createRunner().runToEnd();
+
+    assertThat(projection.balances.getBalances()).isEmpty();
+  }
+
+  @Test
+  void protectedProjectionReportsAnEvictionDuringItsRecovery() {
+    appendTransfers(10);
+    long firstEpoch = cluster.admin.registerConsumer(logName, ConsumerRegistration.fromFloor("balances")).epoch();
+    projection.beforeOffsetRead = () -> {
+      if (getConsumer("balances").epoch() != firstEpoch) {
+        projection.beforeOffsetRead = () -> {};
+        cluster.admin.evictConsumer(logName, "balances", "it is retired");
+        throw TidemarkException.of(ErrorCode.NO_QUORUM, "injected after the takeover");
+      }
+    };
+    ProjectionOptions options = AccountBalances.createOptions(logName, "balances").withEvictable(false);
+
+    assertThatThrownBy(new ProjectionRunner(cluster.client, options, projection)::runToEnd)
+        .isInstanceOf(ConsumerEvictedException.class);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restartedProjectionRefusesLogThatWasCreatedAgain(boolean storesHistory) {
@@ -269,6 +299,7 @@ class AccountBalancesTest {
     final AccountBalances balances = new AccountBalances();
     final List<Long> restoredOffsets = new ArrayList<>();
     Runnable beforeRecord = () -> {};
+    Runnable beforeOffsetRead = () -> {};
     long durableOffset;
     String history = "";
 
@@ -301,6 +332,7 @@ class AccountBalancesTest {
 
     @Override
     public long getDurableOffset() {
+      beforeOffsetRead.run();
       return durableOffset;
     }
   }
