@@ -1,0 +1,51 @@
+package io.tidemark.core.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidemark.core.consensus.NonceList;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.EntryType;
+import io.tidemark.protocol.codec.Codec;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class TermHistoryTest {
+  private TermHistory history = new TermHistory(List.of());
+  private long term;
+
+  @Test
+  void detectsRestoreAfterItsLeadershipsAreForgotten() {
+    long keptId = startTerm(0, false);
+    List<TermHistory.Term> backup = history.listTerms();
+    long discardedId = startTerm(150, false);
+    history = new TermHistory(backup);
+    startTerm(100, true);
+    long currentId = startTerm(100, false);
+    for (int count = 0; count < 300; count++) {
+      startTerm(300 + count, false);
+    }
+    history = new TermHistory(history.listTerms());
+
+    assertThat(history.findHistoryId(200)).isEqualTo(TermHistory.UNKNOWN);
+    assertThat(history.hasDiverged(200, discardedId)).isTrue();
+    assertThat(history.hasDiverged(101, keptId)).isTrue();
+    assertThat(history.hasDiverged(100, keptId)).isFalse();
+    assertThat(history.hasDiverged(200, currentId)).isFalse();
+    assertThat(history.hasDiverged(200, TermHistory.UNKNOWN)).isFalse();
+  }
+
+  private long startTerm(long firstOffset, boolean mayFollowRestore) {
+    term++;
+    ByteBuf frame = Unpooled.buffer().writeZero(EntryHeader.BYTES);
+    Codec.of(NonceList.class).write(frame, new NonceList(List.of(), Map.of(), mayFollowRestore, Optional.empty()));
+    // The times cross 2^31 seconds between the second and the third term.
+    long timeMillis = ((1L << 31) - 3 + term) * 1000;
+    return history.applyTermStart(Entry.seal(new EntryHeader(EntryType.TERM_START, false, term, term, term - 1,
+        firstOffset, 0, 0, timeMillis, frame.writerIndex() - EntryHeader.BYTES), frame));
+  }
+}
