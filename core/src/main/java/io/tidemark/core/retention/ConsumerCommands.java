@@ -35,8 +35,9 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
           + MAX_CONSUMER_COUNT + " consumers, evicted ones included; unregister one to register '" + name + "'");
     }
     ConsumerRecord.Progress start = resolveStart(command.fromOffset(), command.snapshotKind());
-    ConsumerRecord consumer = new ConsumerRecord(name, entry.index(), command.evictable(), command.snapshotKind(),
-        command.owner(), 0, start, start, start, Optional.empty());
+    ConsumerRecord consumer =
+        new ConsumerRecord(name, data.computeEpoch(entry), command.evictable(), command.snapshotKind(),
+            command.owner(), 0, start, start, start, Optional.empty());
     boolean mayHaveReader = data.unregisteredNames.remove(name) || existing != null;
     Optional<Long> restoredEndOffset = existing == null
         ? Optional.ofNullable(data.restoredEndOffsetsByName.remove(name))
@@ -61,7 +62,8 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
       addDecision(consumer, "options changed from " + describeOptions(consumer) + " to " + describeOptions(updated));
     }
     ConsumerRecord opened =
-        rewindStart.map(start -> updated.withRewind(start, entry.index())).orElse(updated.withEpoch(entry.index()));
+        rewindStart.map(start -> updated.withRewind(start, data.computeEpoch(entry)))
+            .orElse(updated.withEpoch(data.computeEpoch(entry)));
     return storeConsumer(takeOver(opened, Ownership.Holder.INSTANCE, EpochUse.EXCLUSIVE));
   }
 
@@ -150,7 +152,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     }
     ConsumerRecord moved = command.offset() < previousOffset
         ? moveBack(consumer, command.offset())
-        : consumer.withEpoch(entry.index());
+        : consumer.withEpoch(data.computeEpoch(entry));
     if (command.offset() > previousOffset) {
       moved = moved.withProgress(resolveStart(command.offset(), consumer.snapshotKind()));
       if (consumer.getOwnership().holder() != Ownership.Holder.NONE) {
@@ -182,7 +184,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
           + consumer.getCheckpointOffset() + " of " + describeConsumer(data, consumer.name())
           + "; commit a checkpoint to move it forward");
     }
-    return consumer.withRewind(start, entry.index());
+    return consumer.withRewind(start, data.computeEpoch(entry));
   }
 
   Response evictConsumer(Command.EvictConsumer command) {
@@ -307,7 +309,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
       return updated;
     }
     addSkipDecision(consumer, command.offset());
-    return updated.withEpoch(entry.index());
+    return updated.withEpoch(data.computeEpoch(entry));
   }
 
   private void addSkipDecision(ConsumerRecord consumer, long offset) {

@@ -9,7 +9,7 @@ import java.util.Optional;
 /**
  * The replicated state of one consumer.
  *
- * @param epoch the index of the entry that last fenced the consumer, so that no epoch repeats, even under a reused name
+ * @param epoch that of the entry that last fenced the consumer, so that no epoch repeats, even under a reused name
  * @param evictionDecisionId the decision that evicted the consumer, or 0 while it is registered
  * @param current the checkpoint, and when it last moved
  * @param recent an earlier value of {@code current}, replaced every {@link #SAMPLE_INTERVAL_MILLIS}

@@ -1,5 +1,6 @@
 package io.tidemark.core.retention;
 
+import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.SegmentTable;
 import io.tidemark.protocol.Checksums;
@@ -20,6 +21,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -130,6 +132,14 @@ final class RetentionData {
     byte[] input = ByteBuffer.allocate(3 * Long.BYTES).putLong(descriptor.logId()).putLong(generationId)
         .putLong(consumer.getOwnership().takeoverEpoch()).array();
     return ByteBuffer.wrap(Checksums.createSha256().digest(input)).getLong() >>> (Long.SIZE - READ_EPOCH_BITS) | 1;
+  }
+
+  /**
+   * Returns the epoch that {@code entry} starts, which exceeds all earlier ones. Entry indexes repeat after a restore,
+   * so from the first possible restore on, the entry's time in microseconds is added.
+   */
+  long computeEpoch(EntryHeader entry) {
+    return entry.index() + (generationId == 0 ? 0 : TimeUnit.MILLISECONDS.toMicros(entry.timeMillis()));
   }
 
   void updateOwnerships(UnaryOperator<Ownership> change) {

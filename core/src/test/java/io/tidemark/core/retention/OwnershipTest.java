@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.log.EntryType;
+import io.tidemark.core.log.LogTail;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
@@ -168,6 +169,26 @@ class OwnershipTest {
     assertFenced(checkpointAsReader(100, UNKNOWN_EPOCH));
     log.applyCommand(new Command.RecordRead("audit", getReadEpoch(), 10));
     assertThat(checkpointAsReader(10, UNKNOWN_EPOCH)).isEqualTo(Response.DONE);
+  }
+
+  @Test
+  void instanceOfADiscardedHistoryIsFencedByASuccessorThatOpensAtItsEntryIndex() {
+    startInFormat2();
+    byte[] backup = log.state.captureState().get();
+    LogTail backupTail = log.tail;
+    log.appendEntry(EntryType.REJOIN, 0, 40);
+    long discardedEpoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
+    for (long historyId = 1; historyId <= 2; historyId++) {
+      log.state = RetentionState.decode(log.descriptor, backup);
+      log.tail = backupTail;
+      log.timeMillis += 1000;
+      applyPossibleRestore(historyId);
+      long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
+
+      assertFenced(log.applyCommand(new Command.Checkpoint("audit", discardedEpoch, 100)));
+      assertThat(log.applyCommand(new Command.Checkpoint("audit", epoch, 100))).isEqualTo(Response.DONE);
+      discardedEpoch = epoch;
+    }
   }
 
   @Test
