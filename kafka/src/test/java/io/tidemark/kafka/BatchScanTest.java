@@ -7,6 +7,9 @@ import io.tidemark.kafka.access.BatchScan;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Cluster;
 import io.tidemark.kafka.access.Futures;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Identity;
@@ -46,6 +49,18 @@ class BatchScanTest {
 
     @Override
     public void close() {}
+  }
+
+  @Test
+  void completesWithAFailureIfTheVisitorCannotDecodeABatch(TestCluster testCluster) {
+    Cluster cluster = testCluster.getListener(1).cluster();
+    Caller caller = new Caller(cluster, new IdleConnection(cluster.getEventLoop()), Identity.UNRESTRICTED);
+    long logId = ((Response.LogLocation) caller.resolveTopic(testCluster.createLog(1)).join()).logId();
+
+    assertThat(BatchScan.scanLog(caller, logId, 0, 0, (_, _, _) -> {
+      throw new MalformedDataException("invalid frame");
+    })).succeedsWithin(Duration.ofSeconds(30)).isInstanceOfSatisfying(Failure.class,
+        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.CORRUPT_DATA));
   }
 
   @Test

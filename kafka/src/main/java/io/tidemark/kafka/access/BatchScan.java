@@ -3,9 +3,11 @@ package io.tidemark.kafka.access;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.record.CodecUnavailableException;
 import io.tidemark.protocol.record.RecordBatches;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -110,10 +112,17 @@ public final class BatchScan implements NativeChannel.Receiver {
     }
     ByteBuf batch = bytes.readSlice(RecordBatches.getSize(bytes, bytes.readerIndex()));
     visitedBytes += batch.readableBytes();
-    if (visitor.visitBatch(batch, nextOffset, chunk.historyId())) {
-      nextOffset = RecordBatches.getEndOffset(batch, 0);
-    } else {
-      finishScan(Response.DONE);
+    try {
+      if (visitor.visitBatch(batch, nextOffset, chunk.historyId())) {
+        nextOffset = RecordBatches.getEndOffset(batch, 0);
+      } else {
+        finishScan(Response.DONE);
+      }
+    } catch (CodecUnavailableException e) {
+      finishScan(e.toFailure());
+    } catch (MalformedDataException e) {
+      finishScan(Failure.of(ErrorCode.CORRUPT_DATA,
+          "cannot decode the batch at offset " + nextOffset + ": " + e.getMessage()));
     }
   }
 
