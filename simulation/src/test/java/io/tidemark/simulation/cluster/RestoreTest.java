@@ -233,6 +233,20 @@ class RestoreTest extends RestoreScenario {
     assertThat(readValues(log, nodeId)).containsExactly("kept", "current");
   }
 
+  @Test
+  void activeMajorityElectsNoDiskOfDiscardedHistoryThatCampaignsFirst() {
+    Response.LogLocation log = restoreDiskOfDiscardedHistory(3, Duration.ofHours(-1), _ -> {});
+    MessageRule lostRequests = cluster.getNetwork().addRule(frame -> frame.senderId() != 3
+        && frame.findConsensusBody(log.logId(), ConsensusMessage.PreVoteRequest.class).isPresent());
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(5));
+    lostRequests.remove();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(readValues(log, 3)).containsExactly("kept", "current");
+  }
+
   /** The read reaches the replica before an announcement of the new leader's first commit. */
   @Test
   void readReplicaConfirmsNoRecordOfDiscardedHistoryAfterElection() {
