@@ -16,3 +16,5 @@ when a consumer registers.
 **Cost.** Such a log refuses appends at 70% of its budget in records.
 
 **Tests.** `FullLogTest.fullLogAcceptsTheFirstSnapshotOfADeclaredKind` and `fullLogKeepsOlderSnapshotsThatLeaveRoomForTheUpload`.
+
+[A later fix](bug-snapshot-room-narrows-promises.md) limits these costs to uploads that have no other room.

@@ -9,3 +9,5 @@ the last one's replacement, so its appends stay refused. `FullLogTest.everyAccep
 So such a snapshot, from which that consumer does not restore, is still removed when space is short.
 
 **Test.** `FullLogTest.snapshotAtTheCheckpointOfAConsumerOfAnotherKindIsKept` and `...IsKeptBeyondAQuarterOfTheBudget`.
+
+[A later fix](bug-snapshot-room-narrows-promises.md) limits these costs to uploads that have no other room.

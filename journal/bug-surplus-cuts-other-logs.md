@@ -9,9 +9,7 @@ were cut to 60% of their smaller budgets.
 **Fix.** A log first gets its share of the surplus up to 2.5 times its use. The rest lets the others keep the budgets that their records need, and only then
 completes the shares. Never shrinking below that was rejected: a log that had once filled the disks would leave every later one an eighth of its share.
 
-**Open.** A cut does not wait for a larger budget. A log that writes over 60% of its budget before the controller has raised it is still cut. On real processes,
-with 15 MB per log at full speed, two of three runs still lost 260 and 624 records, only in the two logs that were written last. That is the probable cause;
-their decisions were not read.
+A burst was still cut before its budget grew, which [a later fix](bug-cut-precedes-budget.md) ended.
 
 **Cost.** Next to full logs, a new log starts smaller and grows in steps.
 

@@ -7,6 +7,7 @@ import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -59,8 +60,8 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
 
   private Optional<Failure> checkUpload(Command.BeginSnapshot begin, long pinnedBytes) {
     SnapshotCatalog snapshots = data.snapshots;
-    long spareBytes = data.getSnapshotBytes() - snapshots.getStoredBytes() - snapshots.getUploadBytes();
-    String kind = begin.kind().isEmpty() ? SnapshotInfo.DEFAULT_KIND : begin.kind();
+    long spareBytes = getSpareBytes();
+    String kind = getKind(begin);
     if (!mustAwaitOpenUpload(begin, spareBytes)) {
       return checkUploadSize(begin, kind, pinnedBytes, spareBytes);
     }
@@ -78,8 +79,8 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   /** {@code spareBytes} is the part of {@code pinnedBytes} that is reserved for snapshots and free for this one. */
   private Optional<Failure> checkUploadSize(Command.BeginSnapshot begin, String kind, long pinnedBytes,
       long spareBytes) {
-    long availableBytes = data.budget.getPercentage(UPLOAD_LIMIT_PERCENT) - pinnedBytes + spareBytes
-        + data.listExpendableSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum();
+    long availableBytes = getUploadLimitBytes(kind) - pinnedBytes + spareBytes
+        + sumStoredBytes(listExpendableSnapshots(kind));
     if (isHoldingKind(kind) && begin.sizeBytes() > Math.max(0, availableBytes)) {
       // The use already includes the room for this replacement, so the disks have it whatever the budget has become.
       availableBytes = Math.max(availableBytes,
@@ -89,7 +90,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
         SnapshotInfo kept = data.listReplacedSnapshots().getFirst();
         return Optional.of(Failure.of(ErrorCode.OVERLOADED, "log '" + data.getLogName() + "' has room for this "
             + "snapshot only once the replaced one of kind '" + kept.kind() + "' is removed; move the checkpoints of "
-            + "the consumers at offset " + kept.offset() + ", or raise max-bytes"));
+            + "the consumers at offset " + kept.offset() + ", evict them, or raise max-bytes"));
       }
     }
     if (begin.sizeBytes() > Math.max(0, availableBytes)) {
@@ -100,6 +101,46 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
         : Optional.of(Failure.of(ErrorCode.DISK_FULL, "a snapshot of " + Units.formatSize(begin.sizeBytes())
             + " at offset " + begin.offset() + " would leave log '" + data.getLogName() + "' no room to replace it; "
             + "publish it at a later offset and after the kinds that hold the floor, or raise max-bytes"));
+  }
+
+  /** Returns the older snapshots that the leader must remove before it receives the chunks of an open upload. */
+  List<SnapshotInfo> selectSnapshotsToRemove(Command.BeginSnapshot begin) {
+    List<SnapshotInfo> selected = new ArrayList<>();
+    long missingBytes = computeExcessBytes(getKind(begin));
+    for (SnapshotInfo snapshot : listExpendableSnapshots(getKind(begin))) {
+      if (missingBytes > 0) {
+        selected.add(snapshot);
+        missingBytes -= snapshot.sizeBytes();
+      }
+    }
+    return selected;
+  }
+
+  /** Before a refusal, only an upload for which the floor waits may displace a snapshot. */
+  private List<SnapshotInfo> listExpendableSnapshots(String kind) {
+    return data.refusal.isPresent() || isHoldingKind(kind) ? data.listOlderSnapshots() : List.of();
+  }
+
+  /** Returns by how much the pinned use with the open uploads exceeds the limit; negative if there is room. */
+  private long computeExcessBytes(String kind) {
+    return data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition) - getSpareBytes()
+        - getUploadLimitBytes(kind);
+  }
+
+  private long getUploadLimitBytes(String kind) {
+    return data.budget.getPercentage(UPLOAD_LIMIT_PERCENT) + (isHoldingKind(kind) ? data.extraUploadBytes : 0);
+  }
+
+  private long getSpareBytes() {
+    return data.getSnapshotBytes() - data.snapshots.getStoredBytes() - data.snapshots.getUploadBytes();
+  }
+
+  private static String getKind(Command.BeginSnapshot begin) {
+    return begin.kind().isEmpty() ? SnapshotInfo.DEFAULT_KIND : begin.kind();
+  }
+
+  private static long sumStoredBytes(List<SnapshotInfo> snapshots) {
+    return snapshots.stream().mapToLong(SnapshotCatalog::getStoredSize).sum();
   }
 
   /**
@@ -116,18 +157,53 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
     long replacementBytes = data.listEssentialSnapshots().stream()
         .filter(snapshot -> isInFirstSegment(snapshot.offset()) && isHoldingKind(snapshot.kind()))
         .mapToLong(SnapshotCatalog::getStoredSize).max().orElse(0);
-    return Math.max(data.budget.totalBytes(),
-        bytes - spareBytes + Math.clamp(spareBytes - data.sumReplacedBytes(), 0, replacementBytes));
+    long roomBytes = Math.clamp(spareBytes - data.sumReplacedBytes(), 0, replacementBytes)
+        - sumStoredBytes(data.listOlderSnapshots());
+    return Math.max(data.budget.totalBytes(), bytes - spareBytes + Math.max(0, roomBytes));
   }
 
-  /** Returns a budget with which the upload would be accepted, or 0 if the present one is no obstacle. */
+  /**
+   * Returns the space with which the upload would be accepted and displace no snapshot, or 0 if the budget is no
+   * obstacle or the controller would not grant more.
+   */
   long computeBudgetForUpload(Command.BeginSnapshot begin) {
-    String kind = begin.kind().isEmpty() ? SnapshotInfo.DEFAULT_KIND : begin.kind();
+    if (begin.sizeBytes() > Budget.MAX_BYTES / 8) {
+      return 0;
+    }
+    long maxBytes = data.budget.settings().maxBytes();
+    if (maxBytes == data.budget.totalBytes()) {
+      return computeGrantBeyondMaxBytes(begin);
+    }
+    long bytes = data.canGrow ? computeRaisedBudget(begin) : 0;
+    return bytes > data.budget.totalBytes() && (maxBytes == 0 || bytes <= maxBytes) ? bytes : 0;
+  }
+
+  /** Records are cut only after the snapshot has committed, so one that lets them be cut may exceed max-bytes. */
+  private long computeGrantBeyondMaxBytes(Command.BeginSnapshot begin) {
+    String kind = getKind(begin);
+    long missingBytes = computeExcessBytes(kind) + begin.sizeBytes();
+    boolean freesLog = data.formatVersion >= FormatVersion.V2 && missingBytes > 0 && isHoldingKind(kind)
+        && begin.offset() > data.floorOffset && !isInFirstSegment(begin.offset())
+        && begin.sizeBytes() <= SnapshotCommands.computeAvailableBytes(data, kind, data.snapshots.getUploadBytes())
+        && leavesRoomForReplacement(begin, kind);
+    // The margin covers the entries that are added until the client retries.
+    return freesLog && needsMoreSpace(begin) ? data.getGrantedBytes() + missingBytes + data.budget.getPercentage(1) : 0;
+  }
+
+  /** Returns whether the upload would be refused for lack of space, or would displace a snapshot. */
+  private boolean needsMoreSpace(Command.BeginSnapshot begin) {
+    return checkUpload(begin, data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition))
+        .map(failure -> failure.code() == ErrorCode.DISK_FULL || !mustAwaitOpenUpload(begin, getSpareBytes()))
+        .orElseGet(() -> begin.sizeBytes() > Math.max(0, -computeExcessBytes(getKind(begin)))
+            && !listExpendableSnapshots(getKind(begin)).isEmpty());
+  }
+
+  private long computeRaisedBudget(Command.BeginSnapshot begin) {
+    String kind = getKind(begin);
     long sizeBytes = begin.sizeBytes();
     long uploadBytes = data.snapshots.getUploadBytes();
     long pinnedBytes = data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition);
-    if (sizeBytes > Budget.MAX_BYTES / 8 || sizeBytes <= SnapshotCommands.computeAvailableBytes(data, kind, uploadBytes)
-        && checkUpload(begin, pinnedBytes).filter(failure -> failure.code() == ErrorCode.DISK_FULL).isEmpty()) {
+    if (sizeBytes <= SnapshotCommands.computeAvailableBytes(data, kind, uploadBytes) && !needsMoreSpace(begin)) {
       return 0;
     }
     long heldBytes = uploadBytes + sizeBytes

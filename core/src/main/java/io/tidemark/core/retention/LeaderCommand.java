@@ -71,7 +71,7 @@ public sealed interface LeaderCommand {
     }
   }
 
-  /** Removes a snapshot if only the checkpoint of a consumer of another kind keeps it. Needs format 2. */
+  /** Removes an older snapshot whose room an upload needs, unless a consumer restores from it. Needs format 2. */
   @WireTag(9)
   record RemoveSnapshot(long snapshotId) implements LeaderCommand {}
 

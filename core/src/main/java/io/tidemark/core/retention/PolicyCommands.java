@@ -51,6 +51,10 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     data.fencingToken = command.fencingToken();
     data.canGrow = command.canGrow();
     changeBudget(command.budgetBytes(), data.budget.settings());
+    if (data.formatVersion >= FormatVersion.V2) {
+      data.extraUploadBytes = command.budgetBytes() - data.budget.totalBytes();
+      data.reservesFirstSnapshot = command.reservesFirstSnapshot();
+    }
     return new Response.Settings(data.budget.settings(), data.budget.totalBytes());
   }
 
@@ -94,12 +98,8 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
         cause = "the floor is held by " + data.describeRefusalHolder();
       }
       long decisionId = addDecision(Decision.Type.REFUSAL_START, subject, command.reason() + "; " + cause);
-      long otherBytes = data.formatVersion < FormatVersion.V2
-          ? 0
-          : data.budget.getRefusalBytes() - Math.min(0, command.headroomBytes()) - data.snapshots.getReservedBytes();
       data.refusal = Optional.of(
-          new RetentionData.Refusal(decisionId, command.headroomBytes(), entry.bytePosition(), entry.firstOffset(),
-              otherBytes));
+          new RetentionData.Refusal(decisionId, command.headroomBytes(), entry.bytePosition(), entry.firstOffset()));
     }
     return Response.DONE;
   }
@@ -150,6 +150,7 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
   private void changeBudget(long budgetBytes, LogSettings settings) {
     data.budget = new Budget(settings.maxBytes() > 0 ? Math.min(budgetBytes, settings.maxBytes()) : budgetBytes,
         settings);
+    data.extraUploadBytes = 0;
     data.removeObsoleteSnapshots();
   }
 

@@ -32,20 +32,14 @@ final class RetentionData {
   private static final int READ_EPOCH_BITS = 53;
   private static final Codec<Image> CODEC = Codec.of(Image.class);
 
-  /** The use of a refusing log up to which it keeps older snapshots. The rest is for uploads and commands. */
-  private static final int OLDER_SNAPSHOTS_PERCENT = 97;
-
-  /**
-   * A refusal of appends that is in force, with the facts at its start.
-   *
-   * @param otherBytes the use by everything but snapshots, if appends fill the log; 0 in format 1
-   */
-  record Refusal(long decisionId, long headroomBytes, long bytePosition, long endOffset, long otherBytes) {}
+  /** A refusal of appends that is in force, with the facts at its start. */
+  record Refusal(long decisionId, long headroomBytes, long bytePosition, long endOffset) {}
 
   private record Image(long floorOffset, LogSettings settings, long budgetBytes, long fencingToken, boolean canGrow,
       boolean deleted, long originTimeMillis, Optional<Refusal> refusal, List<ConsumerRecord> consumers,
       SnapshotCatalog.Image snapshots, DecisionLog.Image decisions, int formatVersion, long generationId,
-      List<String> unregisteredNames, List<Long> abortedUploadIds, Map<String, Long> restoredEndOffsetsByName) {}
+      List<String> unregisteredNames, List<Long> abortedUploadIds, Map<String, Long> restoredEndOffsetsByName,
+      long extraUploadBytes, boolean reservesFirstSnapshot) {}
 
   final LogDescriptor descriptor;
   final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
@@ -65,6 +59,10 @@ final class RetentionData {
   Budget budget;
   long fencingToken;
   boolean canGrow;
+  /** What the controller has granted beyond max-bytes, for uploads that free the log; 0 in format 1. */
+  long extraUploadBytes;
+  /** Whether the disks have no room for a first snapshot beyond max-bytes; false in format 1. */
+  boolean reservesFirstSnapshot;
   boolean deleted;
   /** The time of the first record; until there is one, that of the first retention entry, or 0. */
   long originTimeMillis;
@@ -90,6 +88,8 @@ final class RetentionData {
     budget = new Budget(image.budgetBytes(), image.settings());
     fencingToken = image.fencingToken();
     canGrow = image.canGrow();
+    extraUploadBytes = image.extraUploadBytes();
+    reservesFirstSnapshot = image.reservesFirstSnapshot();
     deleted = image.deleted();
     originTimeMillis = image.originTimeMillis();
     refusal = image.refusal();
@@ -99,7 +99,7 @@ final class RetentionData {
     return new RetentionData(descriptor,
         new Image(0, descriptor.initialSettings(), descriptor.initialBudgetBytes(), 0, false, false, 0,
             Optional.empty(), List.of(), new SnapshotCatalog.Image(List.of(), List.of()), DecisionLog.Image.EMPTY,
-            FormatVersion.V1, 0, List.of(), List.of(), Map.of()));
+            FormatVersion.V1, 0, List.of(), List.of(), Map.of(), 0, false));
   }
 
   static RetentionData decode(LogDescriptor descriptor, byte[] bytes) {
@@ -110,7 +110,7 @@ final class RetentionData {
     Image image = new Image(floorOffset, budget.settings(), budget.totalBytes(), fencingToken, canGrow, deleted,
         originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage(),
         formatVersion, generationId, List.copyOf(unregisteredNames), List.copyOf(abortedUploadIds),
-        new TreeMap<>(restoredEndOffsetsByName));
+        new TreeMap<>(restoredEndOffsetsByName), extraUploadBytes, reservesFirstSnapshot);
     return () -> CODEC.encode(image);
   }
 
@@ -148,38 +148,19 @@ final class RetentionData {
 
   void removeObsoleteSnapshots() {
     snapshots.removeObsolete(floorOffset, budget, consumers.values(), formatVersion);
-    if (refusal.isEmpty()) {
-      return;
-    }
-    long limitBytes = refusal.filter(current -> current.otherBytes() > 0)
-        .map(current -> budget.getPercentage(OLDER_SNAPSHOTS_PERCENT) - current.otherBytes()).orElse(0L);
-    for (SnapshotInfo snapshot : listExpendableSnapshots()) {
-      if (snapshots.getReservedBytes() > limitBytes) {
-        snapshots.removeSnapshots(List.of(snapshot));
-      }
-    }
   }
 
   /**
-   * Returns the older snapshots that give way to uploads, in that order: all in a log that refuses appends, and
-   * otherwise those of {@link #listCheckpointedSnapshots}, which the planner removes.
+   * Returns the stored snapshots that have a successor and from which no consumer restores, in the order of removal:
+   * those at the checkpoint of a consumer that declares another kind come last.
    */
-  List<SnapshotInfo> listExpendableSnapshots() {
-    List<SnapshotInfo> checkpointed = listCheckpointedSnapshots();
-    return refusal.isEmpty()
-        ? checkpointed
-        : streamOlderSnapshots().sorted(Comparator.comparing(checkpointed::contains)).toList();
-  }
-
-  /** Returns the stored snapshots that are kept only for the checkpoint of a consumer that declares another kind. */
-  List<SnapshotInfo> listCheckpointedSnapshots() {
-    return streamOlderSnapshots().filter(snapshots.findCheckpointed(consumers.values())::contains).toList();
-  }
-
-  private Stream<SnapshotInfo> streamOlderSnapshots() {
+  List<SnapshotInfo> listOlderSnapshots() {
     Set<SnapshotInfo> essential = Set.copyOf(listEssentialSnapshots());
-    return snapshots.listSnapshots().stream().filter(snapshot -> formatVersion >= FormatVersion.V2
-        && SnapshotCatalog.getStoredSize(snapshot) > 0 && !essential.contains(snapshot));
+    Set<SnapshotInfo> checkpointed = snapshots.findCheckpointed(consumers.values());
+    return snapshots.listSnapshots().stream()
+        .filter(snapshot -> formatVersion >= FormatVersion.V2 && SnapshotCatalog.getStoredSize(snapshot) > 0
+            && !essential.contains(snapshot))
+        .sorted(Comparator.comparing(checkpointed::contains)).toList();
   }
 
   /** Returns the stored snapshots that have a successor, and stay because a consumer restores from them. */
@@ -230,7 +211,14 @@ final class RetentionData {
 
   /** Returns the part of the budget that snapshots, uploads and the room for the next upload take. */
   long getSnapshotBytes() {
-    return Math.max(snapshots.getReservedBytes(), awaitsFirstSnapshot() ? budget.getSnapshotBytes() : 0);
+    boolean keepsRoom = formatVersion >= FormatVersion.V2
+        && (budget.settings().maxBytes() == 0 || reservesFirstSnapshot) && awaitsFirstSnapshot();
+    return Math.max(snapshots.getReservedBytes(), keepsRoom ? budget.getSnapshotBytes() : 0);
+  }
+
+  /** Returns the space that the controller has set aside for the log. */
+  long getGrantedBytes() {
+    return budget.totalBytes() + extraUploadBytes;
   }
 
   /**
@@ -245,8 +233,8 @@ final class RetentionData {
   }
 
   /** Returns whether a kind is declared, and nothing can be cut or evicted until the log has its first snapshot. */
-  private boolean awaitsFirstSnapshot() {
-    return formatVersion >= FormatVersion.V2 && snapshots.findNewest("").isEmpty()
+  boolean awaitsFirstSnapshot() {
+    return snapshots.findNewest("").isEmpty()
         && streamLimits(_ -> false).anyMatch(limit -> limit.isSnapshot() && !limit.name().isEmpty())
         && streamLimits(ConsumerRecord::evictable).anyMatch(FloorLimit::isSnapshot);
   }

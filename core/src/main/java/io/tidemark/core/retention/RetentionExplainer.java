@@ -52,10 +52,11 @@ public final class RetentionExplainer {
 
   public Response.Usage describeUsage() {
     Admission admission = new Admission(data, extent.segments(), extent.end().bytePosition());
-    return new Response.Usage(data.budget.totalBytes(), data.budget.settings().maxBytes(),
+    return new Response.Usage(data.getGrantedBytes(), data.budget.settings().maxBytes(),
         admission.computeReportedBytes(data.floorOffset),
         admission.computeReportedBytes(data.getSafeLimit()), appendBytesPerSecond, data.fencingToken,
-        data.canGrow, data.deleted, data.decisions.computeUncountedBytes(data.budget), data.requestedBudgetBytes);
+        data.canGrow, data.deleted, data.decisions.computeUncountedBytes(data.budget), data.requestedBudgetBytes,
+        data.awaitsFirstSnapshot(), data.reservesFirstSnapshot);
   }
 
   public RetentionExplanation explainRetention() {

@@ -52,7 +52,7 @@ public final class RetentionPlanner {
     }
     boolean isAwaitingBudget = data.canGrow && data.budget.settings().maxBytes() != data.budget.totalBytes()
         && facts.mayAwaitBudget();
-    return planCut().or(this::planSnapshotRemoval).or(this::planRefusalEnd)
+    return planCut().or(this::planRefusalEnd)
         .or(() -> isAwaitingBudget ? Optional.empty() : planEviction().or(this::planRefusalStart));
   }
 
@@ -65,6 +65,17 @@ public final class RetentionPlanner {
   /** Returns whether the log has reached the eviction threshold. */
   public boolean isUnderPressure() {
     return demandBytes >= data.budget.getEvictionBytes();
+  }
+
+  /**
+   * Returns whether a cut is due that a larger budget would avoid. A log above its budget is excluded, because the
+   * controller is waiting for that space.
+   */
+  public boolean isCutAvoidable() {
+    long retainBytes = data.budget.settings().retainBytes();
+    return data.canGrow && data.budget.settings().maxBytes() == 0
+        && (retainBytes == 0 || extent.getStoredBytesFrom(data.floorOffset) <= retainBytes)
+        && getUsedBytes(facts.tailBytePosition()) <= data.budget.totalBytes() && planCut().isPresent();
   }
 
   private Optional<LeaderCommand> planCut() {
@@ -97,14 +108,6 @@ public final class RetentionPlanner {
         .mapToLong(SnapshotInfo::offset);
     return LongStream.concat(restorable,
         data.snapshots.listUploads().stream().mapToLong(SnapshotCatalog.Upload::offset));
-  }
-
-  /** A snapshot from which no consumer restores must not cause an eviction or a refusal. */
-  private Optional<LeaderCommand> planSnapshotRemoval() {
-    return isUnderPressure() && data.snapshots.getStoredBytes() > 0
-        ? data.listCheckpointedSnapshots().stream().findFirst()
-            .map(snapshot -> new LeaderCommand.RemoveSnapshot(snapshot.snapshotId()))
-        : Optional.empty();
   }
 
   /** Targets the lowest floor that relieves the log, so that it evicts no consumer that could have stayed. */

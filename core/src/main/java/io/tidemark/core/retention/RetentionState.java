@@ -2,7 +2,9 @@ package io.tidemark.core.retention;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.watermark.Floor;
 import io.tidemark.protocol.ErrorCode;
@@ -17,6 +19,7 @@ import io.tidemark.protocol.model.EpochUse;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
@@ -313,19 +316,49 @@ public final class RetentionState {
     return position;
   }
 
-  /** Returns the lowest budget with which the log can reach {@code endBytePosition} without an eviction. */
+  /**
+   * Returns the lowest budget with which the log can reach {@code endBytePosition} without an eviction, or 0 if that
+   * exceeds max-bytes.
+   */
   public long computeBudgetForAppend(SegmentTable segments, long endBytePosition) {
     long pinnedBytes = data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition);
     // The room for a first snapshot is 25% of whatever the budget becomes.
     long roomBytes = data.getSnapshotBytes() - data.snapshots.getReservedBytes();
-    return Budget.computeTotalBytes(pinnedBytes - roomBytes, roomBytes > 0 ? 70 : 95);
+    long bytes = Budget.computeTotalBytes(pinnedBytes - roomBytes, roomBytes > 0 ? 70 : 95);
+    long maxBytes = getSettings().maxBytes();
+    return maxBytes == 0 || bytes <= maxBytes ? bytes : 0;
   }
 
-  /** Returns the budget that the upload needs if that exceeds the present one, which may grow; otherwise 0. */
+  /** Returns why an upload that directly follows {@code tail} would be refused whatever the budget is, if it would. */
+  public Optional<Failure> validateUpload(LogTail tail, Command.BeginSnapshot begin) {
+    if (data.deleted) {
+      return Optional.of(createDeletedFailure());
+    }
+    long term = tail.position().term();
+    EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, tail.getIndex() + 1, term, term,
+        tail.getEndOffset(), 0, tail.bytePosition(), tail.timeMillis(), 0);
+    try {
+      new SnapshotCommands(data, entry, DecisionWriter.SYSTEM_ACTOR).validateUpload(begin);
+      return Optional.empty();
+    } catch (RefusedException e) {
+      return Optional.of(e.getFailure());
+    }
+  }
+
+  /** Returns what to request from the controller for the upload, which is above {@link #getGrantedBytes}, or 0. */
   public long computeBudgetForUpload(SegmentTable segments, long endBytePosition, Command.BeginSnapshot begin) {
-    long bytes = data.canGrow ? new Admission(data, segments, endBytePosition).computeBudgetForUpload(begin) : 0;
-    long maxBytes = getSettings().maxBytes();
-    return bytes > getBudgetBytes() && (maxBytes == 0 || bytes <= maxBytes) ? bytes : 0;
+    return new Admission(data, segments, endBytePosition).computeBudgetForUpload(begin);
+  }
+
+  /** Returns the older snapshots whose room the upload needs, once {@code begin} has been applied. */
+  public List<SnapshotInfo> selectSnapshotsToRemove(SegmentTable segments, long endBytePosition,
+      Command.BeginSnapshot begin) {
+    return new Admission(data, segments, endBytePosition).selectSnapshotsToRemove(begin);
+  }
+
+  /** Returns the budget, plus what the controller has granted beyond max-bytes for uploads. */
+  public long getGrantedBytes() {
+    return data.getGrantedBytes();
   }
 
   /** Returns the budget for which an append or upload has lately waited on this leader, or 0. */

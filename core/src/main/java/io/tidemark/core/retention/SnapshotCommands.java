@@ -29,12 +29,18 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
   private static final int MANIFEST_OVERHEAD_LENGTH = 512;
   private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
 
-  Response beginSnapshot(Command.BeginSnapshot command) {
+  /** Makes the checks that no budget affects, changes nothing, and returns the snapshot's kind. */
+  String validateUpload(Command.BeginSnapshot command) {
     String kind = validateManifest(command.offset(), command.kind(), command.sizeBytes());
     if (data.snapshots.listUploads().size() >= MAX_UPLOAD_COUNT) {
       throw new RefusedException(ErrorCode.LIMIT_EXCEEDED, "log '" + data.getLogName() + "' has the maximum of "
           + MAX_UPLOAD_COUNT + " open snapshot uploads; " + Limits.UPLOAD_LIMIT_ADVICE);
     }
+    return kind;
+  }
+
+  Response beginSnapshot(Command.BeginSnapshot command) {
+    String kind = validateUpload(command);
     long availableBytes = computeAvailableBytes(data, kind, data.snapshots.getUploadBytes());
     if (command.sizeBytes() > availableBytes) {
       throw new RefusedException(createUploadTooLarge(data, command.sizeBytes(), availableBytes));
@@ -58,7 +64,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
 
   Response removeSnapshot(long snapshotId) {
     data.snapshots.removeSnapshots(
-        data.listCheckpointedSnapshots().stream().filter(snapshot -> snapshot.snapshotId() == snapshotId).toList());
+        data.listOlderSnapshots().stream().filter(snapshot -> snapshot.snapshotId() == snapshotId).toList());
     return Response.DONE;
   }
 

@@ -73,7 +73,7 @@ public final class SpaceDivision {
     }
 
     long computeOverflowBytes() {
-      return isShared() ? 0 : Math.max(0, Math.min(pinnedBytes, occupiedBytes) - Math.max(budgetBytes, maxBytes));
+      return isShared() ? 0 : Math.max(0, Math.min(pinnedBytes, occupiedBytes) - maxBytes);
     }
 
     boolean isShared() {
@@ -88,8 +88,9 @@ public final class SpaceDivision {
    *        most that it could get
    * @param nextBytes the budget to set now; raising every log to it overcommits no node
    * @param canGrow whether a later division could give it noticeably more than {@code targetBytes}
+   * @param lacksUploadRoom whether the log has {@code max-bytes}, and its nodes have no room for a snapshot beyond that
    */
-  public record Allocation(long targetBytes, long nextBytes, boolean canGrow) {}
+  public record Allocation(long targetBytes, long nextBytes, boolean canGrow, boolean lacksUploadRoom) {}
 
   private final List<Claim> claims;
   private final boolean expectsCreations;
@@ -169,6 +170,7 @@ public final class SpaceDivision {
     fillSharedDeficitsEvenly(index -> neededBytes[index]);
     fillDeficitsInOrder(true);
     grantRequests();
+    boolean[] lacksUploadRoom = grantUploadsBeyondMaxBytes();
     long[] surplus = computeRoom(index -> targetBytes[index]);
     long[] potentialBytes = new long[claims.size()];
     Arrays.setAll(potentialBytes, index -> targetBytes[index] + findMinimum(index, node -> surplus[node]));
@@ -183,8 +185,8 @@ public final class SpaceDivision {
       boolean canGrow = (claims.get(index).isShared() || target < claims.get(index).maxBytes())
           && (potentialBytes[index] > target + target / 32 || nextBytes[index] < target - target / 32);
       allocations.add(isRefusedCreation(index)
-          ? new Allocation(Objects.requireNonNull(unmetClaims.get(index)), 0, false)
-          : new Allocation(target, nextBytes[index], canGrow));
+          ? new Allocation(Objects.requireNonNull(unmetClaims.get(index)), 0, false, false)
+          : new Allocation(target, nextBytes[index], canGrow, lacksUploadRoom[index]));
     }
     return allocations;
   }
@@ -272,6 +274,35 @@ public final class SpaceDivision {
     }
   }
 
+  /**
+   * Grants the requests of fixed logs above {@code max-bytes}, from space that no other log needs for its records.
+   * Returns {@link Allocation#lacksUploadRoom} for each claim.
+   */
+  private boolean[] grantUploadsBeyondMaxBytes() {
+    long[] room = computeRoom(index -> Math.max(targetBytes[index], claims.get(index).isShared()
+        ? Math.min(claims.get(index).budgetBytes(), scaleUse(index, UNCUT_BUDGET_FACTOR))
+        : 0));
+    boolean[] lacksUploadRoom = new boolean[claims.size()];
+    for (int index = 0; index < claims.size(); index++) {
+      Claim claim = claims.get(index);
+      if (claim.isShared()) {
+        continue;
+      }
+      long overflowPartBytes = claim.computeOverflowBytes();
+      long availableBytes = overflowPartBytes + findMinimum(index, node -> room[node]);
+      lacksUploadRoom[index] = availableBytes < targetBytes[index] / 4;
+      long extraBytes = claim.requestedBytes() - claim.maxBytes();
+      if (targetBytes[index] == claim.maxBytes() && extraBytes > 0 && extraBytes <= availableBytes) {
+        targetBytes[index] += overflowPartBytes + takeRoom(room, index, Math.max(0, extraBytes - overflowPartBytes));
+        neededBytes[index] = targetBytes[index];
+        for (int node : hosts[index]) {
+          overflowBytes[node] -= overflowPartBytes;
+        }
+      }
+    }
+    return lacksUploadRoom;
+  }
+
   /** Gives each sharing log what it lacks of a goal, or the same fraction of that if a node has too little. */
   private void fillSharedDeficitsEvenly(IntToLongFunction getGoalBytes) {
     long[] deficits = new long[claims.size()];
@@ -288,7 +319,7 @@ public final class SpaceDivision {
 
   /**
    * Gives each log the part of its share that it is about to fill. The remainder first lets other logs keep the budgets
-   * that their records need, and only then completes the shares.
+   * that their records need, then raises those that are about to be cut, and only then completes the shares.
    */
   private void distributeSurplus(long[] shareBytes) {
     Arrays.setAll(targetBytes,
@@ -296,6 +327,7 @@ public final class SpaceDivision {
     for (double factor : List.of(UNCUT_BUDGET_FACTOR, GROWING_BUDGET_FACTOR)) {
       fillSharedDeficitsEvenly(index -> Math.min(claims.get(index).budgetBytes(), scaleUse(index, factor)));
     }
+    fillSharedDeficitsEvenly(index -> scaleUse(index, GROWING_BUDGET_FACTOR));
     fillSharedDeficitsEvenly(index -> shareBytes[index]);
   }
 
@@ -356,6 +388,10 @@ public final class SpaceDivision {
       nextBytes[index] = deficitBytes > 0 && targetBytes[index] < claim.budgetBytes()
           ? Math.clamp(isComplete ? 0 : claim.occupiedBytes() - deficitBytes, targetBytes[index], claim.budgetBytes())
           : claim.budgetBytes() + grantedBytes;
+      if (!claim.isShared()) {
+        // Space beyond max-bytes is released when its request ends.
+        nextBytes[index] = Math.min(nextBytes[index], Math.max(claim.maxBytes(), targetBytes[index]));
+      }
     }
     return nextBytes;
   }

@@ -182,7 +182,7 @@ class FullLogTest {
     assertThat(checkCommand(0, new Command.SetBudget(BUDGET_BYTES / 4))).isEmpty();
   }
 
-  /** A known issue: without a declared kind, a full log has room only for a first snapshot of 4% of its budget. */
+  /** A known issue: on full disks and without a declared kind, a first snapshot must fit into 4% of the budget. */
   @Test
   void expectedToFailFullLogAcceptsAFirstSnapshotOfAnUndeclaredKind() {
     long sizeBytes = BUDGET_BYTES / 10;
@@ -271,18 +271,33 @@ class FullLogTest {
     assertThat(log.state.getSnapshots().listSnapshots()).extracting(SnapshotInfo::offset).containsExactly(8L, 16L);
   }
 
-  /** A known issue: keeping it would leave a full log no room for the replacements that free it. */
   @Test
-  void expectedToFailFullLogKeepsTheSnapshotAtTheCheckpointOfAConsumerOfAnotherKind() {
+  void fullLogKeepsTheSnapshotAtTheCheckpointOfAConsumerOfAnotherKind() {
     publishAroundCheckpointOfAnotherKind();
-    assertThat(log.appendRecords(BUDGET_RECORD_COUNT / 2)).isEmpty();
+    assertThat(log.appendRecords(BUDGET_RECORD_COUNT)).isPresent();
+
+    for (long offset : List.of(24L, 32L)) {
+      assertThat(checkCommand(0, new Command.BeginSnapshot(offset, "ledger", BUDGET_BYTES / 5))).isEmpty();
+      log.publishStored(offset, "ledger", BUDGET_BYTES / 5);
+    }
+
+    assertThat(log.state.getSnapshots().listSnapshots()).extracting(SnapshotInfo::offset).containsExactly(8L, 32L);
+  }
+
+  /** A known issue: on full disks, keeping it would leave no room for the upload that frees the log. */
+  @Test
+  void expectedToFailUploadWithoutOtherRoomKeepsTheSnapshotAtTheCheckpointOfAConsumerOfAnotherKind() {
+    publishAroundCheckpointOfAnotherKind();
+    log.appendRecords(BUDGET_RECORD_COUNT);
+
+    log.publishStored(log.tail.getEndOffset(), "index", BUDGET_BYTES / 4);
 
     List<Long> offsets = log.state.getSnapshots().listSnapshots().stream().map(SnapshotInfo::offset).toList();
     assertThat(offsets).contains(16L);
     assertThatThrownBy(() -> assertThat(offsets).contains(8L)).isInstanceOf(AssertionError.class);
   }
 
-  /** A known issue: 25% of the budget are reserved for the first snapshot. */
+  /** A known issue: on full disks, 25% of the budget are reserved for the first snapshot. */
   @Test
   void expectedToFailLogWithoutItsFirstSnapshotTakesRecordsUpToTheRefusalThreshold() {
     log.registerConsumer("indexer", 0, false, "index");
@@ -330,7 +345,7 @@ class FullLogTest {
     assertThat(List.of(usage.usedBytes(), usage.pinnedBytes())).containsOnly(BUDGET_BYTES);
   }
 
-  /** A known issue: room is reserved for the first snapshot of only one kind. */
+  /** A known issue: on full disks, room is reserved for the first snapshot of only one kind. */
   @Test
   void expectedToFailFullLogAcceptsTheFirstSnapshotsOfTwoDeclaredKinds() {
     List.of("ledger", "search").forEach(kind -> log.registerConsumer(kind, 0, false, kind));

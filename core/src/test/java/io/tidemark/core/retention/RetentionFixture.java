@@ -64,10 +64,14 @@ final class RetentionFixture {
   }
 
   Response publishStored(long offset, String kind, long sizeBytes) {
-    Response response = applyCommand(new Command.BeginSnapshot(offset, kind, sizeBytes));
-    return response instanceof Response.UploadOpened opened
-        ? applyLeaderCommand(new LeaderCommand.CommitSnapshot(opened.snapshotId(), "0".repeat(64)))
-        : response;
+    var begin = new Command.BeginSnapshot(offset, kind, sizeBytes);
+    Response response = applyCommand(begin);
+    if (!(response instanceof Response.UploadOpened opened)) {
+      return response;
+    }
+    state.selectSnapshotsToRemove(segments, tail.bytePosition(), begin)
+        .forEach(snapshot -> applyLeaderCommand(new LeaderCommand.RemoveSnapshot(snapshot.snapshotId())));
+    return applyLeaderCommand(new LeaderCommand.CommitSnapshot(opened.snapshotId(), "0".repeat(64)));
   }
 
   long trimLog() {

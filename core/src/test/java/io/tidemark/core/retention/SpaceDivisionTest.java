@@ -24,7 +24,7 @@ class SpaceDivisionTest {
   void singleLogGetsTheWholeDiskOnWhichSixHoursOfLagSurvive() {
     long usableBytes = SpaceDivision.computeUsableBytes(4_000_000_000_000L);
     Allocation allocation = SpaceDivision.divideSpace(List.of(createClaim(0, 0, 0)), Map.of(1, usableBytes)).getFirst();
-    assertThat(allocation).isEqualTo(new Allocation(usableBytes, usableBytes, false));
+    assertThat(allocation).isEqualTo(new Allocation(usableBytes, usableBytes, false, false));
     assertThat(new Budget(usableBytes, LogSettings.DEFAULTS).getEvictionBytes()).isGreaterThan(3_240_000_000_000L);
   }
 

@@ -251,16 +251,20 @@ public sealed interface Response extends Message
   /**
    * What the controller needs to divide the shared space.
    *
+   * @param budgetBytes includes what was granted beyond {@code maxBytes} for an upload
    * @param maxBytes the setting; 0 for a log that shares space
    * @param pinnedBytes the use that would remain after a cut to the safe limit
    * @param deleted whether the log has committed its deletion
    * @param uncountedBytes the part of the decision archives that does not count toward the budget
-   * @param requestedBytes the lowest budget that admits a waiting append or upload, or 0
+   * @param requestedBytes the lowest budget that admits a waiting append or upload, or 0; above {@code maxBytes}
+   *        only for an upload
+   * @param awaitsFirstSnapshot whether the log declares a kind, and cannot be cut until it has a snapshot
+   * @param reservesFirstSnapshot the value of the last {@link Command.SetBudget}
    */
   @WireTag(151)
   record Usage(long budgetBytes, long maxBytes, long usedBytes, long pinnedBytes, long appendBytesPerSecond,
       long fencingToken, boolean canGrow, boolean deleted, long uncountedBytes,
-      long requestedBytes) implements Response {}
+      long requestedBytes, boolean awaitsFirstSnapshot, boolean reservesFirstSnapshot) implements Response {}
 
   /**
    * One node, and where it knows the metadata log to be.

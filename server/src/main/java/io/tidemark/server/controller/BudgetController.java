@@ -1,6 +1,7 @@
 package io.tidemark.server.controller;
 
 import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
@@ -193,8 +194,10 @@ final class BudgetController {
         : allocation.nextBytes();
     // A log whose growth waits for its neighbors to be fenced must wait too, and not evict.
     boolean canGrow = allocation.canGrow() || nextBytes < allocation.nextBytes();
-    boolean needsCommand =
-        nextBytes != budgetBytes || canGrow != log.getUsage().canGrow() || log.hasUnconfirmedCommand();
+    boolean reservesFirstSnapshot = log.getUsage().awaitsFirstSnapshot() && allocation.lacksUploadRoom()
+        && context.catalog.getFormatVersion() >= FormatVersion.V2;
+    boolean needsCommand = nextBytes != budgetBytes || canGrow != log.getUsage().canGrow()
+        || reservesFirstSnapshot != log.getUsage().reservesFirstSnapshot() || log.hasUnconfirmedCommand();
     if (log.isChangedByReport() || needsCommand && !log.isConfirmed()
         || nextBytes < budgetBytes && !log.hasUsageSince(previousRoundNanos)) {
       // Reports are coarse, and a budget below the log's real need would evict its consumers.
@@ -202,7 +205,7 @@ final class BudgetController {
     } else if (nextBytes < budgetBytes && !mayShrink.test(log.getEntry().listHosts())) {
       hasSkippedCalls = true;
     } else if (needsCommand) {
-      callLog(log, new Command.SetBudget(nextBytes, fencingToken + 1, canGrow), true);
+      callLog(log, new Command.SetBudget(nextBytes, fencingToken + 1, canGrow, reservesFirstSnapshot), true);
     } else if (log.isCutting()) {
       callLog(log, null, false);
     }
@@ -249,7 +252,10 @@ final class BudgetController {
   private void fenceLog(TrackedLog log) {
     Response.Usage usage = log.getUsage();
     callLog(log,
-        log.isConfirmed() ? new Command.SetBudget(usage.budgetBytes(), fencingToken + 1, usage.canGrow()) : null,
+        log.isConfirmed()
+            ? new Command.SetBudget(usage.budgetBytes(), fencingToken + 1, usage.canGrow(),
+                usage.reservesFirstSnapshot())
+            : null,
         true);
   }
 

@@ -47,7 +47,7 @@ final class TrackedLog {
     this.entry = entry;
     LogDescriptor descriptor = entry.descriptor();
     usage = new Response.Usage(descriptor.initialBudgetBytes(), descriptor.initialSettings().maxBytes(), 0, 0, 0, 0,
-        false, false, 0, 0);
+        false, false, 0, 0, false, false);
     known = isNew;
     confirmed = isNew;
     fenced = isNew;

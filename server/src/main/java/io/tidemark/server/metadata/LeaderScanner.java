@@ -123,6 +123,8 @@ final class LeaderScanner {
         || Math.abs(previous.usedBytes() - next.usedBytes()) > 4 * stepBytes
         || Math.abs(previous.requestedBytes() - next.requestedBytes()) > stepBytes
         || previous.uncountedBytes() != next.uncountedBytes()
+        || previous.awaitsFirstSnapshot() != next.awaitsFirstSnapshot()
+        || next.requestedBytes() > next.budgetBytes() && previous.requestedBytes() <= next.budgetBytes()
         || previous.usedBytes() > previous.budgetBytes() && next.usedBytes() < previous.usedBytes()
         || Math.abs(previous.appendBytesPerSecond() - next.appendBytesPerSecond()) > Math
             .max(MIN_RATE_STEP_BYTES_PER_SECOND, higherRate / 4);

@@ -12,7 +12,10 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.server.replica.Responder;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -31,6 +34,7 @@ final class PlannerDriver {
   private final ReplicaAccess replica;
   private final UploadCoordinator uploads;
   private final BudgetRequests budgetRequests = new BudgetRequests();
+  private final CutDelay cutDelay = new CutDelay();
   private boolean planScheduled;
   private boolean commandPending;
   private boolean sealPending;
@@ -69,7 +73,9 @@ final class PlannerDriver {
       updateRequestedBudget(blockedBytePosition);
       RetentionPlanner planner = createPlanner(leader, blockedBytePosition);
       trackPressure(planner.isUnderPressure());
-      planner.planNextCommand().ifPresent(this::proposeCommand);
+      if (!planner.isCutAvoidable() || !cutDelay.deferCut(state.getBudgetBytes(), replica.getNanoTime())) {
+        planner.planNextCommand().ifPresent(this::proposeCommand);
+      }
     }
     if (!sealPending && state.getDecisions().isArchiveDue()) {
       sealPending = true;
@@ -80,7 +86,7 @@ final class PlannerDriver {
 
   /** Returns whether the planner waits for a larger budget, which it does only for a limited time. */
   boolean hasPendingWork() {
-    return replica.getState().getRequestedBudgetBytes() > 0
+    return replica.getState().getRequestedBudgetBytes() > 0 || cutDelay.isPending(replica.getNanoTime())
         || pressure != null && replica.getNanoTime() - pressure.startNanos() < 2 * BUDGET_TIMEOUT_NANOS;
   }
 
@@ -89,6 +95,16 @@ final class PlannerDriver {
     Leader leader = replica.findReadyLeader();
     if (leader == null || replica.getLogId() == LogDescriptor.METADATA_LOG_ID) {
       return false;
+    }
+    // An invalid upload must not request a budget, for which other logs would be cut.
+    if (request.command() instanceof Command.BeginSnapshot begin) {
+      if (replica.context().replica().getHistory().hasDiverged(begin.offset(), begin.historyId())) {
+        return false; // The sequencer refuses it.
+      }
+      if (replica.getState().validateUpload(leader.getTail(), begin).isPresent() && lacksSpace(leader, begin)) {
+        refuseInvalidUpload(request, begin, responder);
+        return true;
+      }
     }
     if (request.command() instanceof Command.BeginSnapshot begin && deferUpload(leader, begin)) {
       responder.respond(Failure.of(ErrorCode.OVERLOADED, "log '" + replica.context().descriptor().name()
@@ -109,16 +125,54 @@ final class PlannerDriver {
       LeaderCommand cut = createPlanner(leader, 0).planTrim(request.actor(), trim.toOffset(), request.token());
       replica.context().replica().propose(Proposal.Control.ofLeaderCommand(request, cut, responder::respond));
     } else if (request.command() instanceof Command.BeginSnapshot begin && begin.sizeBytes() > 0) {
-      // Until it is applied, the reservation is not in the state that the next upload is checked against.
-      pendingUploadBytes += begin.sizeBytes();
-      replica.context().replica().propose(Proposal.Control.ofRequest(request, response -> {
-        pendingUploadBytes -= begin.sizeBytes();
-        responder.respond(response);
-      }));
+      proposeUpload(request, begin, responder);
     } else {
       return false;
     }
     return true;
+  }
+
+  private boolean lacksSpace(Leader leader, Command.BeginSnapshot begin) {
+    SegmentTable segments = replica.getRaft().getSegments();
+    long endBytePosition = leader.getTail().bytePosition() + pendingUploadBytes;
+    return replica.getState().computeBudgetForUpload(segments, endBytePosition, begin) > 0
+        || replica.getState().checkCommand(segments, endBytePosition, begin).isPresent();
+  }
+
+  /** The barrier excludes a deposed leader's outdated state. An earlier attempt may have been applied meanwhile. */
+  private void refuseInvalidUpload(LogRequest.Control request, Command.BeginSnapshot begin, Responder responder) {
+    replica.getRaft().addReadBarrier(passed -> responder.respond(passed
+        ? replica.getState().validateUpload(replica.getVisibleTail(), begin)
+            .filter(_ -> !replica.context().replica().remembersToken(request.token()))
+            .orElseGet(() -> replica.createFailure(ErrorCode.OVERLOADED, "the log has changed; retry the upload"))
+        : replica.context().replica().createNotLeaderFailure()));
+  }
+
+  private void proposeUpload(LogRequest.Control request, Command.BeginSnapshot begin, Responder responder) {
+    // Until it is applied, the reservation is not in the state that the next upload is checked against.
+    pendingUploadBytes += begin.sizeBytes();
+    replica.context().replica().propose(Proposal.Control.ofRequest(request, response -> {
+      pendingUploadBytes -= begin.sizeBytes();
+      RetentionState state = replica.getState();
+      List<SnapshotInfo> displaced = response instanceof Response.UploadOpened opened
+          && state.getSnapshots().findUpload(opened.snapshotId()).isPresent()
+              ? state.selectSnapshotsToRemove(replica.getRaft().getSegments(), replica.getVisibleTail().bytePosition(),
+                  begin)
+              : List.of();
+      removeSnapshots(displaced, () -> responder.respond(response));
+    }));
+  }
+
+  /** A removal fails only if the leadership ends, which aborts the upload too. */
+  private void removeSnapshots(List<SnapshotInfo> snapshots, Runnable onCompletion) {
+    if (snapshots.isEmpty()) {
+      onCompletion.run();
+      return;
+    }
+    LeaderCommand command = new LeaderCommand.RemoveSnapshot(snapshots.getFirst().snapshotId());
+    LOGGER.warn("Log {} proposes {} to make room for an upload", replica.context().descriptor().name(), command);
+    replica.scheduleTask(0, () -> replica.proposeCommand(command,
+        _ -> removeSnapshots(snapshots.subList(1, snapshots.size()), onCompletion)));
   }
 
   private void proposeCommand(LeaderCommand command) {
@@ -134,7 +188,7 @@ final class PlannerDriver {
       budgetRequests.addAppend(state.computeBudgetForAppend(replica.getRaft().getSegments(), blockedBytePosition),
           replica.getNanoTime());
     }
-    state.setRequestedBudgetBytes(budgetRequests.selectBudgetBytes(state.getBudgetBytes(), replica.getNanoTime()));
+    state.setRequestedBudgetBytes(budgetRequests.selectBudgetBytes(state.getGrantedBytes(), replica.getNanoTime()));
   }
 
   /** Returns whether the client must retry the upload, because its admission cannot be decided yet. */

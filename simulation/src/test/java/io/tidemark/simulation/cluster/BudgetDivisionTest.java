@@ -13,7 +13,6 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
-import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.simulation.network.MessageRule;
@@ -65,19 +64,50 @@ class BudgetDivisionTest extends ControllerScenario {
     assertThat(logs).extracting(this::getFloorOffset).containsOnly(0L);
   }
 
-  /** A known issue: a cut does not wait for the controller to raise the budget. */
   @Test
-  void expectedToFailBurstIntoAnIdleLogIsNotCutWhileTheDisksHaveRoom() {
+  void burstIntoAnIdleLogIsNotCutWhileTheDisksHaveRoom() {
     startCluster(3, SMALL_DISKS);
     Response.LogLocation log = cluster.createLog("orders", POSITION_POLICY);
     Response.LogLocation busy = cluster.createLog("events", POSITION_POLICY);
     appendBytes(busy, 2 << 20);
 
     appendBytes(log, (int) (observeBudget(log) * 3 / 4));
-    cluster.runFor(Duration.ofSeconds(1));
+    cluster.runFor(Duration.ofSeconds(30));
 
-    long floorOffset = getFloorOffset(log);
-    assertThatThrownBy(() -> assertThat(floorOffset).isZero()).isInstanceOf(AssertionError.class);
+    assertThat(List.of(log, busy)).extracting(this::getFloorOffset).containsOnly(0L);
+  }
+
+  @Test
+  void logIsNotCutWhileAFasterOneLeavesItsShareEmpty() {
+    startCluster(3, SMALL_DISKS);
+    Response.LogLocation log = cluster.createLog("orders", POSITION_POLICY);
+    Response.LogLocation busy =
+        cluster.createLog("events", Map.of("snapshot-policy", "position", "retain-bytes", "1MiB"));
+
+    for (int step = 0; step < 28; step++) {
+      appendBytes(busy, 1 << 20);
+      appendBytes(log, 256 << 10);
+      cluster.runFor(Duration.ofMillis(250));
+    }
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(getFloorOffset(log)).isZero();
+  }
+
+  @Test
+  void logWhoseReportsAreLostIsStillCut() {
+    startCluster(3, SMALL_DISKS);
+    Response.LogLocation log = cluster.createLog("orders", POSITION_POLICY);
+    cluster.createLog("events", POSITION_POLICY);
+    long budgetBytes = observeBudget(log);
+    cluster.getNetwork().addRule(frame -> frame.message() instanceof LogRequest.CallController call
+        && call.request() instanceof ControllerRequest.ReportLogs);
+
+    appendBytes(log, (int) (budgetBytes * 3 / 4));
+    cluster.runFor(Duration.ofMillis(1500));
+
+    assertThat(getFloorOffset(log)).isPositive();
+    assertThat(getBudget(log)).isEqualTo(budgetBytes);
   }
 
   @Test
@@ -425,15 +455,5 @@ class BudgetDivisionTest extends ControllerScenario {
       }
     });
     return lowestBudgetBytes;
-  }
-
-  private long getFloorOffset(Response.LogLocation log) {
-    return ((Response.Offsets) cluster.awaitResult(cluster.getClient().queryLog(log, new Query.GetOffsets())))
-        .floorOffset();
-  }
-
-  private long getBudget(Response.LogLocation log) {
-    return ((Response.Settings) cluster.awaitResult(cluster.getClient().queryLog(log, new Query.GetSettings())))
-        .budgetBytes();
   }
 }

@@ -6,6 +6,7 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeSummary;
 import java.time.Duration;
@@ -85,5 +86,15 @@ abstract class ControllerScenario {
       assertThat(cluster.getScheduler().getNowNanos()).as("wait until " + goal).isLessThan(deadlineNanos);
       cluster.runFor(Duration.ofMillis(50));
     }
+  }
+
+  long getFloorOffset(Response.LogLocation log) {
+    return ((Response.Offsets) cluster.awaitResult(cluster.getClient().queryLog(log, new Query.GetOffsets())))
+        .floorOffset();
+  }
+
+  long getBudget(Response.LogLocation log) {
+    return ((Response.Settings) cluster.awaitResult(cluster.getClient().queryLog(log, new Query.GetSettings())))
+        .budgetBytes();
   }
 }

@@ -1,0 +1,230 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A full log gets room for the snapshots that free it, and no other log loses records for that. */
+class SnapshotSpaceTest extends ControllerScenario {
+  private static final int MAX_BYTES = 8 << 20;
+  private static final long USABLE_BYTES = SpaceDivision.computeUsableBytes(32 << 20);
+  private static final Map<String, String> POSITION_POLICY = Map.of("snapshot-policy", "position");
+
+  @BeforeEach
+  void startNodes() {
+    startCluster(3, Map.of("disk-capacity", "32MiB"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ledger", "ledger,search"})
+  void logTakesRecordsUpTo95PercentAndThenTheFirstSnapshotOfEachKind(String kinds) {
+    Response.LogLocation log = createFixedLog(kinds);
+    Response.LogLocation sharing = cluster.createLog("events", POSITION_POLICY);
+    appendBytes(sharing, 4 << 20);
+    cluster.runFor(Duration.ofSeconds(1));
+    appendBytes(log, MAX_BYTES / 100 * 93);
+    long endOffset = fillLog(log);
+
+    for (String kind : kinds.split(",", -1)) {
+      publishSnapshot(log, endOffset, kind, MAX_BYTES / 5);
+      assertThat(getUsage(log).budgetBytes() + getBudget(sharing)).isLessThan(USABLE_BYTES);
+    }
+
+    appendBytes(log, 1 << 20);
+    assertThat(getBudget(log)).isEqualTo(MAX_BYTES);
+    waitUntil("the extra space is released", () -> getUsage(log).budgetBytes() == MAX_BYTES);
+    assertThat(getFloorOffset(sharing)).isZero();
+  }
+
+  @Test
+  void logReservesRoomForItsFirstSnapshotOnlyWhileTheDisksHaveNoOther() {
+    Response.LogLocation log = createFixedLog("ledger");
+    Response.LogLocation other = occupyRemainingSpace();
+    assertThat(fillLog(log) << 16).isBetween(MAX_BYTES * 68L / 100, MAX_BYTES * 70L / 100);
+
+    commitCommand(other, new Command.UpdateSettings(Map.of("max-bytes", "1MiB")));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(fillLog(log) << 16).isGreaterThan(MAX_BYTES * 93L / 100);
+  }
+
+  @Test
+  void fullLogOnFullDisksAcceptsTheFirstSnapshotOfADeclaredKind() {
+    Response.LogLocation log = createFixedLog("ledger");
+    occupyRemainingSpace();
+
+    publishSnapshot(log, fillLog(log), "ledger", MAX_BYTES / 4);
+
+    appendBytes(log, 1 << 20);
+  }
+
+  @Test
+  void uploadBeyondMaxBytesCutsNoOtherLog() {
+    Response.LogLocation log = createFixedLog("");
+    Response.LogLocation sharing = cluster.createLog("events", POSITION_POLICY);
+    appendBytes(sharing, 10 << 20);
+    cluster.runFor(Duration.ofSeconds(20));
+    long endOffset = fillLog(log);
+
+    assertThatThrownBy(() -> publishSnapshot(log, endOffset, "", MAX_BYTES / 5)).hasMessageContaining("exceeds the");
+
+    assertThat(getFloorOffset(sharing)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"999, state, beyond the end", "0, state, below", "1, position, reserved"})
+  void invalidUploadCutsNoOtherLog(long offset, String kind, String expectedMessage) {
+    Response.LogLocation log = cluster.createLog("payments", POSITION_POLICY);
+    appendBytes(log, 1);
+    commitCommand(log, new Command.Trim(1));
+    Response.LogLocation other = cluster.createLog("events", POSITION_POLICY);
+    for (int step = 0; step < 10; step++) {
+      appendBytes(other, 1 << 20);
+      cluster.runFor(Duration.ofMillis(500));
+    }
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThatThrownBy(() -> publishSnapshot(log, offset, kind, 4 << 20)).hasMessageContaining(expectedMessage);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(getFloorOffset(other)).isZero();
+  }
+
+  @Test
+  void consumerAtAReplacedSnapshotDoesNotBlockTheSnapshotThatFreesTheLog() {
+    Response.LogLocation log = createFixedLog("ledger,search");
+
+    publishSnapshot(log, fillLogAndKeepReplacedSnapshot(log), "ledger", MAX_BYTES / 16);
+
+    appendBytes(log, 1 << 20);
+  }
+
+  /** A known issue: the snapshot at a checkpoint must stay, and an eviction that frees no segment is not allowed. */
+  @Test
+  void expectedToFailConsumerAtAReplacedSnapshotDoesNotBlockALogOnFullDisks() {
+    Response.LogLocation log = createFixedLog("ledger,search");
+    occupyRemainingSpace();
+    long endOffset = fillLogAndKeepReplacedSnapshot(log);
+
+    assertThatThrownBy(() -> publishSnapshot(log, endOffset, "ledger", MAX_BYTES / 16)).hasMessageContaining("evict");
+
+    commitCommand(log, new Command.EvictConsumer("indexer", "stopped"));
+    publishSnapshot(log, endOffset, "ledger", MAX_BYTES / 16);
+    appendBytes(log, 1 << 20);
+  }
+
+  @Test
+  void fullLogRemovesAnOlderSnapshotOnlyForAnUploadThatNeedsItsRoom() {
+    Response.LogLocation log = createFixedLog("");
+    appendBytes(log, 1 << 20);
+    commitCommand(log, new Command.RegisterConsumer("audit", 0, false, "", ""));
+    publishSnapshot(log, 10, "ledger", MAX_BYTES / 20);
+    fillLog(log);
+    publishSnapshot(log, 11, "ledger", MAX_BYTES / 20);
+    assertThatThrownBy(() -> publishSnapshot(log, 999, "ledger", MAX_BYTES / 20)).hasMessageContaining("beyond");
+    assertThat(listSnapshotOffsets(log)).containsExactly(10L, 11L);
+
+    publishSnapshot(log, 12, "ledger", MAX_BYTES / 20);
+
+    assertThat(listSnapshotOffsets(log)).containsExactly(11L, 12L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {256 << 10, 1536 << 10})
+  void snapshotIsReplacedAfterMaxBytesWasLowered(int previousBytes) {
+    Response.LogLocation log = createFixedLog("ledger");
+    publishSnapshot(log, 0, "ledger", previousBytes);
+    long endOffset = fillLog(log);
+    commitCommand(log, new Command.UpdateSettings(Map.of("max-bytes", "4MiB")));
+
+    publishSnapshot(log, endOffset, "ledger", Math.max(previousBytes, 512 << 10));
+
+    appendBytes(log, 256 << 10);
+  }
+
+  @Test
+  void lateCopiesOfTheRequestsOfAnUploadChangeNothing() {
+    Response.LogLocation log = createFixedLog("ledger");
+    List<Message> requests = new ArrayList<>();
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.message() instanceof LogRequest.FinishSnapshot || frame.message() instanceof LogRequest.Control control
+          && control.command() instanceof Command.BeginSnapshot) {
+        requests.add(frame.message());
+      }
+    });
+    publishSnapshot(log, 0, "ledger", MAX_BYTES / 5);
+    List<Message> lateRequests = List.copyOf(requests);
+    SnapshotInfo newest = publishSnapshot(log, 0, "ledger", 1000);
+    long usedBytes = getUsage(log).usedBytes();
+
+    assertThat(lateRequests).hasSizeGreaterThan(1);
+    lateRequests.forEach(request -> cluster.awaitResult(
+        cluster.getClient().getAsyncClient().callNode(cluster.awaitLeader(log.logId()).getInfo(), request, TIMEOUT)));
+
+    assertThat(listSnapshots(log)).containsExactly(newest);
+    assertThat(getUsage(log).usedBytes()).isEqualTo(usedBytes);
+  }
+
+  private long fillLogAndKeepReplacedSnapshot(Response.LogLocation log) {
+    appendBytes(log, 3 << 20);
+    publishSnapshot(log, 0, "ledger", MAX_BYTES / 16);
+    publishSnapshot(log, 40, "search", MAX_BYTES / 16);
+    commitCommand(log, new Command.RegisterConsumer("indexer", 40, true, "search", ""));
+    long endOffset = fillLog(log);
+    publishSnapshot(log, endOffset, "search", MAX_BYTES / 16);
+    return endOffset;
+  }
+
+  private Response.LogLocation createFixedLog(String kinds) {
+    return cluster.createLog("orders", Map.of("max-bytes", "8MiB", "snapshot-kinds", kinds));
+  }
+
+  private Response.LogLocation occupyRemainingSpace() {
+    long remainingBytes = USABLE_BYTES - MAX_BYTES - SpaceDivision.LOG_OVERHEAD_BYTES;
+    Response.LogLocation log = cluster.createLog("archive", Map.of("max-bytes", Long.toString(remainingBytes)));
+    cluster.runFor(Duration.ofSeconds(1));
+    return log;
+  }
+
+  /** Appends records of 64 KiB until one is refused, and returns the end offset. */
+  private long fillLog(Response.LogLocation log) {
+    assertThatThrownBy(() -> appendBytes(log, MAX_BYTES)).hasMessageContaining("refuses appends");
+    return ((Response.Explanation) queryLog(log, new Query.ExplainRetention())).explanation().endOffset();
+  }
+
+  private SnapshotInfo publishSnapshot(Response.LogLocation log, long offset, String kind, int sizeBytes) {
+    return cluster.awaitResult(cluster.getClient().uploadSnapshot(log, offset, kind, new byte[sizeBytes]));
+  }
+
+  private List<Long> listSnapshotOffsets(Response.LogLocation log) {
+    return listSnapshots(log).stream().map(SnapshotInfo::offset).toList();
+  }
+
+  private List<SnapshotInfo> listSnapshots(Response.LogLocation log) {
+    return ((Response.SnapshotList) queryLog(log, new Query.ListSnapshots())).snapshots();
+  }
+
+  private Response.Usage getUsage(Response.LogLocation log) {
+    return (Response.Usage) queryLog(log, new Query.GetUsage());
+  }
+
+  private Response queryLog(Response.LogLocation log, Query query) {
+    return cluster.awaitResult(cluster.getClient().queryLog(log, query));
+  }
+}
