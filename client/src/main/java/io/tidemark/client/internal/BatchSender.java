@@ -152,9 +152,9 @@ final class BatchSender implements Operation, LogRoute.Watcher {
 
   private void sendBatch(PendingBatch batch, NodeInfo leader) {
     batch.sendNanos = context.loop.getNanoTime();
-    batch.attempt =
-        context.connections.send(leader.address(), batch.createRequest(location.logId(), sessionId, sessionToken),
-            batch.retainPayload(), (response, unused) -> handleResponse(batch, leader, response));
+    batch.attempt = context.connections.send(leader.address(),
+        batch.createRequest(location.logId(), sessionId, sessionToken, batch.equals(window.peekFirst())),
+        batch.retainPayload(), (response, unused) -> handleResponse(batch, leader, response));
   }
 
   private void handleResponse(PendingBatch batch, NodeInfo node, Response response) {

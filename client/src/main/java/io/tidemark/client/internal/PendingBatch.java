@@ -100,10 +100,10 @@ final class PendingBatch {
     RecordBatches.compressBatch(builder.finishBatch(), 0, compression);
   }
 
-  LogRequest.Append createRequest(long logId, long sessionId, long sessionToken) {
+  LogRequest.Append createRequest(long logId, long sessionId, long sessionToken, boolean isOldestBatch) {
     boolean isConsecutive = numberRanges.size() == 1 && numberRanges.get(0).recordCount() == futures.size();
     return new LogRequest.Append(logId, sessionId, sequence, firstNumber, lastNumber, sessionToken, digest,
-        isConsecutive ? List.of() : List.copyOf(numberRanges));
+        isConsecutive ? List.of() : List.copyOf(numberRanges), isOldestBatch);
   }
 
   List<ByteBuf> retainPayload() {

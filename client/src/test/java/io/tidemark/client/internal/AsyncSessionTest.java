@@ -248,7 +248,7 @@ class AsyncSessionTest {
     long digest =
         RecordDigests.computeDigest(41, null, null, List.of()) + RecordDigests.computeDigest(50, null, null, List.of());
     assertThat(request.message()).isEqualTo(new LogRequest.Append(LOCATION.logId(), 3, 0, 41, 50, 0, digest,
-        List.of(new NumberRange(0, 1, 41), new NumberRange(1, 1, 50))));
+        List.of(new NumberRange(0, 1, 41), new NumberRange(1, 1, 50)), true));
     assertThat(session.getLastNumber()).isEqualTo(40);
 
     request.answer(new Response.Appended(0));

@@ -175,7 +175,7 @@ final class Sequencer {
   private void admitBatch(Proposal.Batch batch, SessionTable sessions) {
     LogRequest.Append append = batch.append();
     if (append.sessionId() > leader.getTail().getIndex()) {
-      refuse(batch, Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
+      refuseAfterBarrier(batch, Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
           "session " + append.sessionId() + " is newer than this leader's log; another node may lead by now"));
       return;
     }
@@ -185,6 +185,10 @@ final class Sequencer {
         && state.getRetention().getFormatVersion() < FormatVersion.V2
             ? ProducerTable.createEpochFailure(header.producerId())
             : sessions.checkBatch(append, header);
+    if (append.isOldestBatch() && answer instanceof Failure gap && gap.code() == ErrorCode.SEQUENCE_GAP) {
+      refuseAfterBarrier(batch, gap);
+      return;
+    }
     if (answer == null) {
       answer = checkLimits(batch);
     }
@@ -212,6 +216,18 @@ final class Sequencer {
     openRecordCount += batch.getRecordCount();
     openRangeCount += rangeCount;
     heldAnswers.add(new HeldAnswer(leader.getTail().getIndex() + 1, appended, batch.onResponse()));
+  }
+
+  /**
+   * Refuses a batch whose client has seen a commit that this log lacks. Either this leader is deposed, which gives
+   * {@code transientFailure}, or a restore has discarded that commit.
+   */
+  private void refuseAfterBarrier(Proposal.Batch batch, Failure transientFailure) {
+    batch.bytes().release();
+    raft.addReadBarrier(hasPassed -> batch.onResponse().accept(hasPassed && leader.equals(raft.getLeader())
+        ? Failure.of(ErrorCode.SESSION_EXPIRED, "a restore of the log has discarded the opening or acknowledged records"
+            + " of session " + batch.append().sessionId() + "; open a new session")
+        : transientFailure));
   }
 
   private @Nullable Failure checkLimits(Proposal.Batch batch) {

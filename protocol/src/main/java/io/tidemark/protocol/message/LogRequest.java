@@ -37,13 +37,14 @@ public sealed interface LogRequest extends Message {
    * @param sessionToken that of {@link Response.SessionOpened}, or 0. After a restore, another session may have the id
    * @param digest the sum of the numbered records' {@code RecordDigests}, or 0
    * @param numberRanges the numbered records, unless every record has a number and those are consecutive
+   * @param isOldestBatch whether all earlier batches were acknowledged before this attempt; a retry may change that
    */
   @WireTag(20)
   record Append(long logId, long sessionId, long sequence, long firstNumber, long lastNumber,
-      long sessionToken, long digest, List<NumberRange> numberRanges) implements LogRequest {
+      long sessionToken, long digest, List<NumberRange> numberRanges, boolean isOldestBatch) implements LogRequest {
     /** Names the session by its id alone. */
     public Append(long logId, long sessionId, long sequence, long firstNumber, long lastNumber) {
-      this(logId, sessionId, sequence, firstNumber, lastNumber, 0, 0, List.of());
+      this(logId, sessionId, sequence, firstNumber, lastNumber, 0, 0, List.of(), false);
     }
   }
 
