@@ -21,8 +21,9 @@ final class BlobFile implements Closeable {
   private static final int BLOCKS_PER_FLUSH = 32;
   private static final FileFormat<Header> HEADER_FORMAT = new FileFormat<>("TMBL", Header.class);
 
-  /** The start of the file, written last. */
-  record Header(long contentBytes) {}
+  /** The start of the file, written last. {@code sha256} is empty if release 0.1.0 wrote the blob. */
+  @SuppressWarnings("ArrayRecordComponent") // Headers are only encoded and decoded.
+  record Header(long contentBytes, byte[] sha256) {}
 
   private final FileHandle file;
   private final ByteBuffer block = ByteBuffer.allocate(STORED_BYTES_PER_BLOCK).limit(CONTENT_BYTES_PER_BLOCK);
@@ -38,9 +39,7 @@ final class BlobFile implements Closeable {
   static Optional<ByteBuf> readRange(StorageContext context, Path path, long position, int maxBytes,
       OpenOption... options) throws IOException {
     try (FileHandle file = context.fileSystem().openFile(path, options)) {
-      ByteBuffer headerBytes = ByteBuffer.allocate(HEADER_BYTES);
-      file.readOrZeroFill(headerBytes, 0);
-      Optional<Header> header = HEADER_FORMAT.decode(headerBytes.array(), path);
+      Optional<Header> header = readHeader(file, path);
       if (header.isEmpty()) {
         return Optional.empty();
       }
@@ -52,6 +51,13 @@ final class BlobFile implements Closeable {
       } finally {
         content.release();
       }
+    }
+  }
+
+  /** Returns empty if the header is damaged or has no SHA-256. */
+  static Optional<byte[]> readSha256(FileSystem fileSystem, Path path) throws IOException {
+    try (FileHandle file = fileSystem.openFile(path)) {
+      return readHeader(file, path).map(Header::sha256).filter(sha256 -> sha256.length > 0);
     }
   }
 
@@ -68,11 +74,11 @@ final class BlobFile implements Closeable {
   }
 
   /** Completes the file, makes it durable and closes it. */
-  void finishFile() throws IOException {
+  void finishFile(byte[] sha256) throws IOException {
     if (block.position() > 0) {
       writeBlock();
     }
-    file.write(ByteBuffer.wrap(HEADER_FORMAT.encodePadded(new Header(contentBytes), HEADER_BYTES)), 0);
+    file.write(ByteBuffer.wrap(HEADER_FORMAT.encodePadded(new Header(contentBytes, sha256), HEADER_BYTES)), 0);
     file.flush();
     close();
   }
@@ -90,6 +96,12 @@ final class BlobFile implements Closeable {
     if (blockNumber % BLOCKS_PER_FLUSH == 0) {
       file.flush();
     }
+  }
+
+  private static Optional<Header> readHeader(FileHandle file, Path path) throws IOException {
+    ByteBuffer headerBytes = ByteBuffer.allocate(HEADER_BYTES);
+    file.readOrZeroFill(headerBytes, 0);
+    return HEADER_FORMAT.decode(headerBytes.array(), path);
   }
 
   private static boolean readBlocks(FileHandle file, long contentBytes, long position, ByteBuf content)

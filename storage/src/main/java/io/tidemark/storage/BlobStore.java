@@ -50,6 +50,12 @@ public interface BlobStore {
   /** Like {@link #readBlob}, but reads the device and not the page cache. */
   void scrubBlob(String name, long position, int maxBytes, Consumer<Optional<ByteBuf>> onRead);
 
+  /**
+   * Reads the SHA-256 of the content from the header. Absent if the blob is missing, has a damaged header, or was
+   * written by release 0.1.0.
+   */
+  void readSha256(String name, Consumer<Optional<byte[]>> onRead);
+
   /** Returns whether the blob is durable, from memory. It may still be damaged. */
   boolean containsBlob(String name);
 

@@ -38,7 +38,7 @@ final class BlobUpload implements Closeable {
       close();
       return BlobStore.CommitResult.DIGEST_MISMATCH;
     }
-    writeUnlessFull(() -> openFile().finishFile());
+    writeUnlessFull(() -> openFile().finishFile(expectedSha256));
     return diskFull ? BlobStore.CommitResult.DISK_FULL : BlobStore.CommitResult.COMMITTED;
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.storage;
 import static io.tidemark.core.Invariants.checkInvariant;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.Names;
 import io.tidemark.storage.fs.FileSystem.OpenOption;
 import java.io.Closeable;
@@ -71,7 +72,7 @@ final class FileBlobStore implements BlobStore, Closeable {
     scope.submitTask(maintenanceQueue, () -> {
       try (BlobFile file = new BlobFile(context.fileSystem(), temporary)) {
         file.appendContent(ByteBuffer.wrap(content));
-        file.finishFile();
+        file.finishFile(Checksums.createSha256().digest(content));
       }
       // An earlier deletion may still be on the other queue, and must not remove the new file.
       synchronized (deletingNames) {
@@ -89,6 +90,23 @@ final class FileBlobStore implements BlobStore, Closeable {
   @Override
   public void scrubBlob(String name, long position, int maxBytes, Consumer<Optional<ByteBuf>> onRead) {
     startRead(name, position, maxBytes, onRead, OpenOption.UNCACHED);
+  }
+
+  @Override
+  public void readSha256(String name, Consumer<Optional<byte[]>> onRead) {
+    if (!names.contains(name)) {
+      scope.postCallback(() -> onRead.accept(Optional.empty()));
+      return;
+    }
+    scope.submitTask(context.readExecutor(), () -> {
+      try {
+        Optional<byte[]> sha256 = BlobFile.readSha256(context.fileSystem(), getPath(name));
+        scope.postCallback(() -> onRead.accept(sha256));
+      } catch (IOException e) {
+        LOGGER.warn("Cannot read the header of {}: {}", getPath(name), e.toString());
+        scope.postCallback(() -> onRead.accept(Optional.empty()));
+      }
+    });
   }
 
   private void startRead(String name, long position, int maxBytes, Consumer<Optional<ByteBuf>> onRead,

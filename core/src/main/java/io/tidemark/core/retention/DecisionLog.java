@@ -75,6 +75,11 @@ public final class DecisionLog {
     return nextArchiveIndex;
   }
 
+  /** Returns the hash of the last decision of the last sealed archive. */
+  public String getLastArchivedHash() {
+    return recent.isEmpty() ? lastHash : recent.getFirst().previousHash();
+  }
+
   /** Returns whether the recent decisions fill the next archive. */
   public boolean isArchiveDue() {
     return recent.size() >= DECISIONS_PER_ARCHIVE;

@@ -9,9 +9,8 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
-import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.storage.BlobStore;
-import java.security.MessageDigest;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -22,8 +21,9 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
- * Copies one blob from the peers to this replica. All copies are identical, so after a failure it continues at the same
- * position on the next peer, and succeeds even if each peer's copy is damaged in a different range.
+ * Copies one blob from the peers to this replica. After a failure it continues at the same position on the next peer,
+ * and succeeds even if each peer's copy is damaged in a different range. A peer may hold a blob of another history
+ * under the same name, so after a hash mismatch it restarts at position 0, once for each peer.
  */
 final class BlobFetch {
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(5);
@@ -31,13 +31,16 @@ final class BlobFetch {
 
   private final ReplicaAccess replica;
   private final String name;
-  private final Optional<SnapshotInfo> manifest;
+  private final BlobVerifier verifier;
+  private final OptionalLong archiveIndex;
+  /** Empty for an archive whose successor is not verified yet. It is then verified after the fetch. */
+  private final Optional<String> expectedHash;
   private final List<NodeInfo> peers;
   private final Runnable onDiskFull;
   private final Consumer<OptionalInt> onDone;
-  private final BlobStore.Writer writer;
-  /** An archive has no digest in the state. It is verified against the hash chain whenever it is read. */
-  private final MessageDigest archiveDigest = Checksums.createSha256();
+  private final ByteArrayOutputStream archiveContent = new ByteArrayOutputStream();
+  private BlobStore.Writer writer;
+  private int mismatchCount;
   private long position;
   private int peerIndex;
   private int consecutiveFailureCount;
@@ -46,16 +49,15 @@ final class BlobFetch {
    * Begins at {@code preferredPeerId}, if that is a peer. Once the blob is durable here, {@code onDone} gets the peer
    * that supplied its end; after a failure it gets nothing. If the disk had no room, {@code onDiskFull} runs first.
    */
-  BlobFetch(ReplicaAccess replica, String name, int preferredPeerId, Runnable onDiskFull,
+  BlobFetch(ReplicaAccess replica, BlobVerifier verifier, String name, int preferredPeerId, Runnable onDiskFull,
       Consumer<OptionalInt> onDone) {
     this.onDiskFull = onDiskFull;
     this.replica = replica;
     this.name = name;
     this.onDone = onDone;
-    OptionalLong snapshotId = BlobNames.parseSnapshotId(name);
-    manifest = snapshotId.isPresent()
-        ? replica.getState().getSnapshots().findSnapshot(snapshotId.getAsLong())
-        : Optional.empty();
+    this.verifier = verifier;
+    archiveIndex = BlobNames.parseArchiveIndex(name);
+    expectedHash = verifier.findExpectedHash(name);
     // The leader is asked last, since it has the most other work.
     int leaderId = replica.getRaft().getLeaderId();
     peers =
@@ -85,22 +87,51 @@ final class BlobFetch {
     }
     consecutiveFailureCount = 0;
     position += chunk.length;
-    if (manifest.isEmpty()) {
-      archiveDigest.update(chunk);
+    if (archiveIndex.isPresent()) {
+      archiveContent.writeBytes(chunk);
     }
     writer.appendChunk(Unpooled.wrappedBuffer(chunk),
         chunk.length < Limits.MAX_SNAPSHOT_CHUNK_BYTES ? this::commitBlob : this::requestChunk);
   }
 
   private void commitBlob() {
-    byte[] sha256 = manifest.map(snapshot -> HexFormat.of().parseHex(snapshot.sha256()))
-        .orElseGet(archiveDigest::digest);
+    byte[] content = archiveContent.toByteArray();
+    byte[] sha256 = archiveIndex.isPresent()
+        ? Checksums.createSha256().digest(content)
+        : HexFormat.of().parseHex(expectedHash.orElse(""));
+    Optional<BlobVerifier.Identity> identity = archiveIndex.isPresent()
+        ? BlobVerifier.Identity.parseArchive(archiveIndex.getAsLong(), content)
+        : Optional.of(BlobVerifier.Identity.ofSnapshot(sha256));
+    if (identity.isEmpty() || !expectedHash.stream().allMatch(identity.get().hash()::equals)) {
+      writer.abort();
+      restartAtNextPeer();
+      return;
+    }
     writer.commit(sha256, result -> {
-      if (result == BlobStore.CommitResult.DISK_FULL) {
-        onDiskFull.run();
+      switch (result) {
+        case COMMITTED -> {
+          verifier.setIdentity(name, identity.get());
+          onDone.accept(OptionalInt.of(peers.get(peerIndex).nodeId()));
+        }
+        case DIGEST_MISMATCH -> restartAtNextPeer();
+        case DISK_FULL -> {
+          onDiskFull.run();
+          onDone.accept(OptionalInt.empty());
+        }
       }
-      onDone.accept(result == BlobStore.CommitResult.COMMITTED
-          ? OptionalInt.of(peers.get(peerIndex).nodeId()) : OptionalInt.empty());
     });
+  }
+
+  private void restartAtNextPeer() {
+    mismatchCount++;
+    if (mismatchCount == peers.size()) {
+      onDone.accept(OptionalInt.empty());
+      return;
+    }
+    peerIndex = mismatchCount;
+    position = 0;
+    archiveContent.reset();
+    writer = replica.getBlobStore().createWriter(name);
+    requestChunk();
   }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** Serves the bytes of snapshots to clients, and of any blob to peers, at the pacer's rate. */
-record BlobReads(ReplicaAccess replica, BlobReconciler reconciler, TransferPacer pacer) {
+record BlobReads(ReplicaAccess replica, BlobVerifier verifier, BlobReconciler reconciler, TransferPacer pacer) {
   void readSnapshotChunk(LogRequest.ReadSnapshotChunk request, Responder responder) {
     String name = BlobNames.formatSnapshotName(request.snapshotId());
     SnapshotInfo snapshot = replica.getState().getSnapshots().findSnapshot(request.snapshotId()).orElse(null);
@@ -47,6 +47,9 @@ record BlobReads(ReplicaAccess replica, BlobReconciler reconciler, TransferPacer
   private void sendRange(String name, long position, int maxBytes, boolean isForPeer, Responder responder) {
     if (!replica.getBlobStore().containsBlob(name)) {
       responder.respond(replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE, Names.quote(name) + " is not here"));
+    } else if (verifier.isMismatched(name) || (!isForPeer && verifier.isLoading(name))) {
+      // A peer verifies the blob against its own state, which may be ahead of this replica's.
+      responder.respond(replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE, name + " is being verified or replaced"));
     } else if (!isForPeer && pacer.isSaturated()) {
       responder.respond(replica.createFailure(ErrorCode.OVERLOADED, "too many snapshot transfers; retry later"));
     } else {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.core.retention.BlobNames;
 import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.core.retention.RetentionState;
+import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.storage.BlobStore;
 import java.util.LinkedHashSet;
@@ -30,9 +31,10 @@ final class BlobReconciler {
   private record Requirements(List<SnapshotInfo> snapshots, long firstArchiveIndex, long nextArchiveIndex) {}
 
   private final ReplicaAccess replica;
+  private final BlobVerifier verifier;
   private final SnapshotReceiver receiver;
   private final SpaceService space;
-  /** Required blobs that are absent or damaged, in the order in which they will be fetched. */
+  /** Required blobs that are absent, damaged or of another history, in the order in which they will be fetched. */
   private final Set<String> fetchQueue = new LinkedHashSet<>();
   private final Set<String> damagedNames = new TreeSet<>();
   /** The blobs of {@code fetchQueue} for which the disk had no room. */
@@ -42,12 +44,14 @@ final class BlobReconciler {
   private long nextReconcileNanos;
   private long nextFetchNanos;
   private boolean fetching;
+  private boolean unreferencedBlobsDeleted;
   /** The peer that supplied the last blob. The next fetch begins there, so that a dead peer costs only one timeout. */
   private int sourceNodeId;
 
-  BlobReconciler(ReplicaAccess replica, SnapshotReceiver receiver, SpaceService space) {
+  BlobReconciler(ReplicaAccess replica, BlobVerifier verifier, SnapshotReceiver receiver, SpaceService space) {
     this.space = space;
     this.replica = replica;
+    this.verifier = verifier;
     this.receiver = receiver;
     nextReconcileNanos = replica.getNanoTime();
     nextFetchNanos = nextReconcileNanos;
@@ -55,25 +59,42 @@ final class BlobReconciler {
 
   /**
    * Stores the archive that the state has filled. It is durable before any later checkpoint, so a replica that applies
-   * the entry which removes those decisions from the state cannot lose them in a crash.
+   * the entry which removes those decisions from the state cannot lose them in a crash. A blob of an earlier run with
+   * the same name is read first, and replaced only if it is of another history: replay must need no free space.
    */
   void writeDueArchive() {
     DecisionLog decisions = replica.getState().getDecisions();
-    if (decisions.isArchiveDue()) {
-      String name = BlobNames.formatArchiveName(decisions.getNextArchiveIndex());
-      if (!replica.getBlobStore().containsBlob(name) && writingArchives.add(name)) {
-        replica.getBlobStore().putBlob(name, decisions.encodeNextArchive(), () -> writingArchives.remove(name));
-      }
+    if (!decisions.isArchiveDue()) {
+      return;
+    }
+    String name = BlobNames.formatArchiveName(decisions.getNextArchiveIndex());
+    BlobVerifier.Identity identity = BlobVerifier.Identity.ofArchive(decisions.listRecent());
+    if ((verifier.isLoading(name) || needsWrite(name, identity)) && writingArchives.add(name)) {
+      byte[] content = decisions.encodeNextArchive();
+      verifier.loadIdentity(name, this::reportDamage, () -> {
+        if (needsWrite(name, identity)) {
+          // Set before the write, so that the older archives stay verified during it.
+          verifier.setIdentity(name, identity);
+          replica.getBlobStore().putBlob(name, content, () -> writingArchives.remove(name));
+        } else {
+          writingArchives.remove(name);
+        }
+      });
     }
   }
 
   boolean holdsRequiredBlobs() {
+    deleteUnreferencedBlobsAtRejoin();
     reconcileBlobs();
-    return fetchQueue.stream().allMatch(replica.getBlobStore()::containsBlob);
+    BlobStore store = replica.getBlobStore();
+    // An archive that is listed while it is written still has the content of another history.
+    return !verifier.hasPendingWork() && verifier.listMismatchedNames().isEmpty()
+        && writingArchives.stream().noneMatch(store::containsBlob) && fetchQueue.stream().allMatch(store::containsBlob);
   }
 
   boolean hasPendingWork() {
-    return reconciledRequirements == null || !fetchQueue.isEmpty() || !writingArchives.isEmpty();
+    return reconciledRequirements == null || !fetchQueue.isEmpty() || !writingArchives.isEmpty()
+        || verifier.hasPendingWork();
   }
 
   void maintainBlobs() {
@@ -106,6 +127,35 @@ final class BlobReconciler {
     }
   }
 
+  /**
+   * A blob is written only after the entry that introduces it is committed, and the rejoin entry of this run follows
+   * every entry that was committed before its start. Once that entry is applied, a blob of an earlier run that the
+   * state does not refer to is therefore obsolete or of a discarded history.
+   */
+  private void deleteUnreferencedBlobsAtRejoin() {
+    ReplicaStatus.State replicaState = replica.getRaft().getState();
+    boolean isInactive = replicaState == ReplicaStatus.State.RECOVERING || replicaState == ReplicaStatus.State.LOST;
+    // An inactive replica waits for snapshots only after it has applied its rejoin entry.
+    if (unreferencedBlobsDeleted || !isInactive || !replica.getRaft().isWaitingForSnapshots()) {
+      return;
+    }
+    unreferencedBlobsDeleted = true;
+    replica.getBlobStore().listBlobs().stream().filter(name -> verifier.isInherited(name) && isUnreferenced(name))
+        .forEach(replica.getBlobStore()::deleteBlob);
+  }
+
+  private boolean isUnreferenced(String name) {
+    RetentionState state = replica.getState();
+    long endIndex = state.getDecisions().getNextArchiveIndex() + (state.getDecisions().isArchiveDue() ? 1 : 0);
+    return BlobNames.parseArchiveIndex(name).stream().anyMatch(index -> index >= endIndex)
+        || BlobNames.parseSnapshotId(name).stream().anyMatch(
+            id -> state.getSnapshots().findSnapshot(id).isEmpty() && state.getSnapshots().findUpload(id).isEmpty());
+  }
+
+  private boolean needsWrite(String name, BlobVerifier.Identity identity) {
+    return !replica.getBlobStore().containsBlob(name) || verifier.hasOtherHash(name, identity.hash());
+  }
+
   private void reconcileBlobs() {
     RetentionState state = replica.getState();
     Requirements requirements = new Requirements(state.getSnapshots().listSnapshots(),
@@ -123,10 +173,18 @@ final class BlobReconciler {
         .forEach(fetchQueue::add);
     store.listBlobs().stream().filter(name -> !requiredNames.contains(name) && replica.isBlobObsolete(name))
         .forEach(store::deleteBlob);
+    verifier.removeIdentities(name -> !store.containsBlob(name) && !writingArchives.contains(name));
   }
 
   private void startFetch() {
-    fetchQueue.removeIf(name -> replica.getBlobStore().containsBlob(name) && !damagedNames.contains(name));
+    fetchQueue.removeIf(name -> replica.getBlobStore().containsBlob(name) && !damagedNames.contains(name)
+        && !verifier.isMismatched(name));
+    for (String name : verifier.listMismatchedNames()) {
+      if (fetchQueue.add(name)) {
+        LOGGER.warn("Blob {} of log {} belongs to another history; fetching it from peers", name,
+            replica.context().descriptor().name());
+      }
+    }
     if (oversizedNames.retainAll(fetchQueue) && oversizedNames.isEmpty()) {
       replica.context().replica().setBlobProblem("");
     }
@@ -134,9 +192,9 @@ final class BlobReconciler {
         || space.mustDelayFetch()) {
       return;
     }
-    fetchQueue.stream().filter(name -> !isArriving(name)).findFirst().ifPresent(name -> {
+    fetchQueue.stream().filter(name -> !isArriving(name) && canStoreFetchedBlob(name)).findFirst().ifPresent(name -> {
       fetching = true;
-      new BlobFetch(replica, name, sourceNodeId, () -> reportFullDisk(name), source -> {
+      new BlobFetch(replica, verifier, name, sourceNodeId, () -> reportFullDisk(name), source -> {
         fetching = false;
         sourceNodeId = source.orElse(0);
         if (source.isPresent()) {
@@ -159,6 +217,11 @@ final class BlobReconciler {
       LOGGER.error("log {}: {}", replica.context().descriptor().name(), problem);
       replica.context().replica().setBlobProblem(problem);
     }
+  }
+
+  /** An absent archive can be verified after its fetch, but only a verified one may replace a file. */
+  private boolean canStoreFetchedBlob(String name) {
+    return !replica.getBlobStore().containsBlob(name) || verifier.findExpectedHash(name).isPresent();
   }
 
   private boolean isArriving(String name) {

@@ -14,10 +14,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Finds decision records in the state and in the archives. */
-record DecisionQueries(ReplicaAccess replica, BlobReconciler reconciler) {
-  /** Above the size of an archive whose every text has the maximum length. */
-  private static final int MAX_ARCHIVE_BYTES = 8 << 20;
-
+record DecisionQueries(ReplicaAccess replica, BlobVerifier verifier, BlobReconciler reconciler) {
   void listDecisions(long fromId, Responder responder) {
     DecisionLog log = replica.getState().getDecisions();
     long archiveIndex = Math.max(log.getFirstArchiveIndex(), DecisionLog.findArchiveIndex(fromId));
@@ -70,10 +67,12 @@ record DecisionQueries(ReplicaAccess replica, BlobReconciler reconciler) {
   /** Passes a verified archive to {@code onRead}, or answers that the client should ask another replica. */
   private void readArchive(long archiveIndex, Responder responder, Consumer<List<Decision>> onRead) {
     String name = BlobNames.formatArchiveName(archiveIndex);
-    reconciler.readBlob(name, 0, MAX_ARCHIVE_BYTES,
+    reconciler.readBlob(name, 0, BlobVerifier.MAX_ARCHIVE_BYTES,
         content -> content.flatMap(bytes -> decodeArchive(archiveIndex, bytes))
+            .filter(decisions -> verifier.findExpectedHash(name).equals(Optional.of(decisions.getLast().hash())))
             .ifPresentOrElse(onRead, () -> responder.respond(
-                replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE, name + " is being written or repaired"))));
+                replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE,
+                    name + " is being written, verified or repaired"))));
   }
 
   private Optional<List<Decision>> decodeArchive(long archiveIndex, ByteBuf bytes) {

@@ -35,13 +35,15 @@ public final class RetentionService implements ReplicaService {
     replica = new ReplicaAccess(context);
     TransferPacer pacer = new TransferPacer(replica, appendRate);
     appendTimeLoader = new AppendTimeLoader(replica, appendTimes);
-    receiver = new SnapshotReceiver(replica);
+    BlobVerifier verifier = new BlobVerifier(replica);
+    receiver = new SnapshotReceiver(replica, verifier);
     uploads = new UploadCoordinator(replica, receiver, pacer);
     planner = new PlannerDriver(replica, uploads);
-    reconciler = new BlobReconciler(replica, receiver, space);
+    reconciler = new BlobReconciler(replica, verifier, receiver, space);
     scrubber = new BlobScrubber(replica, reconciler);
-    blobReads = new BlobReads(replica, reconciler, pacer);
-    decisions = new DecisionQueries(replica, reconciler);
+    blobReads = new BlobReads(replica, verifier, reconciler, pacer);
+    decisions = new DecisionQueries(replica, verifier, reconciler);
+    verifier.startLoading(reconciler::reportDamage);
     reconciler.writeDueArchive();
     spareCheckNanos = replica.getNanoTime();
   }

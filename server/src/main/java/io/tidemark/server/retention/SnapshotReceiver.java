@@ -35,10 +35,12 @@ final class SnapshotReceiver {
   }
 
   private final ReplicaAccess replica;
+  private final BlobVerifier verifier;
   private final Map<Long, Copy> copies = new TreeMap<>();
 
-  SnapshotReceiver(ReplicaAccess replica) {
+  SnapshotReceiver(ReplicaAccess replica, BlobVerifier verifier) {
     this.replica = replica;
+    this.verifier = verifier;
   }
 
   static boolean isSha256(String text) {
@@ -71,8 +73,13 @@ final class SnapshotReceiver {
       return;
     }
     copy.flushing = true;
-    copy.writer.commit(HexFormat.of().parseHex(sha256), result -> {
+    byte[] expectedSha256 = HexFormat.of().parseHex(sha256);
+    copy.writer.commit(expectedSha256, result -> {
       copies.remove(snapshotId);
+      if (result == BlobStore.CommitResult.COMMITTED) {
+        verifier.setIdentity(BlobNames.formatSnapshotName(snapshotId),
+            BlobVerifier.Identity.ofSnapshot(expectedSha256));
+      }
       onResponse.accept(switch (result) {
         case COMMITTED -> new Response.SnapshotFlushed(replica.context().replica().getNonce());
         case DIGEST_MISMATCH -> replica.createFailure(ErrorCode.CORRUPT_DATA, "the " + copy.nextPosition
