@@ -5,8 +5,11 @@ The replaced instance moved the checkpoint, and a cut deleted records that the s
 
 **Cause.** The epoch was the index of the entry that opened the consumer, and a restore repeats indexes.
 
-**Fix.** From a log's first possible restore or its upgrade on, the epoch also contains the entry's time in microseconds. It still grows, which the Kafka listener needs,
+**Fix.** In format 2 the epoch also contains the entry's time in microseconds. It still grows, which the Kafka listener needs,
 and no client changes. Fencing every instance at a restore was rejected, since a power loss looks the same. A token would have protected only new clients.
 A repeat now needs the difference of two indexes to equal that of their times in microseconds.
 
-**Test.** `OwnershipTest.instanceOfADiscardedHistoryIsFencedByASuccessorThatOpensAtItsEntryIndex`.
+**A regression.** The first version missed that the snapshot catalog compared epochs with snapshot ids, which are indexes. Another independent test found that it
+removed the snapshot that a consumer was restoring from. A consumer now also stores the added time, so the index can be recovered.
+
+**Tests.** `OwnershipTest.instanceOfADiscardedHistoryIsFencedByASuccessorThatOpensAtItsEntryIndex` and `keepsTheSnapshotThatWasNewestWhenTheEpochBegan`.

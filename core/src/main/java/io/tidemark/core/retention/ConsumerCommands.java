@@ -35,9 +35,9 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
           + MAX_CONSUMER_COUNT + " consumers, evicted ones included; unregister one to register '" + name + "'");
     }
     ConsumerRecord.Progress start = resolveStart(command.fromOffset(), command.snapshotKind());
-    ConsumerRecord consumer =
-        new ConsumerRecord(name, data.computeEpoch(entry), command.evictable(), command.snapshotKind(),
-            command.owner(), 0, start, start, start, Optional.empty());
+    ConsumerRecord.Epoch epoch = data.computeEpoch(entry);
+    ConsumerRecord consumer = new ConsumerRecord(name, epoch.getValue(), command.evictable(), command.snapshotKind(),
+        command.owner(), 0, start, start, start, Optional.empty(), epoch.base());
     boolean mayHaveReader = data.unregisteredNames.remove(name) || existing != null;
     Optional<Long> restoredEndOffset = existing == null
         ? Optional.ofNullable(data.restoredEndOffsetsByName.remove(name))

@@ -15,9 +15,11 @@ import java.util.Optional;
  * @param recent an earlier value of {@code current}, replaced every {@link #SAMPLE_INTERVAL_MILLIS}
  * @param baseline the previous value of {@code recent}; the trend of the lag is measured from it
  * @param ownership absent until a log of format 2 has seen the consumer opened, rewound or checkpointed
+ * @param epochBase what {@code epoch} adds to the index of its entry
  */
 record ConsumerRecord(String name, long epoch, boolean evictable, String snapshotKind, String owner,
-    long evictionDecisionId, Progress current, Progress recent, Progress baseline, Optional<Ownership> ownership) {
+    long evictionDecisionId, Progress current, Progress recent, Progress baseline, Optional<Ownership> ownership,
+    long epochBase) {
   private static final long SAMPLE_INTERVAL_MILLIS = 5_000;
 
   /** A checkpoint, with the end of the log and the time at which it was committed. */
@@ -27,8 +29,19 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
     }
   }
 
+  /** The epoch that the entry at {@code index} starts. */
+  record Epoch(long index, long base) {
+    long getValue() {
+      return base + index;
+    }
+  }
+
+  long getEpochIndex() {
+    return epoch - epochBase;
+  }
+
   Ownership getOwnership() {
-    return ownership.orElse(new Ownership(Ownership.Holder.NONE, epoch, 0, EpochUse.EXCLUSIVE));
+    return ownership.orElse(new Ownership(Ownership.Holder.NONE, getEpochIndex(), 0, EpochUse.EXCLUSIVE));
   }
 
   /** Returns whether a checkpoint without an epoch may come from a reader that has been replaced. */
@@ -58,12 +71,13 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
 
   ConsumerRecord withOwnership(Ownership newOwnership) {
     return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, evictionDecisionId, current, recent,
-        baseline, Optional.of(newOwnership));
+        baseline, Optional.of(newOwnership), epochBase);
   }
 
   ConsumerRecord withOptions(Command.ConsumerOptions options) {
     return new ConsumerRecord(name, epoch, options.evictable(), options.snapshotKind(),
-        options.owner().isEmpty() ? owner : options.owner(), evictionDecisionId, current, recent, baseline, ownership);
+        options.owner().isEmpty() ? owner : options.owner(), evictionDecisionId, current, recent, baseline, ownership,
+        epochBase);
   }
 
   long getCheckpointOffset() {
@@ -74,25 +88,27 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
     return evictionDecisionId == 0;
   }
 
-  ConsumerRecord withEpoch(long newEpoch) {
-    return new ConsumerRecord(name, newEpoch, evictable, snapshotKind, owner, evictionDecisionId, current, recent,
-        baseline, ownership);
+  ConsumerRecord withEpoch(Epoch newEpoch) {
+    return new ConsumerRecord(name, newEpoch.getValue(), evictable, snapshotKind, owner, evictionDecisionId, current,
+        recent,
+        baseline, ownership, newEpoch.base());
   }
 
   ConsumerRecord withEviction(long decisionId) {
     return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, decisionId, current, recent, baseline,
-        ownership);
+        ownership, epochBase);
   }
 
   ConsumerRecord withProgress(Progress next) {
     boolean isSampleDue = next.timeMillis() - recent.timeMillis() >= SAMPLE_INTERVAL_MILLIS;
     return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, evictionDecisionId, next,
-        isSampleDue ? next : recent, isSampleDue ? recent : baseline, ownership);
+        isSampleDue ? next : recent, isSampleDue ? recent : baseline, ownership, epochBase);
   }
 
-  ConsumerRecord withRewind(Progress start, long newEpoch) {
-    return new ConsumerRecord(name, newEpoch, evictable, snapshotKind, owner, evictionDecisionId, start, start, start,
-        ownership);
+  ConsumerRecord withRewind(Progress start, Epoch newEpoch) {
+    return new ConsumerRecord(name, newEpoch.getValue(), evictable, snapshotKind, owner, evictionDecisionId, start,
+        start, start,
+        ownership, newEpoch.base());
   }
 
   ConsumerInfo toInfo(LogExtent extent, long originTimeMillis) {

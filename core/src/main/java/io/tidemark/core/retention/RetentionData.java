@@ -136,10 +136,11 @@ final class RetentionData {
 
   /**
    * Returns the epoch that {@code entry} starts, which exceeds all earlier ones. Entry indexes repeat after a restore,
-   * so from the first possible restore on, the entry's time in microseconds is added.
+   * so in format 2 the entry's time in microseconds is added.
    */
-  long computeEpoch(EntryHeader entry) {
-    return entry.index() + (generationId == 0 ? 0 : TimeUnit.MILLISECONDS.toMicros(entry.timeMillis()));
+  ConsumerRecord.Epoch computeEpoch(EntryHeader entry) {
+    return new ConsumerRecord.Epoch(entry.index(),
+        formatVersion < FormatVersion.V2 ? 0 : TimeUnit.MILLISECONDS.toMicros(entry.timeMillis()));
   }
 
   void updateOwnerships(UnaryOperator<Ownership> change) {

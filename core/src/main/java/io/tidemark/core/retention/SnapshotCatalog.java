@@ -130,7 +130,8 @@ public final class SnapshotCatalog {
           .filter(successor -> formatVersion >= FormatVersion.V2 && successor.offset() == snapshot.offset());
       List<ConsumerRecord> readers = consumersByOffset.getOrDefault(snapshot.offset(), List.of());
       if (seenKinds.add(snapshot.kind()) || readers.stream().anyMatch(consumer -> isRestoring(consumer, snapshot)
-          && newerCopy.filter(copy -> copy.snapshotId() < consumer.epoch() || snapshot.snapshotId() > consumer.epoch())
+          && newerCopy.filter(copy -> copy.snapshotId() < consumer.getEpochIndex()
+              || snapshot.snapshotId() > consumer.getEpochIndex())
               .isEmpty())) {
         essential.add(snapshot);
       }

@@ -13,6 +13,7 @@ import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -189,6 +190,31 @@ class OwnershipTest {
       assertThat(log.applyCommand(new Command.Checkpoint("audit", epoch, 100))).isEqualTo(Response.DONE);
       discardedEpoch = epoch;
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"register", "open", "rewind"})
+  void keepsTheSnapshotThatWasNewestWhenTheEpochBegan(String commandName) {
+    startInFormat2();
+    log.applyCommand(new Command.UnregisterConsumer("audit"));
+    if (!commandName.equals("register")) {
+      log.registerConsumer("audit", 50, false, "");
+    }
+    log.publishStored(50, "ledger", 1);
+    log.publishStored(50, "ledger", 2);
+    log.applyCommand(switch (commandName) {
+      case "register" -> new Command.RegisterConsumer("audit", 50, false, "", "");
+      case "open" -> new Command.OpenConsumer("audit");
+      default -> new Command.RewindConsumer("audit", 50);
+    });
+    log.state = RetentionState.decode(log.descriptor, log.state.captureState().get());
+
+    for (int sizeBytes = 3; sizeBytes < 10; sizeBytes++) {
+      log.publishStored(50, "ledger", sizeBytes);
+    }
+
+    assertThat(log.state.getSnapshots().listSnapshots()).extracting(SnapshotInfo::sizeBytes).contains(2L)
+        .doesNotContain(1L, 3L);
   }
 
   @Test
