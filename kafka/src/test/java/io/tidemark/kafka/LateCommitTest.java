@@ -4,6 +4,7 @@ import static io.tidemark.kafka.Requests.commitOffset;
 import static io.tidemark.kafka.Requests.fetchCommitted;
 import static io.tidemark.kafka.TestCluster.repeatUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ConsumerRegistration;
 import java.io.IOException;
@@ -33,6 +34,20 @@ class LateCommitTest {
 
       repeatUntil(() -> commitOffset(earlier, group, member, log, 4), Errors.NONE::equals);
       assertThat(fetchCommitted(earlier, group, log).committedOffset()).isEqualTo(4);
+    }
+  }
+
+  /** A known issue: only the default client id shows that a tool repeats a commit after a retriable error. */
+  @Test
+  void expectedToFailAppliesTheMoveOfAnyToolOnlyOnARetry(TestCluster cluster) throws IOException {
+    String log = cluster.createLog(10);
+    String group = "readers-of-" + log;
+    cluster.getAdmin().registerConsumer(log, ConsumerRegistration.fromOffset(group, 1));
+    try (WireClient tool = cluster.connectTo(1)) {
+      Errors error = commitOffset(tool, group, null, log, 9);
+
+      assertThatThrownBy(() -> assertThat(error).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS))
+          .isInstanceOf(AssertionError.class);
     }
   }
 
