@@ -7,12 +7,18 @@ the checkpoint fell, and every later commit got error 44. A tool's late commit l
 
 **Cause.** The listener took every lower offset for a seek. OffsetCommit has no sequence number, and the closing of its connection arrives after it.
 
-**Fix.** `LateCommitGuard` requires proof that the client still waits: a retry on the same connection, at least 50 ms after a retriable error, so that
-a pipelined request does not count. That applies to a reader or member that moves back a checkpoint of another connection, and to any move by Java's
-`Admin`. A reader's commit that was not a move back when it was checked never becomes one.
+**Fix.** `LateCommitGuard` defers a tool's move, and a commit that moves back a checkpoint of another connection, by 250 ms, and drops it if its
+connection has closed by then. The listener reads on behind a commit, so that pipelined commits do not hide the close. kafka-clients must also retry
+on the same connection, 50 ms to 2 s after a retriable error; a later retry is refused, and raises that limit. A reader's first commit on a connection
+needs no retry. A reader's commit that was not a move back when it was checked is checked again if it becomes one.
 
-**Cost.** One retry for those commits. An asynchronous commit in Java reports a retriable error, and the next one succeeds.
+**Failed attempt.** Requiring a retry from every client. A second model-run test showed that librdkafka retries neither an admin request nor a commit
+of which only some partitions fail, so it could not rewind. Its admin client and its readers with `assign` send the same request.
 
-**Not covered.** Tools whose client id does not begin with `adminclient-`, since not every admin client is known to retry.
+**Cost.** 250 ms for those commits, and in Java one retry. There `commitAsync()` reports a retriable error if it moves back a checkpoint that has
+changed since its connection last committed.
+
+**Not covered.** A close that arrives more than 250 ms after the commit, or behind 256 requests or 128 KiB. In Java that leaves a reader's first
+commit on a connection, and a retry that is abandoned and still arrives within the limit.
 
 **Test.** `LateCommitTest`, `LateCommitGuardTest`.

@@ -37,6 +37,9 @@ final class KafkaConnection implements RawFrameListener {
   private static final int MAX_OPEN_REQUESTS = 64;
   /** Reading goes on below this many waiting frames, so that a disconnection is noticed during a long poll. */
   private static final int MAX_WAITING_FRAMES = 2;
+  /** The limits during a commit, which must notice a disconnection behind the client's pipelined commits. */
+  private static final int MAX_FRAMES_BEHIND_COMMIT = 256;
+  private static final int MAX_BYTES_BEHIND_COMMIT = 128 << 10;
 
   private record OpenRequest(Request request, CompletableFuture<Reply> reply, boolean isExclusive,
       boolean hasAcksZero) {}
@@ -140,11 +143,17 @@ final class KafkaConnection implements RawFrameListener {
         && (isClosing() || waitingFrames.isEmpty() && openRequests.stream().noneMatch(OpenRequest::hasAcksZero))) {
       finishClosing(closeReason);
     }
-    boolean hasRoom = waitingFrames.size() < MAX_WAITING_FRAMES;
+    boolean hasRoom = waitingFrames.size() < MAX_WAITING_FRAMES || canReadBehindCommit();
     if (reading != hasRoom) {
       reading = hasRoom;
       socket.setReading(hasRoom);
     }
+  }
+
+  private boolean canReadBehindCommit() {
+    return !openRequests.isEmpty() && openRequests.getLast().request().getKey() == ApiKey.OFFSET_COMMIT
+        && waitingFrames.size() < MAX_FRAMES_BEHIND_COMMIT
+        && waitingFrames.stream().mapToLong(ByteBuf::readableBytes).sum() < MAX_BYTES_BEHIND_COMMIT;
   }
 
   private boolean isClosing() {

@@ -4,6 +4,7 @@ import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.data.FetchHandler;
 import io.tidemark.kafka.data.ProduceHandler;
 import io.tidemark.kafka.group.GroupListHandler;
+import io.tidemark.kafka.group.LateCommitGuard;
 import io.tidemark.kafka.group.MembershipHandler;
 import io.tidemark.kafka.group.ObservedEpochs;
 import io.tidemark.kafka.group.OffsetHandler;
@@ -38,7 +39,8 @@ final class RequestDispatcher {
     fetch = new FetchHandler(listener.cluster(), caller, listener.refusals());
     membership = new MembershipHandler(listener.cluster(), listener.coordinator(), caller);
     ObservedEpochs observedEpochs = new ObservedEpochs();
-    offsets = new OffsetHandler(listener.coordinator(), caller, listener.refusals(), observedEpochs);
+    var guard = new LateCommitGuard(software == ClientSoftware.JAVA, caller.getChannel()::isClosed);
+    offsets = new OffsetHandler(listener.coordinator(), caller, listener.refusals(), observedEpochs, guard);
     groupLists = new GroupListHandler(listener.cluster(), listener.coordinator(), caller, observedEpochs);
   }
 

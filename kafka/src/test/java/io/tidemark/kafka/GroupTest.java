@@ -151,7 +151,7 @@ class GroupTest {
     assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(1);
     for (long offset : List.of(6L, 3L, 4L)) {
       reconnect();
-      assertThat(commitWithRetries(client, offset)).isEqualTo(Errors.NONE);
+      assertThat(commitOffset(client, group, null, log, offset)).isEqualTo(Errors.NONE);
     }
   }
 
@@ -299,7 +299,7 @@ class GroupTest {
   void fencesANonMemberAfterAToolResetsTheOffset() throws IOException {
     assertThat(commitOffset(client, group, null, log, 8)).isEqualTo(Errors.NONE);
     try (WireClient tool = cluster.connectTo(1)) {
-      assertThat(commitWithRetries(tool, 3)).isEqualTo(Errors.NONE);
+      assertThat(commitOffset(tool, group, null, log, 3)).isEqualTo(Errors.NONE);
     }
     assertThat(commitOffset(client, group, null, log, 9)).isEqualTo(Errors.POLICY_VIOLATION);
     assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(3);
@@ -416,11 +416,6 @@ class GroupTest {
     cluster.getAdmin().createLog("_schemas", Map.of("max-bytes", "1MiB"));
     cluster.appendRecords("_schemas", 1);
     assertThat(commitOffset(client, group, joinGroup(client, group, "_schemas"), "_schemas", 1)).isEqualTo(Errors.NONE);
-  }
-
-  private Errors commitWithRetries(WireClient sender, long offset) {
-    return repeatUntil(() -> commitOffset(sender, group, null, log, offset),
-        error -> error != Errors.COORDINATOR_LOAD_IN_PROGRESS);
   }
 
   private void reconnect() throws IOException {

@@ -193,7 +193,7 @@ final class ConsumerLease {
       }
       if (isShared && offset >= knownOffset) {
         // Another commit has overtaken this one, which therefore is no seek.
-        return CompletableFuture.completedFuture(LateCommitGuard.createRetryFailure(offset));
+        return CompletableFuture.completedFuture(LateCommitGuard.DEFER);
       }
       // The offset is below the checkpoint. Format 1 has no command that moves it back under an epoch.
       return commitCommand(caller, canReopen(caller)

@@ -134,7 +134,17 @@ public final class GroupCoordinator {
   }
 
   CompletableFuture<KafkaError> commitOffset(Caller caller, Request header, MemberKey key, Partition<Long> offset,
-      ObservedEpochs observedEpochs) {
+      ObservedEpochs observedEpochs, LateCommitGuard guard) {
+    return attemptCommit(caller, header, key, offset, observedEpochs, guard, false);
+  }
+
+  private CompletableFuture<KafkaError> attemptCommit(Caller caller, Request header, MemberKey key,
+      Partition<Long> offset, ObservedEpochs observedEpochs, LateCommitGuard guard, boolean wasDeferred) {
+    Supplier<CompletableFuture<KafkaError>> deferCommit = () -> {
+      var timer = new CompletableFuture<Void>();
+      eventLoop.execute(() -> eventLoop.schedule(LateCommitGuard.DEFERRAL_NANOS, () -> timer.complete(null)));
+      return timer.thenCompose(_ -> attemptCommit(caller, header, key, offset, observedEpochs, guard, true));
+    };
     return resolveConsumer(caller, key.groupId(), offset).thenCompose(resolved -> callGroup(
         new Group.Subscriber(caller, List.of(offset.topic())), key.groupId(), key.memberId(), Function.identity(),
         group -> {
@@ -145,10 +155,11 @@ public final class GroupCoordinator {
             return CompletableFuture.completedFuture(translateCommit(header, key,
                 Failure.of(ErrorCode.INVALID_ARGUMENT, "offset " + offset.value() + " is negative")));
           }
-          LateCommitGuard guard = observedEpochs.getLateCommitGuard();
+          var attempt = new LateCommitGuard.Attempt(new LateCommitGuard.Key(location.logId(), key.groupId()),
+              offset.value(), eventLoop.getNanoTime(), wasDeferred);
           Function<Response, KafkaError> finishCommit = response -> {
             if (!(response instanceof Failure)) {
-              guard.recordCommit(location.logId(), key.groupId(), offset.value());
+              guard.recordCommit(attempt);
             }
             return translateCommit(header, key, caller.checkLocation(offset.topic(), response));
           };
@@ -158,9 +169,11 @@ public final class GroupCoordinator {
               : !group.readsLog(location.name()) && group.checkCommit(key) == KafkaError.NONE) {
             var offsets = new NonMemberOffsets(caller, location, key.groupId(), observedEpochs);
             return (key.generation() < 0 && observedEpochs.isTool(header)
-                ? offsets.commitForTool(eventLoop, header.hasAdminClientId(), offset.value())
-                : offsets.commitForReader(eventLoop, header.getClientId(), offset.value()))
-                .thenApply(finishCommit);
+                ? offsets.commitForTool(guard, attempt)
+                : offsets.commitForReader(eventLoop, header.getClientId(), guard, attempt))
+                .thenCompose(response -> LateCommitGuard.DEFER.equals(response) && !wasDeferred
+                    ? deferCommit.get()
+                    : CompletableFuture.completedFuture(finishCommit.apply(response)));
           }
           resetIfRecreated(group, location);
           KafkaError error = group.checkCommit(key);
@@ -168,9 +181,11 @@ public final class GroupCoordinator {
             return CompletableFuture.completedFuture(error);
           }
           ConsumerLease lease = findLease(group, key.groupId(), location);
-          if (!guard.admitCommit(location.logId(), key.groupId(), lease.getKnownOffset(), offset.value(),
-              eventLoop.getNanoTime())) {
-            return CompletableFuture.completedFuture(KafkaError.COORDINATOR_LOAD_IN_PROGRESS);
+          Failure refusal = guard.checkReaderCommit(attempt, lease.getKnownOffset());
+          if (refusal != null) {
+            return LateCommitGuard.DEFER.equals(refusal)
+                ? deferCommit.get()
+                : CompletableFuture.completedFuture(KafkaError.COORDINATOR_LOAD_IN_PROGRESS);
           }
           return lease.commitOffset(caller, offset.value()).thenApplyAsync(response -> {
             KafkaError result = finishCommit.apply(response);

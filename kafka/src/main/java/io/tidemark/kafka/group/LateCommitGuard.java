@@ -5,49 +5,89 @@ import io.tidemark.protocol.message.Failure;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects the commits of one connection that its client may have abandoned, and followed by others on a new connection.
- * Such a commit must be retried, which shows that the client still waits for it. Thread-safe.
+ * Such a commit is deferred, and dropped if the connection closes meanwhile. Since the close may be delayed too, a
+ * client that is known to retry must also do so. Thread-safe.
  */
-final class LateCommitGuard {
+public final class LateCommitGuard {
+  /** Asks the coordinator to run the commit again after {@link #DEFERRAL_NANOS}. */
+  static final Failure DEFER = Failure.of(ErrorCode.OVERLOADED, "the commit may have been abandoned");
+  static final Failure REFUSE = Failure.of(ErrorCode.OVERLOADED, "the commit may have been overtaken; retry it");
+  /** Without packet loss, the close of a connection arrives within a few round trips of its last request. */
+  static final long DEFERRAL_NANOS = Duration.ofMillis(250).toNanos();
   /** Below the retry backoff of clients. An earlier request may have been pipelined behind the refused one. */
   static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+  /** A later retry may itself have been abandoned. Its refusal raises the limit, for clients with a long backoff. */
+  static final long MAX_RETRY_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
   /** Beyond this count, the entry that was recorded longest ago is dropped. */
   private static final int MAX_ENTRY_COUNT = 16_384;
 
-  private record Key(long logId, String groupId) {}
+  /** One run of a commit. {@code wasDeferred} is set in the run that follows {@link #DEFER}. */
+  record Attempt(Key key, long offset, long timeNanos, boolean wasDeferred) {}
+
+  record Key(long logId, String groupId) {}
 
   private sealed interface Outcome {}
 
   private record Committed(long offset) implements Outcome {}
 
-  private record Refused(long timeNanos) implements Outcome {}
+  private record Refused(long timeNanos, long maxRetryDelayNanos) implements Outcome {}
 
   private final SequencedMap<Key, Outcome> lastOutcomes = new LinkedHashMap<>();
+  private final boolean canRetry;
+  private final BooleanSupplier isClosed;
 
-  static Failure createRetryFailure(long offset) {
-    return Failure.of(ErrorCode.OVERLOADED, "the commit of offset " + offset + " may have been overtaken; retry it");
+  /** {@code canRetry} states that the client repeats a commit if any of its partitions has a retriable error. */
+  public LateCommitGuard(boolean canRetry, BooleanSupplier isClosed) {
+    this.canRetry = canRetry;
+    this.isClosed = isClosed;
   }
 
-  synchronized void recordCommit(long logId, String groupId, long offset) {
-    putOutcome(new Key(logId, groupId), new Committed(offset));
+  synchronized void recordCommit(Attempt attempt) {
+    putOutcome(attempt.key(), new Committed(attempt.offset()));
   }
 
-  /** Returns whether a reader may replace {@code checkpointOffset} by {@code offset}; if not, records a refusal. */
-  synchronized boolean admitCommit(long logId, String groupId, long checkpointOffset, long offset, long nowNanos) {
-    return offset >= checkpointOffset
-        || new Committed(checkpointOffset).equals(lastOutcomes.get(new Key(logId, groupId)))
-        || admitRetry(logId, groupId, nowNanos);
-  }
-
-  /** Returns whether a commit at {@code nowNanos} is a retry; if not, records a refusal. */
-  synchronized boolean admitRetry(long logId, String groupId, long nowNanos) {
-    Key key = new Key(logId, groupId);
-    if (lastOutcomes.get(key) instanceof Refused(long timeNanos)) {
-      return nowNanos - timeNanos >= MIN_RETRY_DELAY_NANOS;
+  /** Returns null if a reader or member may replace {@code checkpointOffset} now. */
+  synchronized @Nullable Failure checkReaderCommit(Attempt attempt, long checkpointOffset) {
+    Outcome lastOutcome = lastOutcomes.get(attempt.key());
+    if (attempt.offset() >= checkpointOffset
+        || new Committed(checkpointOffset).equals(lastOutcome) && !isClosed.getAsBoolean()) {
+      return null;
     }
-    putOutcome(key, new Refused(nowNanos));
+    // The first commit of a connection may be a rewind with commitAsync(), which does not retry.
+    return checkConnection(attempt, lastOutcome != null);
+  }
+
+  /** Returns null if a tool may commit now. {@code isMove} states that the commit would change the checkpoint. */
+  synchronized @Nullable Failure checkToolCommit(Attempt attempt, boolean isMove) {
+    return isMove || isClosed.getAsBoolean() ? checkConnection(attempt, true) : null;
+  }
+
+  private @Nullable Failure checkConnection(Attempt attempt, boolean requiresRetry) {
+    if (isClosed.getAsBoolean()) {
+      return REFUSE;
+    }
+    if (attempt.wasDeferred()) {
+      return null;
+    }
+    return canRetry && requiresRetry && !admitRetry(attempt) ? REFUSE : DEFER;
+  }
+
+  /** Returns whether {@code attempt} is a retry; if not, records a refusal. */
+  private boolean admitRetry(Attempt attempt) {
+    long maxRetryDelayNanos = MAX_RETRY_DELAY_NANOS;
+    if (lastOutcomes.get(attempt.key()) instanceof Refused refused) {
+      long delayNanos = attempt.timeNanos() - refused.timeNanos();
+      if (delayNanos <= refused.maxRetryDelayNanos()) {
+        return delayNanos >= MIN_RETRY_DELAY_NANOS;
+      }
+      maxRetryDelayNanos = 2 * delayNanos;
+    }
+    putOutcome(attempt.key(), new Refused(attempt.timeNanos(), maxRetryDelayNanos));
     return false;
   }
 

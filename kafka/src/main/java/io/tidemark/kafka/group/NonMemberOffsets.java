@@ -47,12 +47,13 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
   }
 
   /** Moves the checkpoint as an operator's command does, which fences the readers even if the offset stays. */
-  CompletableFuture<Response> commitForTool(EventLoop eventLoop, boolean canRetry, long offset) {
+  CompletableFuture<Response> commitForTool(LateCommitGuard guard, LateCommitGuard.Attempt attempt) {
+    long offset = attempt.offset();
     return Futures.chainResponse(findStart(), Response.StartPoint.class, start -> {
       boolean isUnchanged = start.consumer().filter(consumer -> consumer.checkpointOffset() == offset).isPresent();
-      if (caller.getChannel().isClosed() || canRetry && !isUnchanged
-          && !observedEpochs.getLateCommitGuard().admitRetry(location.logId(), name, eventLoop.getNanoTime())) {
-        return CompletableFuture.completedFuture(LateCommitGuard.createRetryFailure(offset));
+      Failure refusal = guard.checkToolCommit(attempt, !isUnchanged);
+      if (refusal != null) {
+        return CompletableFuture.completedFuture(refusal);
       }
       return caller.commitCommand(location, start.consumer()
           .<Command>map(consumer -> offset > consumer.checkpointOffset()
@@ -63,7 +64,9 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
   }
 
   /** A fenced reader that commits the current checkpoint continues from there, unless an instance has replaced it. */
-  CompletableFuture<Response> commitForReader(EventLoop eventLoop, String clientId, long offset) {
+  CompletableFuture<Response> commitForReader(EventLoop eventLoop, String clientId, LateCommitGuard guard,
+      LateCommitGuard.Attempt attempt) {
+    long offset = attempt.offset();
     CompletableFuture<Response> verifiedStart =
         Futures.chainResponse(findStart(), Response.StartPoint.class, start -> verifyHistory(start, clientId, offset));
     return Futures.chainResponse(verifiedStart, Response.StartPoint.class, start -> {
@@ -75,9 +78,9 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
             + "' of log '" + location.name() + "' was moved, registered or opened elsewhere, so offset " + offset
             + " is refused; read the committed offset again and seek to it (" + checkpointOffset + ")"));
       }
-      if (offset < checkpointOffset && caller.getChannel().isClosed() || !observedEpochs.getLateCommitGuard()
-          .admitCommit(location.logId(), name, checkpointOffset, offset, eventLoop.getNanoTime())) {
-        return CompletableFuture.completedFuture(LateCommitGuard.createRetryFailure(offset));
+      Failure refusal = guard.checkReaderCommit(attempt, checkpointOffset);
+      if (refusal != null) {
+        return CompletableFuture.completedFuture(refusal);
       }
       boolean hasEpoch = observedEpochs.hasEpoch(location, name);
       // A reader of a discarded history has the kept records too, so a commit of those confirms nothing.
@@ -93,7 +96,7 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
         } else if (!hasEpoch
             && (failure.code() == ErrorCode.CONSUMER_EXISTS || failure.code() == ErrorCode.CONSUMER_FENCED)) {
           // The change since the query may be this reader's own earlier command, whose outcome was unknown.
-          return commitForReader(eventLoop, clientId, offset);
+          return commitForReader(eventLoop, clientId, guard, attempt);
         }
         return CompletableFuture.completedFuture(response);
       });

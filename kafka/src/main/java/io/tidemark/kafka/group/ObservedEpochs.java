@@ -20,12 +20,7 @@ public final class ObservedEpochs {
   private record Observation(long logId, OptionalLong epoch, long maxOffset, boolean confirmsHistory) {}
 
   private final SequencedMap<Key, Observation> observations = new LinkedHashMap<>();
-  private final LateCommitGuard lateCommitGuard = new LateCommitGuard();
   private volatile boolean hasDescribedGroups;
-
-  LateCommitGuard getLateCommitGuard() {
-    return lateCommitGuard;
-  }
 
   /** Records that the client has described groups, which tools do and consumers do not. */
   void markAsTool() {

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 
 /** Reads and moves the checkpoints of a group's consumers. */
 public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusals refusals,
-    ObservedEpochs observedEpochs) {
+    ObservedEpochs observedEpochs, LateCommitGuard guard) {
   private record Committed(KafkaError error, long offset, String metadata) {}
 
   public CompletableFuture<Reply> handleOffsetCommit(Request request) {
@@ -34,7 +34,7 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
       return offset;
     });
     return Futures
-        .mapPartitions(offsets, offset -> coordinator.commitOffset(caller, request, key, offset, observedEpochs))
+        .mapPartitions(offsets, offset -> coordinator.commitOffset(caller, request, key, offset, observedEpochs, guard))
         .thenApply(errors -> output -> output.writeThrottleTime(3).writePartitions(errors, output::writeError));
   }
 
