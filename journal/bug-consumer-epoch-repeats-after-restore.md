@@ -5,11 +5,10 @@ The replaced instance moved the checkpoint, and a cut deleted records that the s
 
 **Cause.** The epoch was the index of the entry that opened the consumer, and a restore repeats indexes.
 
-**Fix.** In format 2 the epoch also contains the entry's time in microseconds. It still grows, which the Kafka listener needs,
-and no client changes. Fencing every instance at a restore was rejected, since a power loss looks the same. A token would have protected only new clients.
-A repeat now needs the difference of two indexes to equal that of their times in microseconds.
+**Fix.** In format 2 a base is added to the index. It starts at the time of the upgrade or creation, and grows by a 32-bit hash at each possible restore.
+Epochs still grow, and no client changes. Fencing every instance at a restore was rejected, since a power loss looks the same. A token would have protected only new clients.
 
-**A regression.** The first version missed that the snapshot catalog compared epochs with snapshot ids, which are indexes. Another independent test found that it
-removed the snapshot that a consumer was restoring from. A consumer now also stores the added time, so the index can be recovered.
+**Failed attempt.** The first version added each entry's time. Another independent test found two faults in it. That time stands still after clocks were ahead.
+And the snapshot catalog compared epochs with snapshot ids, which are indexes, so it removed the snapshot that a consumer was restoring from. A consumer now stores its base.
 
 **Tests.** `OwnershipTest.instanceOfADiscardedHistoryIsFencedByASuccessorThatOpensAtItsEntryIndex` and `keepsTheSnapshotThatWasNewestWhenTheEpochBegan`.

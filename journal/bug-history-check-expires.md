@@ -8,6 +8,9 @@
 record after it. Refusing every forgotten id was rejected, since it would stop a lagging reader. So was an id that inherits a part of its predecessor's: replicas
 that start from different checkpoints would disagree.
 
-**Limit.** After 256 leaderships, the check needs clocks that were not set back across the restore.
+A second test showed the same after the restore of a longer backup, which lies beyond the reader's offset. Each restore therefore also keeps the id before it,
+and no id between the two is accepted.
+
+**Limit.** After 256 leaderships, the check needs entry times that advance across the restore, which they do not after clocks were ahead.
 
 **Test.** `TermHistoryTest`.

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -23,16 +24,24 @@ public final class TermHistory {
   private static final int MAX_TERM_COUNT = 256;
   private static final long MAX_TIME_SECONDS = 0xFFFF_FFFFL;
 
-  /** The stored form of a leadership, or of a possible restore, whose records begin at {@code firstOffset}. */
-  record Term(long firstOffset, long historyId, boolean isRestore) {}
+  /**
+   * The stored form of a leadership whose records begin at {@code firstOffset}.
+   *
+   * @param previousId present in the record of a possible restore: the id of the last leadership before it
+   */
+  record Term(long firstOffset, long historyId, Optional<Long> previousId) {}
 
   private final NavigableMap<Long, Long> idsByFirstOffset = new TreeMap<>();
   /** The leaderships that may follow a restore, which ordinary ones do not displace. */
-  private final NavigableMap<Long, Long> restoreIdsByFirstOffset = new TreeMap<>();
+  private final NavigableMap<Long, Term> restoresByFirstOffset = new TreeMap<>();
 
   TermHistory(List<Term> terms) {
     for (Term term : terms) {
-      (term.isRestore() ? restoreIdsByFirstOffset : idsByFirstOffset).put(term.firstOffset(), term.historyId());
+      if (term.previousId().isPresent()) {
+        restoresByFirstOffset.put(term.firstOffset(), term);
+      } else {
+        idsByFirstOffset.put(term.firstOffset(), term.historyId());
+      }
     }
   }
 
@@ -54,9 +63,15 @@ public final class TermHistory {
     if (firstOffset != null) {
       return !idsByFirstOffset.tailMap(firstOffset).containsValue(historyId);
     }
-    // The times of a log's entries never fall, so no leadership older than a restore wrote a record after it.
-    Map.Entry<Long, Long> restore = restoreIdsByFirstOffset.lowerEntry(endOffset);
-    return restore != null && historyId >>> Integer.SIZE < restore.getValue() >>> Integer.SIZE;
+    // The times of a log's entries never fall. A leadership older than a restore therefore wrote no record after it,
+    // and is not newer than the last one before it.
+    long timeSeconds = getTimeSeconds(historyId);
+    return restoresByFirstOffset.values().stream().anyMatch(restore -> timeSeconds < getTimeSeconds(restore.historyId())
+        && (endOffset > restore.firstOffset() || timeSeconds > getTimeSeconds(restore.previousId().orElseThrow())));
+  }
+
+  private static long getTimeSeconds(long historyId) {
+    return historyId >>> Integer.SIZE;
   }
 
   /**
@@ -67,24 +82,26 @@ public final class TermHistory {
     ByteBuffer hash = ByteBuffer.wrap(Checksums.createSha256().digest(ByteBufUtil.getBytes(entry.frame())));
     long timeSeconds = Math.clamp(entry.header().timeMillis() / 1000, 0, MAX_TIME_SECONDS);
     long historyId = timeSeconds << Integer.SIZE | Integer.toUnsignedLong(hash.getInt()) | 1;
-    addTerm(idsByFirstOffset, entry.header().firstOffset(), historyId);
+    long firstOffset = entry.header().firstOffset();
     if (NonceList.decode(entry).mayFollowRestore()) {
-      addTerm(restoreIdsByFirstOffset, entry.header().firstOffset(), historyId);
+      Map.Entry<Long, Long> previous = idsByFirstOffset.lowerEntry(firstOffset);
+      addTerm(restoresByFirstOffset, firstOffset,
+          new Term(firstOffset, historyId, Optional.of(previous == null ? historyId : previous.getValue())));
     }
+    addTerm(idsByFirstOffset, firstOffset, historyId);
     return historyId;
   }
 
-  private static void addTerm(NavigableMap<Long, Long> ids, long firstOffset, long historyId) {
-    ids.put(firstOffset, historyId);
-    if (ids.size() > MAX_TERM_COUNT) {
-      ids.pollFirstEntry();
+  private static <T> void addTerm(NavigableMap<Long, T> terms, long firstOffset, T term) {
+    terms.put(firstOffset, term);
+    if (terms.size() > MAX_TERM_COUNT) {
+      terms.pollFirstEntry();
     }
   }
 
   List<Term> listTerms() {
-    List<Term> terms = new ArrayList<>();
-    idsByFirstOffset.forEach((firstOffset, id) -> terms.add(new Term(firstOffset, id, false)));
-    restoreIdsByFirstOffset.forEach((firstOffset, id) -> terms.add(new Term(firstOffset, id, true)));
+    List<Term> terms = new ArrayList<>(restoresByFirstOffset.values());
+    idsByFirstOffset.forEach((firstOffset, id) -> terms.add(new Term(firstOffset, id, Optional.empty())));
     return terms;
   }
 }

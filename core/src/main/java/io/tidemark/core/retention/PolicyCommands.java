@@ -14,6 +14,7 @@ import io.tidemark.protocol.model.LogSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** Applies the commands that concern a log as a whole: settings, budget, refusal, archives and deletion. */
@@ -132,6 +133,7 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     if (data.formatVersion < FormatVersion.V2 && command.formatVersion() >= FormatVersion.V2) {
       // A backup of format 1 passes this point again after each restore, at another time.
       data.generationId = entry.timeMillis();
+      data.epochBase = TimeUnit.MILLISECONDS.toMicros(entry.timeMillis());
       data.updateOwnerships(ownership -> ownership.withHolder(Ownership.Holder.UNKNOWN));
       command.restore().ifPresent(this::recordRestore);
     }

@@ -21,7 +21,6 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -39,7 +38,7 @@ final class RetentionData {
       boolean deleted, long originTimeMillis, Optional<Refusal> refusal, List<ConsumerRecord> consumers,
       SnapshotCatalog.Image snapshots, DecisionLog.Image decisions, int formatVersion, long generationId,
       List<String> unregisteredNames, List<Long> abortedUploadIds, Map<String, Long> restoredEndOffsetsByName,
-      long extraUploadBytes, boolean reservesFirstSnapshot) {}
+      long extraUploadBytes, boolean reservesFirstSnapshot, long epochBase) {}
 
   final LogDescriptor descriptor;
   final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
@@ -55,6 +54,8 @@ final class RetentionData {
   int formatVersion;
   /** Changes whenever the log may have been restored, to a value that no discarded history has had. */
   long generationId;
+  /** Added to an entry index, which a restore repeats, for a consumer's epoch. Grows with each generation. */
+  long epochBase;
   long floorOffset;
   Budget budget;
   long fencingToken;
@@ -81,6 +82,7 @@ final class RetentionData {
     decisions = new DecisionLog(image.decisions());
     formatVersion = FormatVersion.fromField(image.formatVersion());
     generationId = image.generationId();
+    epochBase = image.epochBase();
     unregisteredNames = new LinkedHashSet<>(image.unregisteredNames());
     restoredEndOffsetsByName = new TreeMap<>(image.restoredEndOffsetsByName());
     abortedUploadIds = new LinkedHashSet<>(image.abortedUploadIds());
@@ -99,7 +101,7 @@ final class RetentionData {
     return new RetentionData(descriptor,
         new Image(0, descriptor.initialSettings(), descriptor.initialBudgetBytes(), 0, false, false, 0,
             Optional.empty(), List.of(), new SnapshotCatalog.Image(List.of(), List.of()), DecisionLog.Image.EMPTY,
-            FormatVersion.V1, 0, List.of(), List.of(), Map.of(), 0, false));
+            FormatVersion.V1, 0, List.of(), List.of(), Map.of(), 0, false, 0));
   }
 
   static RetentionData decode(LogDescriptor descriptor, byte[] bytes) {
@@ -110,7 +112,7 @@ final class RetentionData {
     Image image = new Image(floorOffset, budget.settings(), budget.totalBytes(), fencingToken, canGrow, deleted,
         originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage(),
         formatVersion, generationId, List.copyOf(unregisteredNames), List.copyOf(abortedUploadIds),
-        new TreeMap<>(restoredEndOffsetsByName), extraUploadBytes, reservesFirstSnapshot);
+        new TreeMap<>(restoredEndOffsetsByName), extraUploadBytes, reservesFirstSnapshot, epochBase);
     return () -> CODEC.encode(image);
   }
 
@@ -134,13 +136,9 @@ final class RetentionData {
     return ByteBuffer.wrap(Checksums.createSha256().digest(input)).getLong() >>> (Long.SIZE - READ_EPOCH_BITS) | 1;
   }
 
-  /**
-   * Returns the epoch that {@code entry} starts, which exceeds all earlier ones. Entry indexes repeat after a restore,
-   * so in format 2 the entry's time in microseconds is added.
-   */
+  /** Returns the epoch that {@code entry} starts, which exceeds all earlier ones. */
   ConsumerRecord.Epoch computeEpoch(EntryHeader entry) {
-    return new ConsumerRecord.Epoch(entry.index(),
-        formatVersion < FormatVersion.V2 ? 0 : TimeUnit.MILLISECONDS.toMicros(entry.timeMillis()));
+    return new ConsumerRecord.Epoch(entry.index(), epochBase);
   }
 
   void updateOwnerships(UnaryOperator<Ownership> change) {

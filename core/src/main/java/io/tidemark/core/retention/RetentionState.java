@@ -133,6 +133,8 @@ public final class RetentionState {
   public void applyPossibleRestore(EntryHeader entry, long historyId) {
     if (data.formatVersion >= FormatVersion.V2) {
       data.generationId = historyId;
+      // The low half of a history id is a hash.
+      data.epochBase += Integer.toUnsignedLong((int) historyId);
       data.updateOwnerships(ownership -> ownership.withPossibleRestore(entry.firstOffset()));
       data.unregisteredNames.forEach(name -> data.restoredEndOffsetsByName.putIfAbsent(name, entry.firstOffset()));
     } else {

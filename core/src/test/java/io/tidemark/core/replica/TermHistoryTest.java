@@ -39,6 +39,24 @@ class TermHistoryTest {
     assertThat(history.hasDiverged(200, TermHistory.UNKNOWN)).isFalse();
   }
 
+  @Test
+  void detectsRestoreOfLongerBackupAfterItsLeadershipsAreForgotten() {
+    long keptId = startTerm(0, false);
+    List<TermHistory.Term> backup = history.listTerms();
+    long discardedId = startTerm(100, true);
+    history = new TermHistory(backup);
+    startTerm(200, true);
+    long currentId = startTerm(200, true);
+    for (int count = 0; count < 300; count++) {
+      startTerm(300 + count, false);
+    }
+    history = new TermHistory(history.listTerms());
+
+    assertThat(history.hasDiverged(150, discardedId)).isTrue();
+    assertThat(history.hasDiverged(150, keptId)).isFalse();
+    assertThat(history.hasDiverged(150, currentId)).isFalse();
+  }
+
   private long startTerm(long firstOffset, boolean mayFollowRestore) {
     term++;
     ByteBuf frame = Unpooled.buffer().writeZero(EntryHeader.BYTES);

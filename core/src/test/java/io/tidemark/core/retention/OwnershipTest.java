@@ -182,7 +182,6 @@ class OwnershipTest {
     for (long historyId = 1; historyId <= 2; historyId++) {
       log.state = RetentionState.decode(log.descriptor, backup);
       log.tail = backupTail;
-      log.timeMillis += 1000;
       applyPossibleRestore(historyId);
       long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
 
