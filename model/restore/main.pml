@@ -55,7 +55,7 @@ short acknowledged;
 byte faulty_voters, entry_count, backup_count, fault_count;
 
 hidden int voter, position, new_term, vote_count, intact_count, rollback_count, kept_length, descriptor_rank;
-hidden int skipped_terms, shared_count;
+hidden int skipped_terms, missing_terms, holder_count, shared_count;
 
 #define holds_rank(id, rank) (get_digit(disks[id].terms, (rank) % 8) == (rank) / 8)
 #define is_active(id) has_bit(active_voters, id)
@@ -124,14 +124,22 @@ inline commit_entry(receivers) {
 #define get_history_terms(id) (history_terms & \
   (get_term_bit(id, 1) | get_term_bit(id, 2) | get_term_bit(id, 3) | get_term_bit(id, 4) | get_term_bit(id, 5)))
 
-/* Counts the voters that share a history with `candidate` which is later than every one that its log has skipped. */
+#define holds_any_history(id, terms) ((get_history_terms(id) & (terms)) != 0)
+
+/*
+ * If the log of `candidate` has skipped a history of a voter, counts the voters that share one with `candidate` which
+ * that voter lacks, and keeps the lowest count. The code requires this where the skip is within one range of terms.
+ * Between ranges it is stricter: the shared history must also be the later one.
+ */
 inline count_shared_histories(candidate) {
   shared_count = VOTERS;
 #if defined(CLOCK_SET_BACK) && !defined(IGNORE_SKIPPED_HISTORIES)
-  skipped_terms = (get_history_terms(0) | get_history_terms(1) | get_history_terms(2)) &
-                  ~get_history_terms(candidate) & (get_bit(get_rank(candidate) / 8) - 1);
   for (voter : 0 .. VOTERS - 1) {
-    shared_count = shared_count - ((get_history_terms(voter) & get_history_terms(candidate)) < skipped_terms)
+    skipped_terms = get_history_terms(voter) & ~get_history_terms(candidate) & (get_bit(get_rank(candidate) / 8) - 1);
+    missing_terms = get_history_terms(candidate) & ~get_history_terms(voter);
+    holder_count =
+      holds_any_history(0, missing_terms) + holds_any_history(1, missing_terms) + holds_any_history(2, missing_terms);
+    shared_count = (skipped_terms != 0 && holder_count < shared_count -> holder_count : shared_count)
   }
 #endif
 }

@@ -24,20 +24,26 @@ final class VoterHistories {
 
   /**
    * Returns whether the candidate may win without an active majority. If its log has skipped a history of a voter, a
-   * majority must share a later one with it. The disks of a discarded history are faulty, and so a minority.
+   * majority must share a later one with it. If a voter has skipped one of the candidate's, a majority must share that
+   * or a later one, because the candidate can have passed the voter's by adopting a term of the same range. The disks
+   * of a discarded history are faulty, and so a minority.
    */
   boolean permitsElection(Membership membership) {
     List<HistoryStart> ownStarts = getStarts(candidateId);
     long skippedTerm = membership.listMembers(Membership.Role.VOTER).stream()
-        .mapToLong(voter -> findSkippedTerm(candidateId, voter)).max().orElse(0);
+        .mapToLong(this::findDivergedTerm).max().orElse(0);
     return skippedTerm == 0 || membership.isQuorum(
-        voter -> getStarts(voter).stream().anyMatch(start -> start.term() > skippedTerm && ownStarts.contains(start)));
+        voter -> getStarts(voter).stream().anyMatch(start -> start.term() >= skippedTerm && ownStarts.contains(start)));
   }
 
   /** Returns the voters that have skipped a history of the candidate, or hold one that it has skipped. */
   List<Integer> findDivergedVoters(Membership membership) {
-    return membership.listMembers(Membership.Role.VOTER).stream()
-        .filter(voter -> findSkippedTerm(candidateId, voter) > 0 || findSkippedTerm(voter, candidateId) > 0).toList();
+    return membership.listMembers(Membership.Role.VOTER).stream().filter(voter -> findDivergedTerm(voter) > 0).toList();
+  }
+
+  /** Returns the first term of the last history that the candidate or the voter holds and the other skipped, or 0. */
+  private long findDivergedTerm(int voterId) {
+    return Math.max(findSkippedTerm(candidateId, voterId), findSkippedTerm(voterId, candidateId));
   }
 
   /** Returns the first term of the last history of {@code holderId} that {@code voterId} has skipped, or 0. */

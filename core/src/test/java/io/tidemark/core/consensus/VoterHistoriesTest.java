@@ -19,7 +19,7 @@ class VoterHistoriesTest {
   /** The first letter of {@code disks} is the candidate's. */
   @ParameterizedTest
   @CsvSource({"HBBBB, true", "CLLBB, true", "HLLLL, false", "HHLLL, false", "HHLBB, false", "HHHLL, true",
-      "CHHHH, false", "CLLHH, false", "CCCHH, true"})
+      "CHHHH, false", "CLLHH, false", "CCCHH, true", "LHHHH, false", "LLHBB, false", "LLLHH, true"})
   void needsMajorityInCandidatesHistoryOnlyIfItHasSkippedAnother(String disks, boolean expectedPermitted) {
     VoterHistories histories = new VoterHistories(1);
     for (int index = 0; index < disks.length(); index++) {

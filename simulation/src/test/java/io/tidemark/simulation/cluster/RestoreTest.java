@@ -288,6 +288,41 @@ class RestoreTest extends RestoreScenario {
     assertThat(readValues(log, 3)).containsExactly("kept", "current");
   }
 
+  /** All three histories share one range of terms, and the second passes the start of the third within that range. */
+  @Test
+  void electsNoDiskOfDiscardedHistoryThatAdoptedHigherTerm() {
+    startCluster(5, 5);
+    Response.LogLocation log = createLog("payments");
+    SimulatedNode restored = cluster.getNode(3);
+    rebootWithClocksAhead();
+    backUpNodes(FOUNDER_IDS);
+    restoreUntilTermOffset(log, 340_000, 500_000);
+    SimulatedFileSystem.Image firstDisk = restored.getFileSystem().copyImage();
+    restoreUntilTermOffset(log, 0, 160_000);
+    restored.losePower();
+    restored.restoreDisk(firstDisk);
+    restored.start();
+    cluster.runFor(Duration.ofSeconds(10));
+    appendValue(log, "discard");
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(getTermOffset(log)).isGreaterThan(340_000);
+    SimulatedFileSystem.Image secondDisk = restored.getFileSystem().copyImage();
+    restoreUntilTermOffset(log, 170_000, 330_000);
+    appendValue(log, "current");
+
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    restored.restoreDisk(secondDisk);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(10));
+    String waitReason = cluster.getNode(2).findStatus(log.logId()).orElseThrow().waitingFor();
+    restored.eraseDisk();
+    restored.start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(readValues(log, 3)).containsExactly("current");
+    assertThat(waitReason).contains("nodes [3] hold another history");
+  }
+
   /** A known issue: no disk shows which of two histories is the discarded one, so an operator must choose. */
   @Test
   void expectedToFailResumesByItselfAfterClockErrorAndPowerLoss() {
@@ -316,6 +351,19 @@ class RestoreTest extends RestoreScenario {
     boolean isStored = cluster.getNode(7).storesReplica(log.logId());
 
     assertThatThrownBy(() -> assertThat(isStored).isFalse()).isInstanceOf(AssertionError.class);
+  }
+
+  /** Repeats the restore of all nodes until the random part of the first term is within the given bounds. */
+  private void restoreUntilTermOffset(Response.LogLocation log, long minOffset, long maxOffset) {
+    int restoreCount = 0;
+    do {
+      assertThat(++restoreCount).isLessThan(100);
+      restoreBackups();
+    } while (getTermOffset(log) < minOffset || getTermOffset(log) > maxOffset);
+  }
+
+  private long getTermOffset(Response.LogLocation log) {
+    return cluster.getNode(1).findStatus(log.logId()).orElseThrow().term() % 1_000_000;
   }
 
   private Response.LogLocation startWithDiskOfDiscardedHistory(int nodeId, Duration clockShift, boolean wereClocksAhead,
