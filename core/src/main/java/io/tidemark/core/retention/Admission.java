@@ -79,7 +79,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   /** {@code spareBytes} is the part of {@code pinnedBytes} that is reserved for snapshots and free for this one. */
   private Optional<Failure> checkUploadSize(Command.BeginSnapshot begin, String kind, long pinnedBytes,
       long spareBytes) {
-    long availableBytes = getUploadLimitBytes(kind) - pinnedBytes + spareBytes
+    long availableBytes = getUploadLimitBytes(begin) - pinnedBytes + spareBytes
         + sumStoredBytes(listExpendableSnapshots(kind));
     if (isHoldingKind(kind) && begin.sizeBytes() > Math.max(0, availableBytes)) {
       // The use already includes the room for this replacement, so the disks have it whatever the budget has become.
@@ -96,7 +96,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
     if (begin.sizeBytes() > Math.max(0, availableBytes)) {
       return Optional.of(SnapshotCommands.createUploadTooLarge(data, begin.sizeBytes(), availableBytes));
     }
-    return data.canGrow || leavesRoomForReplacement(begin, kind)
+    return data.canGrow || leavesRoomForReplacement(begin)
         ? Optional.empty()
         : Optional.of(Failure.of(ErrorCode.DISK_FULL, "a snapshot of " + Units.formatSize(begin.sizeBytes())
             + " at offset " + begin.offset() + " would leave log '" + data.getLogName() + "' no room to replace it; "
@@ -106,7 +106,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   /** Returns the older snapshots that the leader must remove before it receives the chunks of an open upload. */
   List<SnapshotInfo> selectSnapshotsToRemove(Command.BeginSnapshot begin) {
     List<SnapshotInfo> selected = new ArrayList<>();
-    long missingBytes = computeExcessBytes(getKind(begin));
+    long missingBytes = computeExcessBytes(begin);
     for (SnapshotInfo snapshot : listExpendableSnapshots(getKind(begin))) {
       if (missingBytes > 0) {
         selected.add(snapshot);
@@ -122,13 +122,25 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   }
 
   /** Returns by how much the pinned use with the open uploads exceeds the limit; negative if there is room. */
-  private long computeExcessBytes(String kind) {
+  private long computeExcessBytes(Command.BeginSnapshot begin) {
     return data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition) - getSpareBytes()
-        - getUploadLimitBytes(kind);
+        - getUploadLimitBytes(begin);
   }
 
-  private long getUploadLimitBytes(String kind) {
-    return data.budget.getPercentage(UPLOAD_LIMIT_PERCENT) + (isHoldingKind(kind) ? data.extraUploadBytes : 0);
+  private long getUploadLimitBytes(Command.BeginSnapshot begin) {
+    return data.budget.getPercentage(UPLOAD_LIMIT_PERCENT)
+        + (isHoldingKind(getKind(begin)) || advancesLimit(begin) ? data.extraUploadBytes : 0);
+  }
+
+  /** Returns whether the snapshot would move a limit on the floor, not necessarily the lowest, to a later segment. */
+  private boolean advancesLimit(Command.BeginSnapshot begin) {
+    return data.listLimits().stream().anyMatch(limit -> isLimitOfKind(limit, getKind(begin))
+        && begin.offset() > limit.offset()
+        && segments.findSegment(begin.offset()) != segments.findSegment(limit.offset()));
+  }
+
+  private static boolean isLimitOfKind(FloorLimit limit, String kind) {
+    return limit.isSnapshot() && (limit.name().isEmpty() || limit.name().equals(kind));
   }
 
   private long getSpareBytes() {
@@ -145,7 +157,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
 
   /**
    * Returns the use after a cut at {@code offset}, for the controller. Room for an upload counts beyond the budget only
-   * as far as a replacement of a snapshot that holds the floor may take it.
+   * as far as a replacement of a snapshot that holds or will hold the floor may take it.
    */
   long computeReportedBytes(long offset) {
     long bytes = data.scaleFirstSnapshotRoom(data.getUsedBytes(segments, offset, endBytePosition));
@@ -157,9 +169,22 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
     long replacementBytes = data.listEssentialSnapshots().stream()
         .filter(snapshot -> isInFirstSegment(snapshot.offset()) && isHoldingKind(snapshot.kind()))
         .mapToLong(SnapshotCatalog::getStoredSize).max().orElse(0);
+    if (data.budget.settings().maxBytes() > 0) {
+      replacementBytes = Math.max(replacementBytes, computeLaterReplacementBytes(offset));
+    }
     long roomBytes = Math.clamp(spareBytes - data.sumReplacedBytes(), 0, replacementBytes)
         - sumStoredBytes(data.listOlderSnapshots());
     return Math.max(data.budget.totalBytes(), bytes - spareBytes + Math.max(0, roomBytes));
+  }
+
+  /** Returns the most by which a replacement exceeds what a cut from {@code offset} to its predecessor frees. */
+  private long computeLaterReplacementBytes(long offset) {
+    long usedBytes = data.getUsedBytes(segments, offset, endBytePosition);
+    return data.listLimits().stream().filter(limit -> limit.isSnapshot() && limit.offset() >= offset)
+        .flatMap(limit -> data.snapshots.findNewest(limit.name()).stream())
+        .mapToLong(snapshot -> SnapshotCatalog.getStoredSize(snapshot)
+            + data.getUsedBytes(segments, snapshot.offset(), endBytePosition) - usedBytes)
+        .reduce(0, Math::max);
   }
 
   /**
@@ -181,11 +206,11 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   /** Records are cut only after the snapshot has committed, so one that lets them be cut may exceed max-bytes. */
   private long computeGrantBeyondMaxBytes(Command.BeginSnapshot begin) {
     String kind = getKind(begin);
-    long missingBytes = computeExcessBytes(kind) + begin.sizeBytes();
-    boolean freesLog = data.formatVersion >= FormatVersion.V2 && missingBytes > 0 && isHoldingKind(kind)
-        && begin.offset() > data.floorOffset && !isInFirstSegment(begin.offset())
+    long missingBytes = Math.max(computeExcessBytes(begin) + begin.sizeBytes(),
+        computeUseAtReplacement(begin, findPinnedOffset(begin)) - getUploadLimitBytes(begin));
+    boolean freesLog = data.formatVersion >= FormatVersion.V2 && missingBytes > 0 && advancesLimit(begin)
         && begin.sizeBytes() <= SnapshotCommands.computeAvailableBytes(data, kind, data.snapshots.getUploadBytes())
-        && leavesRoomForReplacement(begin, kind);
+        && isReplaceableWithinBudget(begin);
     // The margin covers the entries that are added until the client retries.
     return freesLog && needsMoreSpace(begin) ? data.getGrantedBytes() + missingBytes + data.budget.getPercentage(1) : 0;
   }
@@ -194,7 +219,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   private boolean needsMoreSpace(Command.BeginSnapshot begin) {
     return checkUpload(begin, data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition))
         .map(failure -> failure.code() == ErrorCode.DISK_FULL || !mustAwaitOpenUpload(begin, getSpareBytes()))
-        .orElseGet(() -> begin.sizeBytes() > Math.max(0, -computeExcessBytes(getKind(begin)))
+        .orElseGet(() -> begin.sizeBytes() > Math.max(0, -computeExcessBytes(begin))
             && !listExpendableSnapshots(getKind(begin)).isEmpty());
   }
 
@@ -217,26 +242,45 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   }
 
   /** A snapshot that is larger than the one it replaces keeps a part of the room that the next upload needs. */
-  private boolean leavesRoomForReplacement(Command.BeginSnapshot begin, String kind) {
-    List<SnapshotInfo> essential = data.listEssentialSnapshots();
-    Optional<SnapshotInfo> replaced = data.snapshots.findNewest(kind);
-    // The limit on one snapshot has its own check and message.
-    if (begin.sizeBytes() > data.budget.getSnapshotBytes()
-        || begin.sizeBytes() <= replaced.map(SnapshotCatalog::getStoredSize).orElse(0L)) {
-      return true;
-    }
+  private boolean leavesRoomForReplacement(Command.BeginSnapshot begin) {
+    return isReplaceableWithinBudget(begin)
+        && computeUseAtReplacement(begin, findPinnedOffset(begin)) <= getUploadLimitBytes(begin);
+  }
+
+  /** Space beyond max-bytes may cover the records that other kinds pin, but not those that the snapshot itself pins. */
+  private boolean isReplaceableWithinBudget(Command.BeginSnapshot begin) {
+    return computeUseAtReplacement(begin, begin.offset()) <= data.budget.getPercentage(UPLOAD_LIMIT_PERCENT);
+  }
+
+  /** Returns the offset from which records still count when the next snapshot is replaced. */
+  private long findPinnedOffset(Command.BeginSnapshot begin) {
+    String kind = getKind(begin);
     // Kinds whose snapshots hold the floor together must not wait for each other.
-    long pinnedOffset = replaced.isPresent() && isHoldingKind(kind)
+    return data.snapshots.findNewest(kind).isPresent() && isHoldingKind(kind)
         ? begin.offset()
         : data.listLimits().stream()
             .filter(
                 limit -> limit.isSnapshot() && limit.exists() && !limit.name().isEmpty() && !limit.name().equals(kind))
             .mapToLong(FloorLimit::offset).reduce(begin.offset(), Math::min);
+  }
+
+  /**
+   * Returns the use with the snapshot, room to replace the largest one, and the records from {@code pinnedOffset} on;
+   * or 0 if the snapshot needs no such check.
+   */
+  private long computeUseAtReplacement(Command.BeginSnapshot begin, long pinnedOffset) {
+    String kind = getKind(begin);
+    // The limit on one snapshot has its own check and message.
+    if (begin.sizeBytes() > data.budget.getSnapshotBytes()
+        || begin.sizeBytes() <= data.snapshots.findNewest(kind).map(SnapshotCatalog::getStoredSize).orElse(0L)) {
+      return 0;
+    }
+    List<SnapshotInfo> essential = data.listEssentialSnapshots();
     long otherBytes = data.getUsedBytes(segments, Math.max(data.floorOffset, pinnedOffset), endBytePosition)
         - data.getSnapshotBytes() + essential.stream().filter(snapshot -> !snapshot.kind().equals(kind))
             .mapToLong(SnapshotCatalog::getStoredSize).sum();
     long roomBytes = essential.stream().mapToLong(SnapshotCatalog::getStoredSize).reduce(begin.sizeBytes(), Math::max);
-    return otherBytes + begin.sizeBytes() + roomBytes <= data.budget.getPercentage(UPLOAD_LIMIT_PERCENT);
+    return otherBytes + begin.sizeBytes() + roomBytes;
   }
 
   /** The open upload may be abandoned, and the room for both must not cause a cut, an eviction or a refusal. */
@@ -283,8 +327,8 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
 
   /** Returns whether a new snapshot of {@code kind} would lift a limit within the first segment. */
   private boolean isHoldingKind(String kind) {
-    return !kind.isEmpty() && data.listLimits().stream().anyMatch(limit -> limit.isSnapshot()
-        && (limit.name().isEmpty() || limit.name().equals(kind)) && isInFirstSegment(limit.offset()));
+    return !kind.isEmpty()
+        && data.listLimits().stream().anyMatch(limit -> isLimitOfKind(limit, kind) && isInFirstSegment(limit.offset()));
   }
 
   private boolean isInFirstSegment(long offset) {

@@ -56,7 +56,7 @@ public final class RetentionExplainer {
         admission.computeReportedBytes(data.floorOffset),
         admission.computeReportedBytes(data.getSafeLimit()), appendBytesPerSecond, data.fencingToken,
         data.canGrow, data.deleted, data.decisions.computeUncountedBytes(data.budget), data.requestedBudgetBytes,
-        data.awaitsFirstSnapshot(), data.reservesFirstSnapshot);
+        data.awaitsFirstSnapshot(), data.reservesFirstSnapshot, data.budget.settings().retainBytes() > 0);
   }
 
   public RetentionExplanation explainRetention() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * A division of the nodes' disks between logs, as a pure function of their use.
@@ -30,6 +31,8 @@ public final class SpaceDivision {
   private static final double TARGET_UTILIZATION = 0.8;
   /** With a budget of this multiple of its use, a log is just below the default {@code retain-bytes}. */
   private static final double UNCUT_BUDGET_FACTOR = 1.7;
+  /** The same for a log that sets {@code retain-bytes}, whose budget causes a cut only at 85%. */
+  private static final double RETAIN_BYTES_BUDGET_FACTOR = 1.2;
   /** With this multiple, the use can grow by half before a cut. */
   private static final double GROWING_BUDGET_FACTOR = 2.5;
   /** A log also needs room for its appends of this long, unless those of all logs exceed a fraction of the space. */
@@ -57,15 +60,16 @@ public final class SpaceDivision {
    * @param usedBytes the use, including the records that nothing pins
    * @param peakPinnedBytes the highest recent value of {@code pinnedBytes}
    * @param requestedBytes the lowest budget that admits a waiting append or upload, or 0
+   * @param hasRetainBytes whether the log sets {@code retain-bytes}
    */
   public record Claim(String name, List<Integer> voters, long maxBytes, long budgetBytes, long occupiedBytes,
       long usedBytes, long pinnedBytes, long peakPinnedBytes, long appendBytesPerSecond, Certainty certainty,
-      long requestedBytes) {
+      long requestedBytes, boolean hasRetainBytes) {
     /** Describes a log whose figures are complete, and all of whose use is pinned. */
     public Claim(String name, List<Integer> voters, long maxBytes, long budgetBytes, long occupiedBytes,
         long pinnedBytes, long peakPinnedBytes, long appendBytesPerSecond) {
       this(name, voters, maxBytes, budgetBytes, occupiedBytes, pinnedBytes, pinnedBytes, peakPinnedBytes,
-          appendBytesPerSecond, Certainty.COMPLETE, 0);
+          appendBytesPerSecond, Certainty.COMPLETE, 0, false);
     }
 
     boolean isCreation() {
@@ -174,7 +178,11 @@ public final class SpaceDivision {
     long[] surplus = computeRoom(index -> targetBytes[index]);
     long[] potentialBytes = new long[claims.size()];
     Arrays.setAll(potentialBytes, index -> targetBytes[index] + findMinimum(index, node -> surplus[node]));
-    distributeSurplus(computeShares(surplus, sharedCounts));
+    if (IntStream.range(0, claims.size()).anyMatch(this::exceedsMaxBytes)) {
+      // Space beyond max-bytes was granted on the premise that the sharing logs keep their records.
+      fillSharedDeficitsEvenly(this::computeUncutBytes);
+    }
+    distributeSurplus(computeShares(computeRoom(index -> targetBytes[index]), sharedCounts));
     long[] nextBytes = computeNextSteps();
     List<Allocation> allocations = new ArrayList<>();
     for (int index = 0; index < claims.size(); index++) {
@@ -280,7 +288,7 @@ public final class SpaceDivision {
    */
   private boolean[] grantUploadsBeyondMaxBytes() {
     long[] room = computeRoom(index -> Math.max(targetBytes[index], claims.get(index).isShared()
-        ? Math.min(claims.get(index).budgetBytes(), scaleUse(index, UNCUT_BUDGET_FACTOR))
+        ? computeUncutBytes(index)
         : 0));
     boolean[] lacksUploadRoom = new boolean[claims.size()];
     for (int index = 0; index < claims.size(); index++) {
@@ -324,11 +332,23 @@ public final class SpaceDivision {
   private void distributeSurplus(long[] shareBytes) {
     Arrays.setAll(targetBytes,
         index -> Math.clamp(scaleUse(index, GROWING_BUDGET_FACTOR), targetBytes[index], shareBytes[index]));
-    for (double factor : List.of(UNCUT_BUDGET_FACTOR, GROWING_BUDGET_FACTOR)) {
-      fillSharedDeficitsEvenly(index -> Math.min(claims.get(index).budgetBytes(), scaleUse(index, factor)));
-    }
+    fillSharedDeficitsEvenly(this::computeUncutBytes);
+    fillSharedDeficitsEvenly(
+        index -> Math.min(claims.get(index).budgetBytes(), scaleUse(index, GROWING_BUDGET_FACTOR)));
     fillSharedDeficitsEvenly(index -> scaleUse(index, GROWING_BUDGET_FACTOR));
     fillSharedDeficitsEvenly(index -> shareBytes[index]);
+  }
+
+  /** Returns the part of its budget that a sharing log needs in order not to be cut. */
+  private long computeUncutBytes(int index) {
+    Claim claim = claims.get(index);
+    return Math.min(claim.budgetBytes(),
+        scaleUse(index, claim.hasRetainBytes() ? RETAIN_BYTES_BUDGET_FACTOR : UNCUT_BUDGET_FACTOR));
+  }
+
+  private boolean exceedsMaxBytes(int index) {
+    Claim claim = claims.get(index);
+    return !claim.isShared() && targetBytes[index] + claim.computeOverflowBytes() > claim.maxBytes();
   }
 
   private long scaleUse(int index, double factor) {

@@ -260,11 +260,13 @@ public sealed interface Response extends Message
    *        only for an upload
    * @param awaitsFirstSnapshot whether the log declares a kind, and cannot be cut until it has a snapshot
    * @param reservesFirstSnapshot the value of the last {@link Command.SetBudget}
+   * @param hasRetainBytes whether the log sets {@code retain-bytes}
    */
   @WireTag(151)
   record Usage(long budgetBytes, long maxBytes, long usedBytes, long pinnedBytes, long appendBytesPerSecond,
       long fencingToken, boolean canGrow, boolean deleted, long uncountedBytes,
-      long requestedBytes, boolean awaitsFirstSnapshot, boolean reservesFirstSnapshot) implements Response {}
+      long requestedBytes, boolean awaitsFirstSnapshot, boolean reservesFirstSnapshot,
+      boolean hasRetainBytes) implements Response {}
 
   /**
    * One node, and where it knows the metadata log to be.

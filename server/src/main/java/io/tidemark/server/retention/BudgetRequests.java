@@ -13,7 +13,8 @@ final class BudgetRequests {
   private static final int MAX_REQUEST_COUNT = 32;
   private static final long APPEND_KEY = -1;
 
-  private record Request(long budgetBytes, long startNanos, long renewalNanos) {}
+  /** For an upload, {@code grantedBytes} is the space that the log had at {@code startNanos}. */
+  private record Request(long budgetBytes, long grantedBytes, long startNanos, long renewalNanos) {}
 
   /** The key is the size of the upload, or {@link #APPEND_KEY}. */
   private final Map<Long, Request> requests = new TreeMap<>();
@@ -21,19 +22,24 @@ final class BudgetRequests {
   void addAppend(long budgetBytes, long nanoTime) {
     Request previous = requests.get(APPEND_KEY);
     if (previous == null || budgetBytes >= previous.budgetBytes()) {
-      requests.put(APPEND_KEY, new Request(budgetBytes, nanoTime, nanoTime));
+      requests.put(APPEND_KEY, new Request(budgetBytes, 0, nanoTime, nanoTime));
     }
   }
 
-  /** Returns whether the upload should still wait for {@code budgetBytes}. */
-  boolean addUpload(long sizeBytes, long budgetBytes, long nanoTime) {
+  /**
+   * Returns whether the upload should still wait for {@code budgetBytes}. The wait restarts when {@code grantedBytes}
+   * has grown, since another upload has then taken that space.
+   */
+  boolean addUpload(long sizeBytes, long budgetBytes, long grantedBytes, long nanoTime) {
     Request previous = requests.get(sizeBytes);
     if (previous == null && requests.size() >= MAX_REQUEST_COUNT) {
       return false;
     }
-    long startNanos = previous == null ? nanoTime : previous.startNanos();
-    requests.put(sizeBytes, new Request(budgetBytes, startNanos, nanoTime));
-    return nanoTime - startNanos < UPLOAD_WAIT_NANOS;
+    Request request = previous == null || grantedBytes > previous.grantedBytes()
+        ? new Request(budgetBytes, grantedBytes, nanoTime, nanoTime)
+        : new Request(budgetBytes, previous.grantedBytes(), previous.startNanos(), nanoTime);
+    requests.put(sizeBytes, request);
+    return nanoTime - request.startNanos() < UPLOAD_WAIT_NANOS;
   }
 
   /**

@@ -203,7 +203,8 @@ final class PlannerDriver {
     }
     long budgetBytes = state.computeBudgetForUpload(segments, endBytePosition, begin);
     boolean awaitsBudget =
-        budgetBytes > 0 && budgetRequests.addUpload(begin.sizeBytes(), budgetBytes, replica.getNanoTime());
+        budgetBytes > 0
+            && budgetRequests.addUpload(begin.sizeBytes(), budgetBytes, state.getGrantedBytes(), replica.getNanoTime());
     updateRequestedBudget(0);
     return awaitsBudget;
   }

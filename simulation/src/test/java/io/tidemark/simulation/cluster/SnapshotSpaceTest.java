@@ -74,6 +74,67 @@ class SnapshotSpaceTest extends ControllerScenario {
     appendBytes(log, 1 << 20);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 'search,ledger'", "false, 'ledger,search'", "true, 'search,ledger'", "true, 'ledger,search'"})
+  void fullLogAcceptsBothKindsInAnyOrderIfOneHasAnEarlierSnapshot(boolean publishesBeforeRefusal, String kinds) {
+    Response.LogLocation log = createFixedLog("ledger,search");
+    appendBytes(log, 1 << 20);
+    if (!publishesBeforeRefusal) {
+      fillLog(log);
+    }
+    publishSnapshot(log, 16, "ledger", (publishesBeforeRefusal ? 128 : 256) << 10);
+    long endOffset = fillLog(log);
+    int ledgerBytes = (publishesBeforeRefusal ? 768 : 256) << 10;
+
+    for (String kind : kinds.split(",", -1)) {
+      publishSnapshot(log, endOffset, kind, kind.equals("ledger") ? ledgerBytes : 1536 << 10);
+    }
+
+    appendBytes(log, 1 << 20);
+    waitUntil("the extra space is released", () -> getUsage(log).budgetBytes() == MAX_BYTES);
+  }
+
+  @Test
+  void roomBeyondMaxBytesStaysReservedForAKindThatWillHoldTheFloor() {
+    Response.LogLocation log = createFixedLog("ledger,search");
+    commitCommand(log, new Command.RegisterConsumer("audit", 0, false, "", ""));
+    appendBytes(log, 1 << 20);
+    publishSnapshot(log, 8, "ledger", 1 << 20);
+    long endOffset = fillLog(log);
+
+    publishSnapshot(log, endOffset, "search", 1536 << 10);
+
+    assertThat(getUsage(log).pinnedBytes()).isGreaterThan(((endOffset - 8) << 16) + (1536 << 10) + (2 << 20));
+  }
+
+  @Test
+  void uploadWaitsForSpareRoomAfterAnotherOfTheSameSize() {
+    Response.LogLocation log = createFixedLog("ledger,search");
+    long endOffset = fillLog(log);
+    publishSnapshot(log, endOffset, "ledger", 1 << 20);
+    cluster.runFor(Duration.ofMillis(3100));
+
+    publishSnapshot(log, endOffset, "search", 1 << 20);
+
+    appendBytes(log, 1 << 20);
+  }
+
+  @Test
+  void budgetThatALogWithRetainBytesDoesNotNeedIsSpareRoom() {
+    Response.LogLocation log = createFixedLog("ledger");
+    Response.LogLocation sharing =
+        cluster.createLog("events", Map.of("snapshot-policy", "position", "retain-bytes", "11MiB"));
+    long endOffset = fillLog(log);
+    appendBytes(sharing, 10 << 20);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    publishSnapshot(log, endOffset, "ledger", MAX_BYTES / 5);
+
+    appendBytes(log, 1 << 20);
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(getFloorOffset(sharing)).isZero();
+  }
+
   @Test
   void uploadBeyondMaxBytesCutsNoOtherLog() {
     Response.LogLocation log = createFixedLog("");
@@ -129,9 +190,30 @@ class SnapshotSpaceTest extends ControllerScenario {
     appendBytes(log, 1 << 20);
   }
 
+  /** A known issue: a sharing log takes the spare room after the log has passed 70%, and a smaller budget cuts it. */
   @Test
-  void fullLogRemovesAnOlderSnapshotOnlyForAnUploadThatNeedsItsRoom() {
+  void expectedToFailFullLogAcceptsItsFirstSnapshotAfterASharingLogTookTheSpareRoom() {
+    Response.LogLocation log = createFixedLog("ledger");
+    Response.LogLocation sharing = cluster.createLog("events", POSITION_POLICY);
+    long endOffset = fillLog(log);
+    appendBytes(sharing, 10 << 20);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThatThrownBy(() -> publishSnapshot(log, endOffset, "ledger", MAX_BYTES / 5))
+        .hasMessageContaining("exceeds the");
+
+    commitCommand(sharing, new Command.UpdateSettings(Map.of("retain-bytes", "11MiB")));
+    publishSnapshot(log, endOffset, "ledger", MAX_BYTES / 4);
+    appendBytes(log, 1 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullLogRemovesAnOlderSnapshotOnlyForAnUploadThatNeedsItsRoom(boolean hasSpareRoom) {
     Response.LogLocation log = createFixedLog("");
+    if (!hasSpareRoom) {
+      occupyRemainingSpace();
+    }
     appendBytes(log, 1 << 20);
     commitCommand(log, new Command.RegisterConsumer("audit", 0, false, "", ""));
     publishSnapshot(log, 10, "ledger", MAX_BYTES / 20);
@@ -142,7 +224,7 @@ class SnapshotSpaceTest extends ControllerScenario {
 
     publishSnapshot(log, 12, "ledger", MAX_BYTES / 20);
 
-    assertThat(listSnapshotOffsets(log)).containsExactly(11L, 12L);
+    assertThat(listSnapshotOffsets(log)).isEqualTo(hasSpareRoom ? List.of(10L, 11L, 12L) : List.of(11L, 12L));
   }
 
   @ParameterizedTest
