@@ -44,12 +44,15 @@ class ApiClient:
     def __init__(self, http_address):
         self.connection = http.client.HTTPConnection(http_address, timeout=30)
 
-    def call(self, method, path, body=None):
+    def send_request(self, method, path, body=None):
         self.connection.request(method, f"/api/v1/{path}", None if body is None else json.dumps(body),
                                 {"Content-Type": "application/json"})
         response = self.connection.getresponse()
-        result = json.load(response)
-        if response.status >= 400:
+        return response.status, json.load(response)
+
+    def call(self, method, path, body=None):
+        status, result = self.send_request(method, path, body)
+        if status >= 400:
             raise AssertionError(f"{method} {path} failed: {result}")
         return result
 

@@ -259,6 +259,8 @@ class StaleStateTest(BrowserTestCase):
             finally:
                 os.kill(self.node["pid"], signal.SIGCONT)
             self.wait_for_text(selector, healthy_text)
+        # For 1 s after a long pause, a node answers commands with 503, since their clients may have given up.
+        self.wait_until(lambda: self.api.send_request("DELETE", "logs/absent")[0] == 404, "commands stay refused")
 
     def test_no_node_is_called_up_without_a_majority(self):
         cluster = Cluster("--nodes", 3, "--footprint", "small", port_offset=70)
