@@ -91,6 +91,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [Abandoned uploads reserved half of a budget](bug-abandoned-uploads-accumulate.md)
 - [An expired acks=0 producer lost records](bug-acks-zero-producer-expires.md)
 - [A voter was ready without the stored snapshots](bug-active-without-snapshot.md)
+- [A discarded history that had adopted a higher term won elections](bug-adopted-term-wins.md)
 - [Alerts resolved when a log's leader changed](bug-alerts-resolve-on-leader-change.md)
 - [Appends were acknowledged behind a log's deletion](bug-append-behind-deletion.md)
 - [An append erased acknowledged entries after two failed reads](bug-append-erases-unreadable-block.md)
@@ -112,9 +113,11 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [Another service's certificate was accepted as the user admin](bug-common-name-grants-admin.md)
 - [`NUMBER_CONFLICT` named a later line than the first wrong one](bug-conflict-names-later-line.md)
 - [The console showed old state as current](bug-console-shows-stale-state.md)
+- [A consumer's epoch repeated after a restore](bug-consumer-epoch-repeats-after-restore.md)
 - [A stopped consumer's lag in seconds stayed near 0](bug-consumer-lag-seconds-frozen.md)
 - [A cut during a Kafka lookup by time failed it](bug-cut-fails-lookup-by-time.md)
 - [A cut-off node gave final answers from its old catalog](bug-cut-off-node-gives-final-answers.md)
+- [A sharing log was cut before its budget could grow](bug-cut-precedes-budget.md)
 - [A cut's decision named a replica that held every deleted record](bug-decision-names-current-replica.md)
 - [Two decommissionings counted on one spare node](bug-decommissions-share-spare.md)
 - [Highly compressed batches caused elections](bug-decompression-causes-elections.md)
@@ -122,6 +125,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [After a restore, a deleted log was founded again as an empty one](bug-deleted-log-founded-again.md)
 - [A deletion without a leader deleted a log that had moved](bug-deletion-without-leader-deletes-moved-log.md)
 - [Idle connections halted nodes](bug-descriptor-limit-halts-nodes.md)
+- [A replica kept the snapshots and decision archives of a discarded history](bug-discarded-history-keeps-blobs.md)
 - [A disk of a discarded history keeps that history's voters and tombstones](bug-discarded-history-keeps-placement.md)
 - [One restored voter returned the records of a discarded history](bug-disk-of-discarded-history.md)
 - [The division of space deleted records for claims that were never granted](bug-division-shrinks-in-vain.md)
@@ -135,6 +139,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [Skipped numbers were reported as duplicates](bug-duplicate-of-skipped-number.md)
 - [Two replicas with one name failed every scrape of their node](bug-equal-names-fail-metrics.md)
 - [A record was a "duplicate" of an equal one under another number](bug-equal-record-hides-other-number.md)
+- [An upload of the same size as an earlier one did not wait for spare room](bug-equal-size-upload-skips-wait.md)
 - [An HTTP thread ended with a NullPointerException](bug-error-line-after-failed-close.md)
 - [An Error left a replica running with half-updated state](bug-errors-leave-partial-state.md)
 - [`read` sent escape sequences to the terminal](bug-escapes-reach-terminal.md)
@@ -157,6 +162,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [An interrupted deletion stayed half done, and left no decision](bug-half-deleted-log.md)
 - [Leadership was handed to faulty or drained nodes](bug-handover-to-faulty-node.md)
 - [A backup of hard links was overwritten](bug-hard-links-overwritten.md)
+- [A stored history stopped detecting a restore after 256 leaderships](bug-history-check-expires.md)
 - [The projection that held a full log could not start](bug-holder-cannot-start.md)
 - [HTTP 413 followed a stored prefix](bug-http-413-stores-prefix.md)
 - [HTTP appends waited for each other during an outage](bug-http-appends-queue.md)
@@ -176,8 +182,12 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A user without a grant could block a Kafka group](bug-kafka-group-without-grant.md)
 - [A join let a new Kafka group overwrite an operator's registration](bug-kafka-join-adopts-registration.md)
 - [A Java member waits 305 s if the coordinator loses power during its join](bug-kafka-join-outlasts-power-loss.md)
+- [A commit of kept records let a Kafka reader commit a discarded position](bug-kafka-kept-commit-confirms-history.md)
+- [A late Kafka commit undid checkpoints, and fenced the only reader](bug-kafka-late-commit.md)
+- [After a power loss, a leader's return refused all commits of a Kafka reader](bug-kafka-leader-return-refuses-commits.md)
 - [librdkafka reported unstored records as delivered](bug-kafka-librdkafka-confirms-refused-batch.md)
 - [A Kafka lookup by time was approximate, or ended as a timeout](bug-kafka-lookup-approximate.md)
+- [A Kafka lookup by time was never answered if a batch could not be decoded](bug-kafka-lookup-never-answered.md)
 - [Concurrent lookups by time deposed the leader](bug-kafka-lookups-depose-leader.md)
 - [Kafka consumers stopped on names and on missing logs](bug-kafka-names.md)
 - [A Kafka reader continued at a position of a deleted log, or of a discarded history](bug-kafka-position-of-discarded-history.md)
@@ -196,6 +206,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A sharing log did not grow for a large record](bug-large-record-not-reported.md)
 - [A late or repeated command took effect](bug-late-command-takes-effect.md)
 - [A late CreateTopics could take effect](bug-late-create-topics.md)
+- [A late HTTP command removed a newer registration](bug-late-http-command.md)
 - [A late HTTP deletion removed a new log of the same name](bug-late-http-deletion.md)
 - [`log trust-disks` took effect after the command had given up](bug-late-trust-takes-effect.md)
 - [A leader that only clients could not reach kept leading](bug-leader-cut-off-from-clients.md)
@@ -213,6 +224,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A new Kafka group undid an operator's checkpoint](bug-new-group-undoes-skip.md)
 - [Nodes at new addresses never found each other](bug-nodes-miss-new-addresses.md)
 - [`read` and `append` failed on non-blocking pipes](bug-non-blocking-pipes.md)
+- [The numbers within a batch with gaps were unknown](bug-numbers-of-sparse-batch.md)
 - [Readers and projections continued at an offset of another history](bug-offsets-outlive-their-history.md)
 - [`node ok-to-stop` counted a voter that only receives](bug-ok-to-stop-counts-silent-voter.md)
 - [`node ok-to-stop` counted an idle voter whose disk hung](bug-ok-to-stop-misses-idle-hung-disk.md)
@@ -228,8 +240,11 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A projection's changed options were ignored](bug-projection-options-ignored.md)
 - [A replaced projection took its consumer back](bug-projection-replaced-instance-returns.md)
 - [A projection skipped or repeated records in a later run](bug-projection-start-offset.md)
+- [A projection missed what happened while it waited for its consumer](bug-projection-takeover.md)
+- [A read replica that stopped during its promotion discarded its intact disk](bug-promoted-read-replica-discards-disk.md)
 - [A new controller forgot a rack's outage](bug-rack-outage-forgotten.md)
 - [An unreadable block halted the node](bug-read-error-halts-node.md)
+- [An HTTP reader with `from=floor` stayed fenced](bug-read-from-floor-stays-fenced.md)
 - [A read from a future time returned earlier records](bug-read-from-future-time.md)
 - [Readers hung after a restore gave the cluster another UUID](bug-reader-hangs-on-other-uuid.md)
 - [A reader left a silent replica later after each fault](bug-reader-keeps-long-silence-limit.md)
@@ -242,17 +257,24 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [OffsetFetch returned 0 for a log that was created again](bug-recreated-log-committed-zero.md)
 - [One oversized record fenced a Kafka producer on its other logs](bug-refusal-fences-other-log.md)
 - [A creation that failed still cut another log](bug-refused-creation-still-cuts.md)
+- [A refused snapshot cut another log](bug-refused-snapshot-cuts-other-log.md)
 - [A refused upload aborted another client's](bug-refused-upload-aborts-another.md)
+- [A second registration removed the fence of a restore](bug-registration-clears-restore.md)
+- [A rehearsal of a restore wrote to the original cluster](bug-rehearsal-reaches-original.md)
 - [A repair erased neighboring entries without reporting them](bug-repair-erases-neighbor.md)
 - [An empty spare node did not replace a dead voter](bug-repair-never-finishes.md)
 - [A repair never left a node that had no room for a snapshot](bug-repair-stuck-on-snapshot.md)
 - [A retried upload could be published twice](bug-repeated-finish-publishes-twice.md)
 - [A replaced host could elect a stale leader](bug-replaced-host-after-unanimous-election.md)
+- [A stopped consumer at a replaced snapshot kept a log full](bug-replaced-snapshot-blocks-log.md)
 - [Replacements of snapshots took a full log beyond its budget](bug-replacements-exceed-budget.md)
 - [Replaying commands blocked an event loop](bug-replay-blocks-event-loop.md)
 - [A reader was told that a current replica does not exist](bug-replica-denied-from-old-location.md)
 - [Readers skipped records after the restore of a backup from 0.1.0](bug-restore-of-format-1-backup.md)
 - [Three restored disks lost records although their witnesses showed it](bug-restored-majority.md)
+- [A session reported `NO_QUORUM` after a restore](bug-restored-session-reports-outage.md)
+- [A sharing log with `retain-bytes` hid the disks' spare room](bug-retained-neighbor-hides-spare-room.md)
+- [A true retry got `NUMBER_CONFLICT` after a cut](bug-retry-conflicts-after-cut.md)
 - [A log that returned with an unknown budget overcommitted its nodes](bug-returning-log-overcommits.md)
 - [Whoever answered at an address was taken for the expected node](bug-reused-address-is-trusted.md)
 - [A revoked token created an admin token](bug-revoked-rights-still-applied.md)
@@ -260,6 +282,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A second kind's snapshot took the room for replacing the first](bug-second-kind-takes-replacement-room.md)
 - [Session ids repeated after a restore, and acknowledged records were never stored](bug-session-ids-repeat-after-restore.md)
 - [A crash-looping producer harmed the sessions of others](bug-session-limits.md)
+- [Session tables diverged after a restart, and nodes halted](bug-session-tables-diverge.md)
 - [The simulator excused lost entries of undamaged logs](bug-simulator-excuses-losses.md)
 - [A replica that never existed was marked as lost](bug-skipped-log-ids.md)
 - [A leader stepped down although its entry was still arriving](bug-slow-entry-deposes-leader.md)
@@ -273,6 +296,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [One team could publish another's snapshot kind](bug-snapshot-kind-owner.md)
 - [Half of a file was published while its writer was idle](bug-snapshot-of-open-file.md)
 - [A file that changed during its upload was published as a mixture](bug-snapshot-rewritten-during-upload.md)
+- [Room for snapshots came at the cost of records and older snapshots](bug-snapshot-room-narrows-promises.md)
 - [Accepted snapshots could not be replaced](bug-snapshots-cannot-be-replaced.md)
 - [Stalled readers and rising direct memory in long runs](bug-soak-observations.md)
 - [A renewed certificate still failed with UNAUTHENTICATED](bug-stale-refusals-fail-renewed-client.md)
@@ -288,6 +312,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [A just-started replica advised trust-disks](bug-trust-advice-on-healthy-cluster.md)
 - [A trusted replica could leave no decision](bug-trust-without-decision.md)
 - [Trusted disks outvoted a complete copy](bug-trusted-empty-disk.md)
+- [A full log refused the snapshots of both its kinds on free disks](bug-two-kinds-block-each-other.md)
 - [Two teams declared one snapshot kind](bug-two-teams-declare-one-kind.md)
 - [A log without a majority kept its neighbors from growing](bug-unavailable-log-freezes-budgets.md)
 - [Tools accepted ports that a node cannot use](bug-unchecked-listener-ports.md)
