@@ -337,6 +337,7 @@ final class Election {
     log.saveHardState(log.getHardState().withVote(term, true));
     Map<Integer, Activation> peerActivations = new TreeMap<>(activations);
     peerActivations.remove(config.nodeId());
+    context.guard().clearWitnessHash();
     context.activations().mergeActivations(peerActivations);
     history.recordVote(electorate);
     heldVote = vote;

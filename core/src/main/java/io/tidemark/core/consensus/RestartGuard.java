@@ -210,6 +210,15 @@ final class RestartGuard {
     }
   }
 
+  /** Must precede a vote's change of the activations. Clears a read replica's hash, but keeps a voter's nonce. */
+  void clearWitnessHash() {
+    long hash = hashActivations();
+    if (hash != log.getHardState().getActivation(config.nodeId()).nonce()
+        && witnessStore.readWitness().filter(witness -> witness.activationNonce() == hash).isPresent()) {
+      writeInactiveWitness(0);
+    }
+  }
+
   /** Activates the replica on an operator's word, or replaces the {@code requiredPosition} of an earlier call. */
   void trustDisk(LogRequest.Control decision, LogPosition requiredPosition) {
     if (trust != null) {

@@ -87,6 +87,35 @@ class ReadReplicaTest extends MoveScenario {
     });
   }
 
+  /** No state checkpoint follows the promotion, so the rebooted voter writes the witness of a read replica again. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8, 9, 10, 11, 12, 13})
+  void acceptsOwnDiskWhenKilledDuringVoteAfterPromotion(int operationCount) {
+    // The hash of a table with a single activation can equal the nonce of that activation.
+    nodeB.losePower();
+    nodeB.start();
+    cluster.awaitConvergence(logId);
+    producer.appendSegments(2);
+    cluster.awaitConvergence(logId);
+    startMove(replaceVoters(nodeB));
+    awaitPlacement();
+    cluster.awaitConvergence(logId);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    MessageRule heldRequests = filter.holdMessages(ConsensusMessage.PreVoteRequest.class, _ -> true);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(ofMillis(5000));
+    readReplica.crashAfterDiskOperations(operationCount, false);
+    filter.holdMessages(ConsensusMessage.Vote.class, _ -> true);
+    heldRequests.remove();
+    runUntil("the crash", () -> readReplica.findStatus(logId).isEmpty());
+    readReplica.kill();
+
+    readReplica.start();
+    runUntil("the start", () -> readReplica.findReplica(logId).isPresent());
+
+    assertThat(readReplica.findReplica(logId).orElseThrow().getRaft().canServeReads()).isTrue();
+  }
+
   @Test
   void fallsBackToLeaderOnlyWhileNoFollowerDelivers() {
     MessageRule heldEntries = filter.holdMessages(ConsensusMessage.FeedEntries.class,
