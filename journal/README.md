@@ -199,6 +199,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [The sequence wrap accepted a gap](bug-kafka-sequence-wrap.md)
 - [A static member of librdkafka ended after a pause of the coordinator](bug-kafka-static-member-fenced.md)
 - [The Kafka listener gave outdated or wrong facts](bug-kafka-wrong-answers.md)
+- [A kafkajs member stays outside its group, or on a dead replica](bug-kafkajs-consumer-stalls.md)
 - [kafkajs ended its process when it left a group](bug-kafkajs-exits-on-leave.md)
 - [kafkajs loses a `sendBatch()`, and exits or stalls in `commitOffsets()`](bug-kafkajs-retries.md)
 - [The check of a snapshot kind used outdated rights](bug-kind-check-uses-stale-rights.md)
@@ -331,6 +332,7 @@ One entry per bug found after release 0.1.0: who found it, how it showed, its ca
 - [Projections failed at the limit of 16 open uploads](bug-upload-limit-fails-projections.md)
 - [An evicted projection stopped although a snapshot of its kind covered the floor](bug-upload-names-other-kind.md)
 - [`retention verify` accepted an export without its first decisions](bug-verify-missing-first-decisions.md)
+- [A vote outdated the witness of a former read replica](bug-vote-outdates-witness-hash.md)
 - [A creation that waited for space reported an outage](bug-waiting-creation-reports-outage.md)
 - [Duplicates in the write-ahead log hid durable entries](bug-wal-duplicates.md)
 - [Replay of a full write-ahead log nearly exhausted the heap](bug-wal-replay-memory.md)

@@ -33,6 +33,7 @@ final class ConsumerLease {
   private long observedOffset = -1;
   /** For members, the offset of their last commit; for a non-member, the checkpoint that it has found; or -1. */
   private long knownOffset = -1;
+  private boolean hasRewound;
   private boolean mayHaveNewEpoch;
   private CompletableFuture<Response> lastOperation = CompletableFuture.completedFuture(Response.DONE);
 
@@ -77,6 +78,11 @@ final class ConsumerLease {
     return knownOffset;
   }
 
+  /** Returns whether a member has committed an offset below the previous one. */
+  boolean hasRewound() {
+    return hasRewound;
+  }
+
   /** Returns whether the last command would have changed the epoch, and has an unknown outcome. */
   boolean mayHaveNewEpoch() {
     return mayHaveNewEpoch;
@@ -107,6 +113,7 @@ final class ConsumerLease {
   /** Moves the checkpoint in either direction, and registers the consumer at its first commit. */
   CompletableFuture<Response> commitOffset(Caller caller, long offset) {
     if (!isShared) {
+      hasRewound |= offset < knownOffset;
       knownOffset = offset;
     }
     return enqueue(() -> epoch == NOT_OPENED

@@ -51,15 +51,26 @@ public final class LateCommitGuard {
     putOutcome(attempt.key(), new Committed(attempt.offset()));
   }
 
-  /** Returns null if a reader or member may replace {@code checkpointOffset} now. */
+  /** Returns null if a reader may replace {@code checkpointOffset} now. */
   synchronized @Nullable Failure checkReaderCommit(Attempt attempt, long checkpointOffset) {
     Outcome lastOutcome = lastOutcomes.get(attempt.key());
-    if (attempt.offset() >= checkpointOffset
-        || new Committed(checkpointOffset).equals(lastOutcome) && !isClosed.getAsBoolean()) {
+    boolean followsOwnCommit = new Committed(checkpointOffset).equals(lastOutcome);
+    if (attempt.offset() >= checkpointOffset) {
+      return !followsOwnCommit && isClosed.getAsBoolean() ? REFUSE : null;
+    }
+    if (followsOwnCommit && !isClosed.getAsBoolean()) {
       return null;
     }
     // The first commit of a connection may be a rewind with commitAsync(), which does not retry.
     return checkConnection(attempt, lastOutcome != null);
+  }
+
+  /** Like {@link #checkReaderCommit}. If the group {@code hasRewound}, a higher offset may undo that rewind. */
+  synchronized @Nullable Failure checkMemberCommit(Attempt attempt, long checkpointOffset, boolean hasRewound) {
+    return hasRewound && attempt.offset() > checkpointOffset
+        && !new Committed(checkpointOffset).equals(lastOutcomes.get(attempt.key()))
+            ? checkConnection(attempt, false)
+            : checkReaderCommit(attempt, checkpointOffset);
   }
 
   /** Returns null if a tool may commit now. {@code isMove} states that the commit would change the checkpoint. */

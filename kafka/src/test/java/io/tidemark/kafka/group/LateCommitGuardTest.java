@@ -16,6 +16,31 @@ class LateCommitGuardTest {
   private final LateCommitGuard guard = new LateCommitGuard(true, () -> isClosed);
 
   @Test
+  void dropsAHigherOffsetOfAClosedConnectionUnlessItFollowsItsOwnCommit() {
+    var closedGuard = new LateCommitGuard(false, () -> true);
+    var key = new LateCommitGuard.Key(1, "indexer");
+    var attempt = new LateCommitGuard.Attempt(key, 900, 0, false);
+    assertThat(closedGuard.checkReaderCommit(attempt, 100)).isEqualTo(LateCommitGuard.REFUSE);
+
+    closedGuard.recordCommit(new LateCommitGuard.Attempt(key, 500, 0, false));
+    assertThat(closedGuard.checkReaderCommit(attempt, 100)).isEqualTo(LateCommitGuard.REFUSE);
+    assertThat(closedGuard.checkReaderCommit(attempt, 500)).isNull();
+  }
+
+  @Test
+  void defersAMembersHigherOffsetOnlyAfterARewindOnAnotherConnection() {
+    var openGuard = new LateCommitGuard(true, () -> false);
+    var key = new LateCommitGuard.Key(1, "indexer");
+    var attempt = new LateCommitGuard.Attempt(key, 900, 0, false);
+    openGuard.recordCommit(new LateCommitGuard.Attempt(key, 500, 0, false));
+
+    assertThat(openGuard.checkMemberCommit(attempt, 100, true)).isEqualTo(LateCommitGuard.DEFER);
+    assertThat(openGuard.checkMemberCommit(new LateCommitGuard.Attempt(key, 900, 0, true), 100, true)).isNull();
+    assertThat(openGuard.checkMemberCommit(attempt, 500, true)).isNull();
+    assertThat(openGuard.checkMemberCommit(attempt, 600, false)).isNull();
+  }
+
+  @Test
   void countsNeitherAPipelinedRequestNorAnEarlierRetry() {
     assertThat(guard.checkToolCommit(createAttempt(0), true)).isEqualTo(REFUSE);
     assertThat(guard.checkToolCommit(createAttempt(MIN_RETRY_DELAY_NANOS - 1), true)).isEqualTo(REFUSE);
