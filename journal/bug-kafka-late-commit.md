@@ -16,13 +16,13 @@ needs no retry. A reader's commit that was not a move back when it was checked i
 of which only some partitions fail, so it could not rewind. Its admin client and its readers with `assign` send the same request.
 
 **Higher offsets.** A third test showed that a late forward commit undid a rewind, if it came from a member or was its connection's first. Unless it follows
-its connection's own commit, it is now dropped if that connection has closed, and deferred if the group's members have rewound. Deferring every connection's first commit
-was rejected, since it would delay plain use.
+its connection's own commit, it is now dropped if that connection has closed, and deferred if the group's members have rewound or the connection has observed no epoch.
+Without that last deferral, the script for `assign` still failed: the commit ran before the close was read.
 
 **Cost.** 250 ms for those commits, and in Java one retry. There `commitAsync()` reports a retriable error if it moves back a checkpoint that has
 changed since its connection last committed.
 
-**Not covered.** A close that arrives more than 250 ms after the commit, or behind 256 requests or 128 KiB, or after a first forward commit with `assign` has run. In Java that leaves a reader's first
+**Not covered.** A close that arrives more than 250 ms after the commit, or behind 256 requests or 128 KiB. In Java that leaves a forward commit, a reader's first
 commit on a connection, and a retry that is abandoned and still arrives within the limit.
 
 **Test.** `LateCommitTest`, `LateCommitGuardTest`.

@@ -181,7 +181,7 @@ public final class GroupCoordinator {
             return CompletableFuture.completedFuture(error);
           }
           ConsumerLease lease = findLease(group, key.groupId(), location);
-          Failure refusal = guard.checkMemberCommit(attempt, lease.getKnownOffset(), lease.hasRewound());
+          Failure refusal = guard.checkCommit(attempt, lease.getKnownOffset(), lease.hasRewound());
           if (refusal != null) {
             return LateCommitGuard.DEFER.equals(refusal)
                 ? deferCommit.get()

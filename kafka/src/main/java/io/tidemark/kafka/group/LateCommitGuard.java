@@ -65,9 +65,9 @@ public final class LateCommitGuard {
     return checkConnection(attempt, lastOutcome != null);
   }
 
-  /** Like {@link #checkReaderCommit}. If the group {@code hasRewound}, a higher offset may undo that rewind. */
-  synchronized @Nullable Failure checkMemberCommit(Attempt attempt, long checkpointOffset, boolean hasRewound) {
-    return hasRewound && attempt.offset() > checkpointOffset
+  /** Like {@link #checkReaderCommit}. With {@code mayUndoRewind}, a higher offset is deferred too. */
+  synchronized @Nullable Failure checkCommit(Attempt attempt, long checkpointOffset, boolean mayUndoRewind) {
+    return mayUndoRewind && attempt.offset() > checkpointOffset
         && !new Committed(checkpointOffset).equals(lastOutcomes.get(attempt.key()))
             ? checkConnection(attempt, false)
             : checkReaderCommit(attempt, checkpointOffset);

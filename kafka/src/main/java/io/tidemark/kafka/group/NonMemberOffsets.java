@@ -78,11 +78,12 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
             + "' of log '" + location.name() + "' was moved, registered or opened elsewhere, so offset " + offset
             + " is refused; read the committed offset again and seek to it (" + checkpointOffset + ")"));
       }
-      Failure refusal = guard.checkReaderCommit(attempt, checkpointOffset);
+      boolean hasEpoch = observedEpochs.hasEpoch(location, name);
+      // Only an observed epoch would have revealed a rewind.
+      Failure refusal = guard.checkCommit(attempt, checkpointOffset, !hasEpoch);
       if (refusal != null) {
         return CompletableFuture.completedFuture(refusal);
       }
-      boolean hasEpoch = observedEpochs.hasEpoch(location, name);
       // A reader of a discarded history has the kept records too, so a commit of those confirms nothing.
       boolean confirmsHistory = start.restoredEndOffset().isEmpty() || offset > getKeptEndOffset(start);
       ConsumerLease lease = ConsumerLease.createForNonMember(location, name, eventLoop, start, hasEpoch);

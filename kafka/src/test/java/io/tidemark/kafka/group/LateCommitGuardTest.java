@@ -34,10 +34,10 @@ class LateCommitGuardTest {
     var attempt = new LateCommitGuard.Attempt(key, 900, 0, false);
     openGuard.recordCommit(new LateCommitGuard.Attempt(key, 500, 0, false));
 
-    assertThat(openGuard.checkMemberCommit(attempt, 100, true)).isEqualTo(LateCommitGuard.DEFER);
-    assertThat(openGuard.checkMemberCommit(new LateCommitGuard.Attempt(key, 900, 0, true), 100, true)).isNull();
-    assertThat(openGuard.checkMemberCommit(attempt, 500, true)).isNull();
-    assertThat(openGuard.checkMemberCommit(attempt, 600, false)).isNull();
+    assertThat(openGuard.checkCommit(attempt, 100, true)).isEqualTo(LateCommitGuard.DEFER);
+    assertThat(openGuard.checkCommit(new LateCommitGuard.Attempt(key, 900, 0, true), 100, true)).isNull();
+    assertThat(openGuard.checkCommit(attempt, 500, true)).isNull();
+    assertThat(openGuard.checkCommit(attempt, 600, false)).isNull();
   }
 
   @Test
