@@ -4,9 +4,12 @@ package io.tidemark.protocol;
 public final class FormatVersion {
   /** The format of release 0.1.0. */
   public static final int V1 = 1;
+  /** The format of release 0.2.0. */
   public static final int V2 = 2;
+  /** The format of release 0.3.0. */
+  public static final int V3 = 3;
   /** The newest format that this release reads and writes. */
-  public static final int CURRENT = V2;
+  public static final int CURRENT = V3;
 
   private FormatVersion() {}
 
