@@ -1,6 +1,7 @@
 package io.tidemark.core.consensus;
 
 import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.StateCheckpoint;
@@ -115,8 +116,7 @@ final class Follower {
       if (end.index() <= log.getTail().getIndex()) {
         truncateAfter(entry.header().getTailBefore());
       }
-      if (entry.header().type() == EntryType.DATA
-          && mustDropRecords(entry.header().getTailAfter().bytePosition(), message.commit().index())) {
+      if (entry.header().type() == EntryType.DATA && !canStoreRecords(entry.header(), message.commit())) {
         // To the leader this is a lost message, and it sends the rest again.
         droppedBytePosition = entry.header().getTailAfter().bytePosition();
         end = entry.header().getTailBefore().position();
@@ -207,6 +207,18 @@ final class Follower {
       case ConsensusMessage.Announcement announcement -> List.of(announcement.commit());
       default -> List.of();
     };
+  }
+
+  /** Before it drops records, the follower applies the earlier entries, which may move the floor or the budget. */
+  private boolean canStoreRecords(EntryHeader header, LogPosition commit) {
+    long endBytePosition = header.getTailAfter().bytePosition();
+    if (!mustDropRecords(endBytePosition, commit.index())) {
+      return true;
+    }
+    advanceMatched(header.getTailBefore().position());
+    log.advanceCommit(new CommitPoint(commit), matched);
+    applier.applyCommittedEntries();
+    return !mustDropRecords(endBytePosition, commit.index());
   }
 
   private boolean mustDropRecords(long endBytePosition, long commitIndex) {

@@ -225,7 +225,7 @@ public final class Replica {
       previous.failAll(createNotLeaderFailure());
     }
     if (sequencer == null && leader != null) {
-      sequencer = new Sequencer(leader, raft, state);
+      sequencer = new Sequencer(leader, raft, state, this::propose);
     }
     return sequencer;
   }

@@ -56,6 +56,7 @@ final class Sequencer {
   private final Leader leader;
   private final RaftReplica raft;
   private final LogState state;
+  private final Consumer<Proposal> onRepropose;
   private final Deque<Proposal> queue = new ArrayDeque<>();
   private final Deque<HeldAnswer> heldAnswers = new ArrayDeque<>();
   /** The callbacks of all attempts of each command that is appended and not yet applied. */
@@ -74,7 +75,8 @@ final class Sequencer {
   /** The latest entry that may delete the log. Whether later proposals are refused is known once it is applied. */
   private long deletionIndex;
 
-  Sequencer(Leader leader, RaftReplica raft, LogState state) {
+  Sequencer(Leader leader, RaftReplica raft, LogState state, Consumer<Proposal> onRepropose) {
+    this.onRepropose = onRepropose;
     this.leader = leader;
     this.raft = raft;
     this.state = state;
@@ -310,6 +312,10 @@ final class Sequencer {
       earlierAttempts.add(control.onResponse());
       return;
     }
+    if (request != null && !state.remembersToken(token) && isUnchangedCheckpoint(request)) {
+      confirmWithoutEntry(control, request);
+      return;
+    }
     if (request != null) {
       Optional<Response> answer = state.findAnswer(request).or(() -> state.getRetention()
           .checkCommand(raft.getSegments(), leader.getTail().bytePosition(), request.command()));
@@ -333,6 +339,31 @@ final class Sequencer {
     }));
     if (request != null && request.command() instanceof Command.SessionCommand command) {
       sessions.applyCommand(header, request.token(), command, 0, state.getRetention().getFormatVersion());
+    }
+  }
+
+  private boolean isUnchangedCheckpoint(LogRequest.Control request) {
+    return state.getRetention().isUnchangedCheckpoint(raft.getWatermarks().getVisible().tail(), request.actor(),
+        request.command());
+  }
+
+  /** Answers a command like a query, after the earlier entries. It is queued again if those have given it an effect. */
+  private void confirmWithoutEntry(Proposal.Control control, LogRequest.Control request) {
+    Consumer<Response> onEarlierEntriesApplied = _ -> raft.addReadBarrier(hasPassed -> {
+      if (!hasPassed || !leader.equals(raft.getLeader())) {
+        refuse(control, Failure.of(ErrorCode.NOT_LEADER, "no majority has confirmed this node's leadership; retry"));
+      } else if (isUnchangedCheckpoint(request)) {
+        control.onResponse().accept(Response.DONE);
+      } else {
+        onRepropose.accept(control);
+      }
+    });
+    long lastIndex = leader.getTail().getIndex();
+    if (lastIndex <= raft.getWatermarks().getVisible().getIndex()) {
+      onEarlierEntriesApplied.accept(Response.DONE);
+    } else {
+      heldAnswers.add(new HeldAnswer(lastIndex, Response.DONE,
+          response -> (response instanceof Failure ? control.onResponse() : onEarlierEntriesApplied).accept(response)));
     }
   }
 

@@ -53,9 +53,27 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
     // Refused producers keep opening sessions, so those leave half of the reserve to the consumers.
     boolean isReserveUsed =
         usedReserveBytes > (command instanceof Command.SessionCommand ? reserveBytes / 2 : reserveBytes);
-    return isReserveUsed && !canReleaseSpace(command)
-        ? Optional.of(createDiskFull("accepts only commands that can free space"))
+    if (isReserveUsed && !canReleaseSpace(command)) {
+      return Optional.of(createDiskFull("accepts only commands that can free space"));
+    }
+    return isReserveUsed && pinnedBytes > data.getGrantedBytes() && command instanceof Command.Checkpoint checkpoint
+        ? checkCheckpointDistance(checkpoint)
         : Optional.empty();
+  }
+
+  /** Beyond the budget, a holder needs a logarithmic number of entries to leave its segment, not one per record. */
+  private Optional<Failure> checkCheckpointDistance(Command.Checkpoint checkpoint) {
+    long offset = findHolder(checkpoint.name()).map(ConsumerRecord::getCheckpointOffset).orElse(checkpoint.offset());
+    int nextIndex = segments.findSegment(offset) + 1;
+    if (checkpoint.offset() == offset || nextIndex == segments.getStarts().size()
+        || data.snapshots.hasSnapshotAt(offset)) {
+      return Optional.empty();
+    }
+    long minOffset = offset + Math.ceilDiv(segments.getStarts().get(nextIndex).getEndOffset() - offset, 2);
+    return checkpoint.offset() >= minOffset
+        ? Optional.empty()
+        : Optional.of(createDiskFull("accepts the next checkpoint of consumer '" + checkpoint.name()
+            + "' only at offset " + minOffset + " or above"));
   }
 
   private Optional<Failure> checkUpload(Command.BeginSnapshot begin, long pinnedBytes) {

@@ -306,6 +306,30 @@ public final class RetentionState {
         : new Admission(data, segments, endBytePosition).checkCommand(command);
   }
 
+  /**
+   * Returns whether {@code command} is a checkpoint that would succeed directly after {@code tail} and change nothing.
+   * It must name an epoch, because no entry remembers its token, and a late copy must not undo a rewind.
+   */
+  public boolean isUnchangedCheckpoint(LogTail tail, String actor, Command command) {
+    if (data.deleted || !(command instanceof Command.Checkpoint checkpoint)
+        || checkpoint.epoch() == Command.Checkpoint.ANY_EPOCH && checkpoint.readEpoch() <= 0) {
+      return false;
+    }
+    ConsumerRecord consumer = data.consumers.get(checkpoint.name());
+    if (consumer == null || consumer.getCheckpointOffset() != checkpoint.offset()) {
+      return false;
+    }
+    // At an equal offset, applying it can change only the consumer's immutable record.
+    try {
+      new ConsumerCommands(data, createHeaderAfter(tail), actor).moveCheckpoint(checkpoint);
+      return consumer.equals(data.consumers.get(checkpoint.name()));
+    } catch (RefusedException e) {
+      return false;
+    } finally {
+      data.putConsumer(consumer);
+    }
+  }
+
   /** Returns whether entries of this total size in {@code segments} exceed the refusal threshold. */
   public boolean exceedsBudget(SegmentTable segments, long entryBytes) {
     return !data.isMetadataLog() && entryBytes > getEntryLimitBytes(segments);
@@ -336,11 +360,8 @@ public final class RetentionState {
     if (data.deleted) {
       return Optional.of(createDeletedFailure());
     }
-    long term = tail.position().term();
-    EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, tail.getIndex() + 1, term, term,
-        tail.getEndOffset(), 0, tail.bytePosition(), tail.timeMillis(), 0);
     try {
-      new SnapshotCommands(data, entry, DecisionWriter.SYSTEM_ACTOR).validateUpload(begin);
+      new SnapshotCommands(data, createHeaderAfter(tail), DecisionWriter.SYSTEM_ACTOR).validateUpload(begin);
       return Optional.empty();
     } catch (RefusedException e) {
       return Optional.of(e.getFailure());
@@ -374,6 +395,12 @@ public final class RetentionState {
 
   RetentionData getData() {
     return data;
+  }
+
+  private static EntryHeader createHeaderAfter(LogTail tail) {
+    long term = tail.position().term();
+    return new EntryHeader(EntryType.CLIENT_COMMAND, false, tail.getIndex() + 1, term, term, tail.getEndOffset(), 0,
+        tail.bytePosition(), tail.timeMillis(), 0);
   }
 
   private Response applyChange(EntryHeader entry, Supplier<Response> change) {

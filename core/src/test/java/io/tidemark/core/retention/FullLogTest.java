@@ -307,6 +307,19 @@ class FullLogTest {
     assertThatThrownBy(() -> assertThat(failure).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
+  @Test
+  void checkpointsOfAHolderBeyondTheBudgetMustHalveTheRestOfItsSegment() {
+    log.registerConsumer("indexer", 0, false, "");
+    log.appendRecords(BUDGET_RECORD_COUNT);
+    long segmentEndOffset = log.segments.getStarts().get(1).getEndOffset();
+    long minOffset = Math.ceilDiv(segmentEndOffset, 2);
+
+    assertThat(checkCommand(0, new Command.Checkpoint("indexer", 1, 1))).isEmpty();
+    assertThat(checkCommand(BUDGET_BYTES / 5, new Command.Checkpoint("indexer", 1, 1))).hasValueSatisfying(
+        failure -> assertThat(failure.message()).contains("at offset " + minOffset + " or above"));
+    assertThat(checkCommand(BUDGET_BYTES / 5, new Command.Checkpoint("indexer", 1, minOffset))).isEmpty();
+  }
+
   /** A known issue: any limit on these commands would keep the holder from freeing the log. */
   @Test
   void expectedToFailCommandsOfAHolderStayWithinTheBudget() {

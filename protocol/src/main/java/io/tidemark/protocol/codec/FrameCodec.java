@@ -89,16 +89,22 @@ public final class FrameCodec {
   public static Frame readRequestFrame(ByteBuf input, int index) {
     verifyFrame(input, index);
     int messageLength = input.getInt(index + MESSAGE_LENGTH_INDEX);
-    if (messageLength > Limits.MAX_REQUEST_MESSAGE_BYTES && !isInstallCheckpoint(input, index + HEADER_BYTES)) {
+    if (messageLength > Limits.MAX_REQUEST_MESSAGE_BYTES && !carriesCheckpoint(input, index + HEADER_BYTES)) {
       throw new OversizedMessageException(input.getLong(index + REQUEST_ID_INDEX), messageLength);
     }
     return decodeFrame(input, index);
   }
 
-  private static boolean isInstallCheckpoint(ByteBuf input, int messageIndex) {
-    return input.getUnsignedByte(messageIndex) == PeerMessage.Consensus.class.getAnnotation(WireTag.class).value()
-        && input.getUnsignedByte(messageIndex + CONSENSUS_BODY_INDEX) == ConsensusMessage.InstallCheckpoint.class
-            .getAnnotation(WireTag.class).value();
+  /** A state checkpoint grows with the log's sessions and consumers. */
+  private static boolean carriesCheckpoint(ByteBuf input, int messageIndex) {
+    int bodyIndex = messageIndex + CONSENSUS_BODY_INDEX;
+    return hasTag(input, messageIndex, PeerMessage.Consensus.class)
+        && (hasTag(input, bodyIndex, ConsensusMessage.InstallCheckpoint.class)
+            || hasTag(input, bodyIndex, ConsensusMessage.FeedCheckpoint.class));
+  }
+
+  private static boolean hasTag(ByteBuf input, int index, Class<?> type) {
+    return input.getUnsignedByte(index) == type.getAnnotation(WireTag.class).value();
   }
 
   private static void verifyFrame(ByteBuf input, int index) {

@@ -16,9 +16,7 @@ public interface ReplicaService {
   default void onTick() {}
 
   /** Returns whether {@link #onTick} must go on although the log is idle. */
-  default boolean hasPendingWork() {
-    return true;
-  }
+  boolean hasPendingWork();
 
   /** Verifies the next part of the service's files. All replicas of a node take turns, and share one rate. */
   default void onScrubTurn(Runnable requestNextTurn) {}

@@ -38,9 +38,14 @@ final class UnreachableLeaderService implements ReplicaService {
   public boolean handleRequest(LogRequest request, ByteBuf payload, Responder responder) {
     if (request instanceof LogRequest.DescribeReplica describe && describe.unreachableLeaderId() != 0
         && describe.unreachableLeaderId() == raft.getLeaderId() && raft.getLeader() == null
-        && raft.getState() == ReplicaStatus.State.ACTIVE) {
+        && raft.getState() == ReplicaStatus.State.ACTIVE && !context.nodeDirectory().isDrained()) {
       recordReport();
     }
+    return false;
+  }
+
+  @Override
+  public boolean hasPendingWork() {
     return false;
   }
 

@@ -33,6 +33,7 @@ final class SimulatedConnection implements Connection {
   private PeerMessage.@Nullable Hello sentHello;
   private PeerMessage.@Nullable Hello receivedHello;
   private boolean established;
+  private boolean isAccepted;
   private boolean reading = true;
   private boolean closed;
   private boolean closedLocally;
@@ -130,6 +131,7 @@ final class SimulatedConnection implements Connection {
   }
 
   void startAccepting(SimulatedConnection initiator, Function<Connection, ConnectionListener> acceptor) {
+    isAccepted = true;
     peer = initiator;
     established = true;
     output.sendPacket(0, initiator::handleEstablished);
@@ -213,7 +215,7 @@ final class SimulatedConnection implements Connection {
       }
       ByteBuf buffer = owner.getAllocator().buffer(bytes.length).writeBytes(bytes);
       try {
-        FrameCodec.Frame frame = FrameCodec.readFrame(buffer, 0);
+        FrameCodec.Frame frame = isAccepted ? FrameCodec.readRequestFrame(buffer, 0) : FrameCodec.readFrame(buffer, 0);
         if (frame.message() instanceof PeerMessage.Hello hello) {
           receivedHello = hello;
         }

@@ -1,5 +1,7 @@
 package io.tidemark.simulation.workload;
 
+import io.tidemark.core.retention.LogExtent;
+import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -58,7 +61,7 @@ final class LateSender {
       }
     } else if (userHostIds.contains(frame.receiverId()) && frame.message() instanceof Response response) {
       Message command = unansweredById.remove(id);
-      if (command != null) {
+      if (command != null && !isUnchangedCheckpoint(frame.senderId(), command, response)) {
         checkAnswer(command, response);
       }
     }
@@ -71,6 +74,20 @@ final class LateSender {
     if (!isStopped.getAsBoolean()) {
       client.getAsyncClient().callNode(target.getInfo(), command, TIMEOUT);
     }
+  }
+
+  /** Such a checkpoint is answered like a query, so a later attempt may find that the consumer has moved since. */
+  private boolean isUnchangedCheckpoint(int nodeId, Message command, Response response) {
+    if (!(command instanceof LogRequest.Control control && control.command() instanceof Command.Checkpoint checkpoint
+        && response instanceof Response.Done)) {
+      return false;
+    }
+    return cluster.getNode(nodeId).findReplica(control.logId())
+        .filter(replica -> !replica.remembersToken(control.token()))
+        .map(replica -> replica.getRetention().findStart(checkpoint.name(),
+            new LogExtent(replica.getRaft().getSegments(), replica.getRaft().getWatermarks().getVisible().tail())))
+        .flatMap(answer -> answer instanceof Response.StartPoint start ? start.consumer() : Optional.empty())
+        .filter(consumer -> consumer.checkpointOffset() == checkpoint.offset()).isPresent();
   }
 
   private void checkAnswer(Message command, Response response) {

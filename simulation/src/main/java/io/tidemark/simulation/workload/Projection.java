@@ -78,6 +78,8 @@ final class Projection extends Actor {
     ConsumerInfo consumer = ((Response.ConsumerResult) opened).consumer();
     CheckedSubscription subscription = new CheckedSubscription(this,
         new SubscriptionSpec(consumer.checkpointOffset(), true, false, 0, name, Duration.ofSeconds(2)));
+    // Kafka's automatic commits repeat an offset, which the native client avoids.
+    client.commitCommand(context.log(), new Command.Checkpoint(name, consumer.epoch(), consumer.checkpointOffset()));
     scheduleCheckpoint(subscription, new CheckpointWriter(client.getAsyncClient(), context.log(), consumer));
   }
 

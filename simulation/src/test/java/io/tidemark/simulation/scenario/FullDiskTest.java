@@ -7,9 +7,12 @@ import io.tidemark.client.AppendException;
 import io.tidemark.core.retention.SpaceDivision;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,6 +20,30 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FullDiskTest extends Scenario {
+  @Test
+  void followerAtItsBudgetAppliesCommittedEntriesInsteadOfDroppingTheLaterOnes() {
+    updateSettings(Map.of("max-bytes", "1MiB"));
+    cluster.awaitResult(producer.startAppend(800 << 10));
+    cluster.awaitConvergence(logId);
+    nodeE.kill();
+    updateSettings(Map.of("max-bytes", "8MiB"));
+    runUntil("the new budget", () -> nodeA.findReplica(logId).orElseThrow().getRetention().getBudgetBytes() == 8 << 20);
+    producer.appendSegments(30);
+    List<Integer> payloadSizes = new ArrayList<>();
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.receiverId() == nodeE.getNodeId() && nodeE.findReplica(logId).isPresent()
+          && frame.findConsensusBody(logId, ConsensusMessage.AppendEntries.class).isPresent()
+          && frame.payload().isReadable()) {
+        payloadSizes.add(frame.payload().readableBytes());
+      }
+    });
+
+    startNode(nodeE);
+    cluster.awaitConvergence(logId);
+
+    assertThat(payloadSizes).hasSize(1);
+  }
+
   @Test
   void commitsElectionCheckpointEvictionAndFloorWhenLogFillsEveryDisk() {
     long diskBytes = 20 << 20;

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -37,6 +38,19 @@ class IdleLogTest extends Scenario {
     });
     producer.appendRecord();
     assertFallsAsleep();
+  }
+
+  @Test
+  void addsNoPeriodicTasksForFurtherIdleLogs() {
+    int logCount = 20;
+    long baseStepCount = countIdleSteps();
+
+    for (int index = 0; index < logCount; index++) {
+      cluster.awaitConvergence(cluster.createLog("idle-" + index, Map.of("max-bytes", "4MiB")).logId());
+    }
+
+    // Ten ticks per second would add 100 steps or more for each of the five replicas of a log.
+    assertThat(countIdleSteps() - baseStepCount).isLessThan(10 * 5 * logCount);
   }
 
   @Test
@@ -254,6 +268,13 @@ class IdleLogTest extends Scenario {
     long offset = producer.appendRecord();
 
     cluster.runUntil("the delivery", () -> reader.nextOffset > offset, FAILOVER_LIMIT.plusSeconds(1));
+  }
+
+  private long countIdleSteps() {
+    cluster.runFor(ofSeconds(20));
+    long firstStepCount = cluster.getScheduler().getStepCount();
+    cluster.runFor(ofSeconds(10));
+    return cluster.getScheduler().getStepCount() - firstStepCount;
   }
 
   private void awaitOtherLeader(Duration limit) {

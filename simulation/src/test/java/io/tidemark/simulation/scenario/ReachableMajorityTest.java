@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ClientOptions;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -16,6 +17,7 @@ import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.network.MessageRule;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -118,6 +120,26 @@ class ReachableMajorityTest extends Scenario {
 
     assertThat(getStatus(cluster.awaitLeader(logId)).term()).isEqualTo(term + 1);
     assertThat(isLeader(nodeB)).isFalse();
+  }
+
+  @Test
+  void drainedNodeDoesNotAskAnUnreachableLeaderForTheLeadership() {
+    List.of(nodeB, nodeC).forEach(node -> cluster.awaitResult(client.getAsyncClient()
+        .callAnyNode(new NodeRequest.SetNodeState(node.getNodeId(), NodeState.DRAINED, "operator"), TIMEOUT)));
+    cluster.awaitConvergence(LogDescriptor.METADATA_LOG_ID);
+    List<Integer> requesterIds = new ArrayList<>();
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.message() instanceof LogRequest.TransferLeadership transfer && transfer.logId() == logId) {
+        requesterIds.add(transfer.nodeId());
+      }
+    });
+
+    for (int round = 0; round < 12 && isLeader(nodeA); round++) {
+      followers.forEach(node -> sendRequest(node, new LogRequest.DescribeReplica(logId, 0, 0, nodeA.getNodeId())));
+      cluster.runFor(ofMillis(500));
+    }
+
+    assertThat(requesterIds).isNotEmpty().doesNotContain(nodeB.getNodeId(), nodeC.getNodeId());
   }
 
   @Test

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.core.consensus.ReplicaEvent;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -42,6 +44,29 @@ class ReadReplicaTest extends MoveScenario {
     startMove(List.of(), List.of(readReplica), List.of());
     awaitPlacement();
     cluster.awaitConvergence(logId);
+  }
+
+  @Test
+  void installsCheckpointThatExceedsTheRequestLimit() {
+    String owner = "o".repeat(250);
+    for (int index = 0; index * owner.length() <= Limits.MAX_REQUEST_MESSAGE_BYTES; index++) {
+      commitCommand(new Command.RegisterConsumer("reader-" + index, LogRequest.FROM_END, true, "", owner));
+      commitCommand(new Command.EvictConsumer("reader-" + index, "retired"));
+    }
+    // Segments grow with their checkpoints.
+    for (int index = 0; index < 12; index++) {
+      cluster.awaitResult(producer.startAppend(512 << 10));
+    }
+    publishSnapshot();
+    long floorOffset = trimLog();
+    cluster.runFor(OBSERVATION_TIME);
+
+    readReplica.eraseDisk();
+    readReplica.start();
+    cluster.awaitConvergence(logId);
+
+    assertThat(countEvents(ReplicaEvent.CHECKPOINT_INSTALLED)).isOne();
+    assertThat(getStatus(readReplica).floorOffset()).isEqualTo(floorOffset);
   }
 
   @Test
