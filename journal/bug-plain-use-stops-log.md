@@ -17,6 +17,7 @@ Only a checkpoint with an epoch takes that path. No entry remembers its token, s
 
 Checkpoints that advance by one record were reported to take a log of 4 MiB to 9.9 MiB, because a holder's were always accepted. Beyond
 the whole budget, one must now cover half of the rest of the holder's segment, so the excess is logarithmic in the records.
+My first threshold was 100% alone. `RetentionPlannerTest` showed that it left the holders of a 4 MiB log no reserve at all.
 
 **Not built: deleting segments without records behind a retained record.** I first guessed that the planner failed to cut them. It does
 cut them once the floor is at the end: with the snapshot at offset 2 of 2, 0.2.0 used 695,511 bytes after 26,000 commits. With one record

@@ -56,7 +56,9 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
     if (isReserveUsed && !canReleaseSpace(command)) {
       return Optional.of(createDiskFull("accepts only commands that can free space"));
     }
-    return isReserveUsed && pinnedBytes > data.getGrantedBytes() && command instanceof Command.Checkpoint checkpoint
+    // The other commands can use up the whole 5% of a small log, so the holders have a reserve of the same size.
+    boolean isBeyondBudget = usedReserveBytes > 2 * reserveBytes && pinnedBytes > data.getGrantedBytes();
+    return isBeyondBudget && command instanceof Command.Checkpoint checkpoint
         ? checkCheckpointDistance(checkpoint)
         : Optional.empty();
   }
