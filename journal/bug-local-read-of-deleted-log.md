@@ -12,4 +12,4 @@ they exist for. A deletion that waits for every replica would be impossible whil
 **Bounds.** The records were committed to that log, and are never mixed with its successor's. A client that reaches any informed node
 finds the deletion, and the replica is removed once its node is connected again.
 
-**Test.** `DeletedLogReadTest`, expected to fail.
+**Test.** `DeletedLogReadTest` checks these bounds.

@@ -32,6 +32,7 @@ public final class Output {
   private final OutputStream standardOutput;
   private final PrintStream standardError;
   private final boolean json;
+  private boolean redirected;
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private int bufferedBytes;
   private @Nullable JsonGenerator generator;
@@ -49,6 +50,13 @@ public final class Output {
     this.json = json;
   }
 
+  /** Returns an output with the same format that writes to {@code pipe}. */
+  public Output redirectTo(OutputStream pipe) {
+    var output = new Output(pipe, standardError, json);
+    output.redirected = true;
+    return output;
+  }
+
   /** Returns whether {@code --json} was given. */
   public boolean isJson() {
     return json;
@@ -63,6 +71,9 @@ public final class Output {
 
   /** Returns whether standard output may be a terminal, whatever standard input is. */
   public boolean mayReachTerminal() {
+    if (redirected) {
+      return false;
+    }
     try {
       Path stream = Path.of("/dev/stdout");
       return ((int) Files.getAttribute(stream, "unix:mode") & S_IFMT) == S_IFCHR
@@ -141,9 +152,7 @@ public final class Output {
     try {
       standardOutput.write(buffer, 0, bufferedBytes);
     } catch (IOException e) {
-      throw String.valueOf(e.getMessage()).contains("Broken pipe")
-          ? new ClosedPipeException(e)
-          : new UncheckedIOException(new IOException("cannot write to standard output: " + e.getMessage(), e));
+      throw new UncheckedIOException(new IOException("cannot write to standard output: " + e.getMessage(), e));
     } finally {
       bufferedBytes = 0;
     }

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.Iterator;
 import java.util.List;
@@ -41,19 +41,25 @@ class BlockingStreamsTest {
 
   @Test
   void readsAgainOnlyAfterEagain() {
-    Iterator<String> messages = List.of("Resource temporarily unavailable", "Input/output error").iterator();
-    InputStream input = new InputStream() {
+    Iterator<Boolean> failures = List.of(false, false, true).iterator();
+    var input = new ReadableByteChannel() {
       @Override
-      public int read() throws IOException {
-        throw new IOException(messages.next());
+      public int read(ByteBuffer target) throws IOException {
+        if (failures.next()) {
+          throw new IOException("Input/output error");
+        }
+        return 0;
       }
 
       @Override
-      public int read(byte[] buffer, int start, int length) throws IOException {
-        return read();
+      public boolean isOpen() {
+        return true;
       }
+
+      @Override
+      public void close() {}
     };
 
-    assertThatThrownBy(() -> BlockingStreams.readBytes(input, new byte[1], 0, 1)).hasMessage("Input/output error");
+    assertThatThrownBy(() -> BlockingStreams.readBytes(input, ByteBuffer.allocate(1))).hasMessage("Input/output error");
   }
 }

@@ -55,7 +55,8 @@ final class ProjectionSnapshots {
       try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
         projection.writeSnapshot(output);
       }
-      snapshots.uploadFile(options.logName(), offset, options.snapshotKind(), historyId, file, ProgressListener.NONE);
+      snapshots.uploadFile(options.logName(), offset, options.snapshotKind(), historyId, file, "",
+          ProgressListener.NONE);
     });
   }
 

@@ -19,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
@@ -46,7 +48,8 @@ public final class SnapshotClient {
 
   /**
    * Stores the content of a regular file on the log's replicas, and returns once a majority has flushed it. A file that
-   * is open for writing, or changes meanwhile, is refused.
+   * changes meanwhile is refused. On Linux, so is one that is open or mapped for writing, or whose owner is another
+   * user with processes that the caller cannot inspect.
    */
   public SnapshotInfo publishSnapshot(String logName, long offset, String kind, Path file) {
     return publishSnapshot(logName, offset, kind, file, ProgressListener.NONE);
@@ -54,23 +57,37 @@ public final class SnapshotClient {
 
   /** Like {@link #publishSnapshot(String, long, String, Path)}, and reports progress. */
   public SnapshotInfo publishSnapshot(String logName, long offset, String kind, Path file, ProgressListener listener) {
+    return publishSnapshot(logName, offset, kind, file, "", listener);
+  }
+
+  /**
+   * Like {@link #publishSnapshot(String, long, String, Path, ProgressListener)}, for a file with a known checksum.
+   *
+   * @param sha256 the hexadecimal SHA-256 that the writer computed, or empty if it is unknown. It proves that the
+   *        file is complete, so it replaces the search for writers
+   */
+  public SnapshotInfo publishSnapshot(String logName, long offset, String kind, Path file, String sha256,
+      ProgressListener listener) {
+    SnapshotChecksum.requireValid(sha256);
     try {
       // A pipe has size 0, and would be published as an empty snapshot that allows deleting the log.
       if (!Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
         throw new IllegalArgumentException("snapshot file " + Names.quote(file.toString()) + " is not a regular file");
       }
-      FileWriters.requireNone(file);
-      return uploadFile(logName, offset, kind, 0, file, listener);
+      if (sha256.isEmpty()) {
+        FileWriters.requireNone(file);
+      }
+      return uploadFile(logName, offset, kind, 0, file, sha256, listener);
     } catch (IOException e) {
       throw createFileException("read", file, e);
     }
   }
 
   /** {@code historyId} is that of the records below {@code offset}, or 0. */
-  SnapshotInfo uploadFile(String logName, long offset, String kind, long historyId, Path file,
+  SnapshotInfo uploadFile(String logName, long offset, String kind, long historyId, Path file, String sha256,
       ProgressListener listener) throws IOException {
     try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
-      SnapshotFileSource source = new SnapshotFileSource(file, input);
+      SnapshotFileSource source = new SnapshotFileSource(file, input, sha256);
       long sizeBytes = source.getSizeBytes();
       return upload(logName, offset, kind, historyId, sizeBytes, (position, chunk) -> {
         source.readChunk(position, chunk);
@@ -84,7 +101,17 @@ public final class SnapshotClient {
    * upload, it fails with the code NOT_LEADER and nothing is published.
    */
   public SnapshotInfo publishSnapshot(String logName, long offset, String kind, InputStream content, long sizeBytes) {
-    return upload(logName, offset, kind, 0, sizeBytes, new SnapshotStreams.Source(content, sizeBytes));
+    return publishSnapshot(logName, offset, kind, content, sizeBytes, "");
+  }
+
+  /**
+   * Like {@link #publishSnapshot(String, long, String, InputStream, long)}, and publishes nothing unless {@code sha256}
+   * is empty or the content's hexadecimal SHA-256.
+   */
+  public SnapshotInfo publishSnapshot(String logName, long offset, String kind, InputStream content, long sizeBytes,
+      String sha256) {
+    SnapshotChecksum.requireValid(sha256);
+    return upload(logName, offset, kind, 0, sizeBytes, new SnapshotStreams.Source(content, sizeBytes, sha256));
   }
 
   /**
@@ -178,6 +205,7 @@ public final class SnapshotClient {
     }
     // A copy is the only call of the JDK that carries over a POSIX access control list.
     File copy = Files.copy(target, replacement, StandardCopyOption.COPY_ATTRIBUTES).toFile();
+    requireSameAccess(target, replacement);
     boolean wasReadOnly = !copy.canWrite() && copy.setWritable(true);
     RandomAccessFile output = new RandomAccessFile(copy, "rw");
     if (wasReadOnly) {
@@ -185,6 +213,21 @@ public final class SnapshotClient {
     }
     output.setLength(0);
     return output;
+  }
+
+  /** {@link Files#copy} ignores a failed fchown, and then skips fchmod. */
+  private static void requireSameAccess(Path target, Path replacement) throws IOException {
+    if (target.getFileSystem().supportedFileAttributeViews().contains("posix")
+        && !describeAccess(replacement).equals(describeAccess(target))) {
+      throw new IOException("it has " + describeAccess(target) + ", which this user cannot give to its replacement; "
+          + "fetch as its owner and a member of its group, or to a new file");
+    }
+  }
+
+  private static String describeAccess(Path file) throws IOException {
+    PosixFileAttributes attributes = Files.readAttributes(file, PosixFileAttributes.class);
+    return "owner " + attributes.owner().getName() + ", group " + attributes.group().getName() + " and mode "
+        + PosixFilePermissions.toString(attributes.permissions());
   }
 
   /** Makes a rename durable. Only a POSIX file system can open a directory. */

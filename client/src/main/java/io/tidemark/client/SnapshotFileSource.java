@@ -1,11 +1,13 @@
 package io.tidemark.client;
 
 import io.tidemark.client.internal.SnapshotUpload;
+import io.tidemark.protocol.Checksums;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.channels.Channels;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
@@ -17,13 +19,15 @@ final class SnapshotFileSource implements SnapshotUpload.Source {
   private final long expectedChecksum;
   private final CRC32C checksum = new CRC32C();
 
-  /** Reads the whole file once. */
-  SnapshotFileSource(Path file, RandomAccessFile input) throws IOException {
+  /** Reads the whole file once, and throws unless {@code expectedSha256} is empty or matches. */
+  SnapshotFileSource(Path file, RandomAccessFile input, String expectedSha256) throws IOException {
     this.file = file;
     this.input = input;
-    sizeBytes = new CheckedInputStream(Channels.newInputStream(input.getChannel()), checksum)
-        .transferTo(OutputStream.nullOutputStream());
+    var content = new DigestInputStream(Channels.newInputStream(input.getChannel()), Checksums.createSha256());
+    content.on(!expectedSha256.isEmpty());
+    sizeBytes = new CheckedInputStream(content, checksum).transferTo(OutputStream.nullOutputStream());
     expectedChecksum = checksum.getValue();
+    SnapshotChecksum.requireMatch(expectedSha256, content.getMessageDigest(), sizeBytes);
   }
 
   long getSizeBytes() {

@@ -2,12 +2,14 @@ package io.tidemark.client;
 
 import io.tidemark.client.internal.SnapshotDownload;
 import io.tidemark.client.internal.SnapshotUpload;
+import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.security.MessageDigest;
 
 /** Adapts streams to snapshot transfers, which start over from position 0 after some failures. */
 final class SnapshotStreams {
@@ -16,11 +18,18 @@ final class SnapshotStreams {
   static final class Source implements SnapshotUpload.Source {
     private final InputStream input;
     private final long sizeBytes;
+    private final String expectedSha256;
+    private final MessageDigest digest = Checksums.createSha256();
     private long nextPosition;
 
-    Source(InputStream input, long sizeBytes) {
+    Source(InputStream input, long sizeBytes, String expectedSha256) {
       this.input = input;
       this.sizeBytes = sizeBytes;
+      this.expectedSha256 = expectedSha256;
+      if (sizeBytes == 0) {
+        // An empty upload reads no chunk.
+        readChunk(0, new byte[0]);
+      }
     }
 
     @Override
@@ -33,6 +42,12 @@ final class SnapshotStreams {
         nextPosition += input.readNBytes(chunk, 0, chunk.length);
         if (nextPosition < position + chunk.length) {
           throw new EOFException("the snapshot's stream ended after " + nextPosition + " of " + sizeBytes + " bytes");
+        }
+        if (!expectedSha256.isEmpty()) {
+          digest.update(chunk);
+        }
+        if (nextPosition == sizeBytes) {
+          SnapshotChecksum.requireMatch(expectedSha256, digest, sizeBytes);
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);

@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.ref.Reference;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -55,6 +59,19 @@ class FileWritersTest {
 
       assertThatCode(() -> FileWriters.requireNone(descriptor)).doesNotThrowAnyException();
     }
+  }
+
+  @Test
+  void refusesAFileWithAWritableMappingAndNoDescriptor(@TempDir Path directory) throws IOException {
+    Path file = Files.write(directory.resolve("state.bin"), new byte[1]);
+    MappedByteBuffer mapping;
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, 1);
+    }
+
+    assertThatThrownBy(() -> FileWriters.requireNone(file))
+        .hasMessageContaining("process " + ProcessHandle.current().pid());
+    Reference.reachabilityFence(mapping);
   }
 
   private static boolean isLinkTo(Path link, Path file) {

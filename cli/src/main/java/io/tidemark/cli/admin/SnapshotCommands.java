@@ -42,7 +42,8 @@ public final class SnapshotCommands {
         description = "With --uri: the snapshot's size.")
     private long sizeBytes;
 
-    @Option(names = "--sha256", paramLabel = "HEX", description = "With --uri: the snapshot's SHA-256.")
+    @Option(names = "--sha256", paramLabel = "HEX", description = "The snapshot's SHA-256, as its writer computed it. "
+        + "A --file with other content is refused.")
     private String sha256 = "";
 
     @Override
@@ -51,12 +52,12 @@ public final class SnapshotCommands {
       if (uri != null && file == null) {
         snapshot = client.getSnapshots().publishExternalSnapshot(logName, offset, kind, uri, sizeBytes,
             sha256.toLowerCase(Locale.ROOT));
-      } else if (file != null && uri == null && sizeBytes == 0 && sha256.isEmpty()) {
+      } else if (file != null && uri == null && sizeBytes == 0) {
         try (var progress = new ProgressLine(getOutput())) {
-          snapshot = client.getSnapshots().publishSnapshot(logName, offset, kind, file, progress);
+          snapshot = client.getSnapshots().publishSnapshot(logName, offset, kind, file, sha256, progress);
         }
       } else {
-        throw createUsageError("pass either --file, or --uri with an optional --size and --sha256");
+        throw createUsageError("pass either --file, or --uri with an optional --size");
       }
       getOutput().printResult(JsonObject.fromRecord(snapshot), "Published " + describeWithContent(snapshot) + ".");
     }

@@ -12,6 +12,8 @@ import io.tidemark.client.AppendSession;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ErrorCode;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -76,7 +78,8 @@ public final class AppendCommand extends LogCommand {
     var duplicates = new DuplicateCheck(session.getNumberHistory(), storedNumber, session.createNumberLookup(),
         offset -> client.openReader(logName, ReadOptions.fromOffset(offset)),
         () -> client.getAdmin().getOffsets(logName));
-    var reader = new LineReader(System.in, lineFormat.getMaxLineBytes(session.getMaxRecordBytes()),
+    var reader = new LineReader(new FileInputStream(FileDescriptor.in).getChannel(),
+        lineFormat.getMaxLineBytes(session.getMaxRecordBytes()),
         () -> confirmIfInputIsIdle(duplicates));
     try {
       for (long lineIndex = 0; true; lineIndex++) {

@@ -4,7 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.cli.BlockingStreams;
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.ReadableByteChannel;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class LineReader {
   private static final int INITIAL_BUFFER_BYTES = 64 << 10;
 
-  private final InputStream input;
+  private final ReadableByteChannel input;
   private final int maxLineBytes;
   private final ReadListener listener;
   private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
@@ -30,11 +31,11 @@ final class LineReader {
     void beforeRead() throws IOException;
   }
 
-  LineReader(InputStream input, int maxLineBytes) {
+  LineReader(ReadableByteChannel input, int maxLineBytes) {
     this(input, maxLineBytes, () -> {});
   }
 
-  LineReader(InputStream input, int maxLineBytes, ReadListener listener) {
+  LineReader(ReadableByteChannel input, int maxLineBytes, ReadListener listener) {
     this.listener = listener;
     this.input = input;
     this.maxLineBytes = maxLineBytes;
@@ -75,7 +76,7 @@ final class LineReader {
       view = Unpooled.wrappedBuffer(buffer);
     }
     listener.beforeRead();
-    int readBytes = BlockingStreams.readBytes(input, buffer, dataEnd, buffer.length - dataEnd);
+    int readBytes = BlockingStreams.readBytes(input, ByteBuffer.wrap(buffer, dataEnd, buffer.length - dataEnd));
     endOfInput = readBytes < 0;
     dataEnd += Math.max(0, readBytes);
   }

@@ -22,12 +22,17 @@ final class OutputDelivery {
   /** Its {@code available} method is the FIONREAD ioctl, which Linux answers on either end of a pipe. */
   private final FileInputStream pipe = new FileInputStream(FileDescriptor.out);
 
-  OutputDelivery(Output output) throws IOException {
+  OutputDelivery(Output output, CommitMode mode) throws IOException {
     this.output = output;
     fileType = (int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & Output.S_IFMT;
+    if (mode == CommitMode.ON_DELIVERY && fileType != S_IFREG && !StandardOutputCalls.isTerminal()) {
+      throw new IllegalArgumentException("standard output is " + (fileType == S_IFIFO ? "a pipe, " : "")
+          + "not a terminal or a regular file, so --commit cannot tell whether the records are processed; add --exec "
+          + "COMMAND to checkpoint after that command succeeds, or pass --commit=on-write to accept their loss");
+    }
     if (fileType == S_IFSOCK && !StandardOutputCalls.isUnixSocket()) {
-      throw new IllegalArgumentException("--commit cannot tell what the peer of a network socket has read; write to a "
-          + "file, a pipe or a Unix socket, or run 'consumer checkpoint' once the peer has confirmed the records");
+      throw new IllegalArgumentException("--commit cannot tell what the peer of a network socket has read; use "
+          + "--exec COMMAND, or run 'consumer checkpoint' once the peer has confirmed the records");
     }
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.cli.stream;
 import io.tidemark.api.TextArguments;
 import io.tidemark.cli.Converters;
 import io.tidemark.cli.LogCommand;
+import io.tidemark.cli.Output;
 import io.tidemark.client.LogConsumer;
 import io.tidemark.client.LogReader;
 import io.tidemark.client.LogRecord;
@@ -28,6 +29,8 @@ import picocli.CommandLine.Option;
     + "the log has when the command starts.")
 public final class ReadCommand extends LogCommand {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+  /** With {@code --follow}, the input of one run of {@code --exec} ends after this time, so the checkpoint advances. */
+  private static final long MAX_EXEC_INPUT_NANOS = Duration.ofSeconds(1).toNanos();
 
   @Option(names = "--from", paramLabel = "OFFSET", converter = Converters.StartOffsetConverter.class,
       description = "Start at an offset, at 'floor' (the default) or at 'end'.")
@@ -41,9 +44,16 @@ public final class ReadCommand extends LogCommand {
       description = "Start at this consumer's checkpoint.")
   private @Nullable String consumerName;
 
-  @Option(names = "--commit", description = "With --consumer: fence its running instance, and move its checkpoint "
-      + "past the records that the reader of standard output has taken.")
-  private boolean commit;
+  @Option(names = "--commit", arity = "0..1", paramLabel = "on-write", preprocessor = CommitMode.Parser.class,
+      converter = CommitMode.Parser.class,
+      description = "With --consumer: fence its running instance, and move its checkpoint past the records that a "
+          + "terminal, a regular file or --exec has taken. A pipe needs --commit=on-write, which also checkpoints "
+          + "records that a later process loses.")
+  private @Nullable CommitMode commitMode;
+
+  @Option(names = "--exec", paramLabel = "COMMAND", description = "With --commit: pass the records to this Bash "
+      + "command's standard input, and checkpoint them if it exits with 0. With --follow, it runs repeatedly.")
+  private @Nullable String shellCommand;
 
   @Option(names = {"-f", "--follow"}, description = "Wait for new records at the end of the log.")
   private boolean follow;
@@ -65,20 +75,36 @@ public final class ReadCommand extends LogCommand {
   @Option(names = "--values-only", description = "Without --json: print only the values.")
   private boolean valuesOnly;
 
+  private interface RecordSink {
+    /** Prints {@code batch} and possibly later records, and returns once a checkpoint may cover them. */
+    void deliverRecords(RecordBatch batch) throws IOException, InterruptedException;
+  }
+
   @Override
-  protected void run(TidemarkClient client) throws IOException {
+  protected void run(TidemarkClient client) throws IOException, InterruptedException {
     if (Stream.of(fromOffset, fromTime, consumerName).filter(Objects::nonNull).count() > 1) {
       throw createUsageError("--from, --from-time and --consumer exclude each other");
     }
-    if (commit && consumerName == null) {
+    if (shellCommand != null && commitMode != CommitMode.ON_DELIVERY) {
+      throw createUsageError("--exec needs --commit, without =on-write");
+    }
+    if (commitMode != null && consumerName == null) {
       throw createUsageError("--commit needs --consumer");
     }
     ReadOptions options =
         TextArguments.selectReadStart(fromOffset, fromTime, consumerName).follow(follow).local(local).node(nodeId);
     var printer = new RecordPrinter(getOutput(), base64, valuesOnly);
-    if (commit) {
-      var delivery = new OutputDelivery(getOutput());
-      consumeRecords(openThroughOutage(() -> client.openConsumer(logName, options)), printer, delivery);
+    if (shellCommand != null) {
+      var command = new RecordCommand(shellCommand, getOutput());
+      LogConsumer consumer = openThroughOutage(() -> client.openConsumer(logName, options));
+      consumeRecords(consumer, batch -> command.processRecords(input -> printCommandInput(batch, consumer, input)));
+    } else if (commitMode != null) {
+      // An output that is refused must not fence the running instance.
+      var delivery = new OutputDelivery(getOutput(), commitMode);
+      consumeRecords(openThroughOutage(() -> client.openConsumer(logName, options)), batch -> {
+        printBatch(batch, printer);
+        delivery.deliverOutput();
+      });
     } else {
       LogReader reader = openThroughOutage(() -> client.openReader(logName, options));
       while (remainingCount > 0 && !reader.isAtEnd()) {
@@ -102,14 +128,14 @@ public final class ReadCommand extends LogCommand {
     }
   }
 
-  private void consumeRecords(LogConsumer consumer, RecordPrinter printer, OutputDelivery delivery) throws IOException {
+  private void consumeRecords(LogConsumer consumer, RecordSink sink) throws IOException, InterruptedException {
     long writtenOffset = consumer.getNextOffset();
     CompletableFuture<Long> checkpoint = CompletableFuture.completedFuture(writtenOffset);
     while (remainingCount > 0 && !consumer.isAtEnd()) {
       long remainingBefore = remainingCount;
-      printBatch(consumer.poll(POLL_TIMEOUT), printer);
-      if (remainingCount < remainingBefore) {
-        delivery.deliverOutput();
+      RecordBatch batch = consumer.poll(POLL_TIMEOUT);
+      if (!batch.isEmpty()) {
+        sink.deliverRecords(batch);
       }
       writtenOffset += remainingBefore - remainingCount;
       // A checkpoint that failed during an outage is repeated, even if no more records arrive.
@@ -119,6 +145,19 @@ public final class ReadCommand extends LogCommand {
     }
     if (writtenOffset > consumer.getCheckpointOffset()) {
       consumer.checkpoint(writtenOffset);
+    }
+  }
+
+  /** Prints the input of one run of {@code --exec}: all records, or with {@code --follow} those that have arrived. */
+  private void printCommandInput(RecordBatch firstBatch, LogConsumer consumer, Output input) {
+    var printer = new RecordPrinter(input, base64, valuesOnly);
+    long startNanos = System.nanoTime();
+    RecordBatch batch = firstBatch;
+    printBatch(batch, printer);
+    while (remainingCount > 0 && !consumer.isAtEnd()
+        && (!follow || !batch.isEmpty() && System.nanoTime() - startNanos < MAX_EXEC_INPUT_NANOS)) {
+      batch = consumer.poll(follow ? Duration.ZERO : POLL_TIMEOUT);
+      printBatch(batch, printer);
     }
   }
 

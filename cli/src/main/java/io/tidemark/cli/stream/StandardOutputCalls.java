@@ -13,9 +13,10 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /** Linux system calls on standard output. Linking adds to the start time, so a pipe with a fast reader uses none. */
-final class StandardOutputCalls {
+public final class StandardOutputCalls {
   private static final int STDOUT_FILENO = 1;
   private static final int POLLERR = 0x8;
+  private static final int POLLHUP = 0x10;
   private static final long POLLFD_BYTES = 8;
   private static final long REVENTS_OFFSET = 6;
   private static final long SIOCOUTQ = 0x5411;
@@ -28,15 +29,29 @@ final class StandardOutputCalls {
       FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS), Linker.Option.firstVariadicArg(2));
   private static final MethodHandle GETSOCKOPT =
       linkFunction("getsockopt", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS));
+  private static final MethodHandle ISATTY = linkFunction("isatty", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
   private StandardOutputCalls() {}
 
   /** poll(2) reports POLLERR if a pipe's read end is closed, or a Unix socket's peer closed with unread data. */
   static boolean hasError() throws IOException {
+    return hasEvent(POLLERR);
+  }
+
+  /** Returns whether standard output is a pipe or socket that its reader has closed. */
+  public static boolean isReaderClosed() throws IOException {
+    return hasEvent(POLLERR | POLLHUP);
+  }
+
+  static boolean isTerminal() throws IOException {
+    return callFunction(ISATTY, STDOUT_FILENO) == 1;
+  }
+
+  private static boolean hasEvent(int eventMask) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment descriptor = arena.allocate(POLLFD_BYTES, Integer.BYTES);
       descriptor.set(JAVA_INT, 0, STDOUT_FILENO);
-      return callFunction(POLL, descriptor, 1L, 0) > 0 && (descriptor.get(JAVA_SHORT, REVENTS_OFFSET) & POLLERR) != 0;
+      return callFunction(POLL, descriptor, 1L, 0) > 0 && (descriptor.get(JAVA_SHORT, REVENTS_OFFSET) & eventMask) != 0;
     }
   }
 

@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -24,12 +25,18 @@ class LineReaderTest {
       content.write(line);
       content.write('\n');
     }
-    var reader = new LineReader(new ByteArrayInputStream(content.toByteArray(), 0, content.size() - 1) {
-      @Override
-      public synchronized int read(byte[] buffer, int start, int length) {
-        return super.read(buffer, start, Math.min(length, maxReadBytes));
-      }
-    }, 200_000);
+    var reader =
+        new LineReader(Channels.newChannel(new ByteArrayInputStream(content.toByteArray(), 0, content.size() - 1) {
+          @Override
+          public synchronized int read(byte[] buffer, int start, int length) {
+            return super.read(buffer, start, Math.min(length, maxReadBytes));
+          }
+
+          @Override
+          public synchronized int available() {
+            return 0;
+          }
+        }), 200_000);
 
     for (byte[] line : lines) {
       assertThat(reader.readLine()).isEqualTo(line);
@@ -39,7 +46,7 @@ class LineReaderTest {
 
   @Test
   void finalLineFeedStartsNoFurtherLine() throws IOException {
-    var reader = new LineReader(new ByteArrayInputStream(new byte[]{'a', '\n'}), 1);
+    var reader = new LineReader(Channels.newChannel(new ByteArrayInputStream(new byte[]{'a', '\n'})), 1);
 
     assertThat(reader.readLine()).containsExactly('a');
     assertThat(reader.readLine()).isNull();
@@ -48,13 +55,13 @@ class LineReaderTest {
   @Test
   void stopsReadingAnEndlessLine() {
     var readBytes = new AtomicLong();
-    var reader = new LineReader(new InputStream() {
+    var reader = new LineReader(Channels.newChannel(new InputStream() {
       @Override
       public int read() {
         readBytes.incrementAndGet();
         return 'x';
       }
-    }, 1 << 20);
+    }), 1 << 20);
 
     assertThatThrownBy(reader::readLine).isInstanceOf(LineReader.LineTooLongException.class);
     assertThat(readBytes).hasValueLessThanOrEqualTo(2 << 20);

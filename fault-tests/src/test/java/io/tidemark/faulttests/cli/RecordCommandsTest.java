@@ -3,13 +3,21 @@ package io.tidemark.faulttests.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.LogConsumer;
+import io.tidemark.client.SnapshotClient;
 import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 @ExtendWith(TestCluster.Resolver.class)
@@ -86,7 +94,7 @@ class RecordCommandsTest {
     cluster.runCommand("consumer register consumed audit --from 2 --owner finance").expectSuccess();
 
     assertThat(cluster.runCommand("read consumed --consumer audit").expectSuccess()).hasLineCount(8);
-    Process closedReader = cluster.startCommand("read consumed --consumer audit --commit");
+    Process closedReader = cluster.startCommand("read consumed --consumer audit --commit=on-write");
     closedReader.getInputStream().close();
     assertThat(closedReader.getErrorStream().readAllBytes()).isEmpty();
     assertThat(TestCluster.awaitExit(closedReader)).isZero();
@@ -103,7 +111,7 @@ class RecordCommandsTest {
   void checkpointDoesNotPassRecordsThatThePipesReaderDiscarded() throws IOException {
     cluster.createLog("piped", 10);
     cluster.runCommand("consumer register piped audit --from 0").expectSuccess();
-    String command = "read piped --consumer audit --commit --values-only";
+    String command = "read piped --consumer audit --commit=on-write --values-only";
 
     assertThat(cluster.runPipeline(command, "head", "-n", "9")).hasLineCount(9);
     assertThat(cluster.runCommand("consumer list piped --json").expectObject().get("checkpoint_offset").asLong())
@@ -112,6 +120,81 @@ class RecordCommandsTest {
     assertThat(cluster.runPipeline(command, "sh", "-c", "sleep 2; cat")).endsWith("record-9\n");
     assertThat(cluster.runCommand("consumer list piped --json").expectObject().get("checkpoint_offset").asLong())
         .isEqualTo(10);
+  }
+
+  @Test
+  void commitToAPipeIsRefusedWithoutFencingTheConsumer() throws IOException {
+    cluster.createLog("refused-pipe", 10);
+    cluster.runCommand("consumer register refused-pipe audit --from 0").expectSuccess();
+
+    try (LogConsumer instance = cluster.getClient().openConsumer("refused-pipe", "audit")) {
+      Process reader = cluster.startCommand("read --consumer audit --commit refused-pipe");
+
+      assertThat(reader.getInputStream().readAllBytes()).isEmpty();
+      assertThat(reader.getErrorStream().readAllBytes()).asString(UTF_8).contains("--exec", "--commit=on-write");
+      assertThat(TestCluster.awaitExit(reader)).isEqualTo(2);
+      assertThat(instance.poll(TestCluster.TIMEOUT)).isNotEmpty();
+      instance.checkpoint(1);
+    }
+    assertThat(getCheckpoint("refused-pipe")).isEqualTo(1);
+  }
+
+  @Test
+  void execCheckpointsOnlyAfterACommandThatReadsEverythingAndSucceeds() throws IOException {
+    cluster.createLog("executed", 100_000);
+    cluster.runCommand("consumer register executed audit --from 0").expectSuccess();
+    String command = "read executed --consumer audit --commit --values-only --exec";
+
+    cluster.runCommand(command, "(cat >/dev/null; exit 3) | cat", "--json").expectError("COMMAND_FAILED");
+    cluster.runCommand(command, "head -n 1 >/dev/null", "--json").expectError("COMMAND_FAILED");
+    cluster.runCommand(command, "true", "--json", "--limit=1").expectError("COMMAND_FAILED");
+    assertThat(getCheckpoint("executed")).isZero();
+
+    assertThat(cluster.runCommand(command, "cat", "--follow", "--limit=2").expectSuccess())
+        .isEqualTo("record-0\nrecord-1\n");
+    assertThat(cluster.runCommand(command, "wc -l").expectSuccess()).isEqualTo("99998\n");
+    assertThat(getCheckpoint("executed")).isEqualTo(100_000);
+  }
+
+  @Test
+  void snapshotIsPublishedOnlyWithTheWritersChecksum(@TempDir Path directory) throws IOException {
+    cluster.createLog("checksummed", 1);
+    String sha256OfAbc = "BA7816BF8F01CFEA414140DE5DAE2223B00361A396177A9CB410FF61F20015AD";
+    String command = "snapshot publish checksummed --json --offset 1 --sha256 " + sha256OfAbc + " --file";
+    Path file = directory.resolve("state.bin");
+    SnapshotClient snapshots = cluster.getClient().getSnapshots();
+
+    cluster.runCommand(command, Files.writeString(file, "ab")).expectError("IO_ERROR");
+    for (int sizeBytes : List.of(0, 2)) {
+      assertThatThrownBy(() -> snapshots.publishSnapshot("checksummed", 1, "default",
+          new ByteArrayInputStream("abc".getBytes(UTF_8)), sizeBytes, sha256OfAbc)).hasMessageContaining(sha256OfAbc);
+    }
+    assertThat(snapshots.listSnapshots("checksummed")).isEmpty();
+
+    cluster.runCommand(command, Files.writeString(file, "abc")).expectSuccess();
+    assertThat(snapshots.listSnapshots("checksummed")).hasSize(1);
+  }
+
+  /** /proc shows this writer under a deleted name, so only the lease finds it, as with another user's process. */
+  @Test
+  void snapshotWithAHiddenWriterIsRefused(@TempDir Path directory) throws IOException {
+    cluster.createLog("hidden-writer", 1);
+    String command = "snapshot publish hidden-writer --json --offset 1 --file";
+    Path file = directory.resolve("state.bin");
+    Path deletedName = directory.resolve("deleted");
+
+    try (OutputStream writer = Files.newOutputStream(deletedName)) {
+      writer.write(1);
+      Files.createLink(file, deletedName);
+      Files.delete(deletedName);
+      assertThat(cluster.runCommand(command, file).expectError("IO_ERROR").get("message").asString())
+          .contains("open for writing");
+    }
+    cluster.runCommand(command, file).expectSuccess();
+  }
+
+  private long getCheckpoint(String logName) throws IOException {
+    return cluster.runCommand("consumer list --json", logName).expectObject().get("checkpoint_offset").asLong();
   }
 
   @Test

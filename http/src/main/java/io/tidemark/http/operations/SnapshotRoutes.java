@@ -30,7 +30,7 @@ public final class SnapshotRoutes {
   public List<Route> listRoutes() {
     return List.of(
         Route.of("GET /api/v1/logs/{log}/snapshots", SnapshotRoutes::listSnapshots),
-        Route.of("POST /api/v1/logs/{log}/snapshots", this::uploadSnapshot).withQuery("offset", "kind")
+        Route.of("POST /api/v1/logs/{log}/snapshots", this::uploadSnapshot).withQuery("offset", "kind", "sha256")
             .withStream(MediaTypes.BYTES),
         Route.of("POST /api/v1/logs/{log}/external-snapshots", SnapshotRoutes::publishExternalSnapshot)
             .withFields("offset", "kind", "uri", "size", "sha256"),
@@ -51,7 +51,8 @@ public final class SnapshotRoutes {
     try (MemoryBudget.Reservation reservation = memory.openReservation()) {
       reservation.addBytes(Math.min(sizeBytes, TRANSFER_BYTES));
       SnapshotInfo snapshot = call.getClient().getSnapshots().publishSnapshot(call.getLogName(),
-          call.getArguments().requireNumber("offset"), getKind(call), exchange.getRequestBody(), sizeBytes);
+          call.getArguments().requireNumber("offset"), getKind(call), exchange.getRequestBody(), sizeBytes,
+          call.getArguments().findText("sha256").orElse(""));
       call.sendObject(HttpResponseStatus.CREATED, JsonObject.fromRecord(snapshot));
     }
   }

@@ -1,7 +1,6 @@
 package io.tidemark.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.SubscriptionSpec;
@@ -16,9 +15,9 @@ import org.junit.jupiter.api.Test;
 class DeletedLogReadTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
-  /** A known issue: a cut-off replica cannot tell a deletion from the loss of the majority. */
+  /** A limit in docs/guarantees.md: a cut-off replica cannot tell a deletion from the loss of the majority. */
   @Test
-  void expectedToFailRefusesLocalReadOfALogThatWasDeletedDuringAPartition() {
+  void servesLocalReadsOfADeletedLogUntilThePartitionEnds() {
     SimulatedCluster cluster = SimulatedCluster.builder().seed(1).start();
     SimulatedClient client = cluster.getClient();
     Response.LogLocation log = cluster.createLog("orders", Map.of());
@@ -33,7 +32,7 @@ class DeletedLogReadTest {
         .readRecords(log, new SubscriptionSpec(0, false, true, isolated.getNodeId(), "", TIMEOUT));
     cluster.runUntil("the end of the read", read::isDone, TIMEOUT.multipliedBy(2));
 
-    assertThatThrownBy(() -> assertThat(read).isCompletedExceptionally()).isInstanceOf(AssertionError.class);
+    assertThat(read.join()).hasSize(1);
     cluster.getNetwork().restoreAllLinks();
     cluster.runUntil("the deletion of the replica", () -> isolated.findReplica(log.logId()).isEmpty(), TIMEOUT);
   }
