@@ -10,9 +10,14 @@ public final class DecisionLookup {
   /**
    * Returns the decision that deleted {@code offset}.
    *
-   * @throws OperationFailure with the code NOT_DELETED or DECISION_EXPIRED
+   * @throws OperationFailure with the code NOT_DELETED, DECISION_EXPIRED or OFFSET_OUT_OF_RANGE
    */
   public static Decision requireDecision(TidemarkAdmin admin, String logName, long offset) {
+    long firstOffset = admin.resolveLog(logName).firstOffset();
+    if (offset >= 0 && offset < firstOffset) {
+      throw new OperationFailure("OFFSET_OUT_OF_RANGE", "log '" + logName + "' was created at offset " + firstOffset
+          + ", so it never had offset " + offset + "; see 'tidemark retention decisions tidemark.metadata'");
+    }
     // Read first: an offset below this floor without a decision can then only mean that the record has expired.
     long floorOffset = admin.getOffsets(logName).floorOffset();
     return admin.findDecision(logName, offset).orElseThrow(() -> offset < floorOffset

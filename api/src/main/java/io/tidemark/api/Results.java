@@ -28,7 +28,7 @@ public final class Results {
 
   public static JsonObject convertLocation(Response.LogLocation location) {
     return createLogResult(location.name()).put("name", location.name()).put("log_id", location.logId())
-        .put("replicas", location.replicas());
+        .put("first_offset", location.firstOffset()).put("replicas", location.replicas());
   }
 
   public static JsonObject convertCreatedLog(Response.LogLocation location, LogSettings settings) {

@@ -48,8 +48,8 @@ final class ProjectionHistory {
   }
 
   /** Throws with the code HISTORY_DIVERGED if the log's records below {@code nextOffset} are not the applied ones. */
-  void verifyHistory(long nextOffset) {
-    if (nextOffset == 0) {
+  void verifyHistory(long nextOffset, long firstOffset) {
+    if (nextOffset == 0 || nextOffset == firstOffset && history.isEmpty() && projection.getDurableOffset() == 0) {
       return;
     }
     if (history.isEmpty()) {

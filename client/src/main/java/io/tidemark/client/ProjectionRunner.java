@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.time.Duration;
 import java.util.Optional;
@@ -131,19 +132,21 @@ public final class ProjectionRunner {
   /** Returns the consumer at a checkpoint that holds what a restart needs, with the projection at or beyond it. */
   private LogConsumer openConsumer(ProjectionConsumer registration, boolean follow) {
     loadDurableOffset();
-    checkLogIdentity();
+    Response.LogLocation location = checkLogIdentity();
     Optional<SnapshotInfo> snapshot = snapshots.findNewest();
     snapshotOffset = snapshot.map(SnapshotInfo::offset).orElse(0L);
+    long recoverableOffset = location.resolveOffset(getRecoverableOffset());
     // After an eviction the state in memory may be all that is left; the next snapshot makes it recoverable again.
-    long checkpointOffset = getRecoverableOffset() >= admin.getOffsets(options.logName()).floorOffset()
-        ? getRecoverableOffset()
+    long checkpointOffset = recoverableOffset >= admin.getOffsets(options.logName()).floorOffset()
+        ? recoverableOffset
         : Math.max(nextOffset, snapshotOffset);
     LogConsumer consumer = registration.openConsumerAt(checkpointOffset, follow);
     try {
       // The previous instance ran until the takeover, which an outage may have delayed.
       if (loadDurableOffset()) {
-        history.verifyHistory(nextOffset);
+        history.verifyHistory(nextOffset, location.firstOffset());
       }
+      nextOffset = location.resolveOffset(nextOffset);
       if (snapshot.isPresent() && snapshotOffset > nextOffset) {
         LOGGER.info("Projection {} restores snapshot {} at offset {}", options.consumerName(),
             snapshot.get().snapshotId(), snapshotOffset);
@@ -235,14 +238,17 @@ public final class ProjectionRunner {
     return Math.max(snapshotOffset, Math.min(projection.getDurableOffset(), nextOffset));
   }
 
-  private void checkLogIdentity() {
-    long currentId = admin.resolveLog(options.logName()).logId();
+  /** Returns the log, unless it is another than the one whose records were applied. */
+  private Response.LogLocation checkLogIdentity() {
+    Response.LogLocation location = admin.resolveLog(options.logName());
+    long currentId = location.logId();
     if (logId.isPresent() && logId.getAsLong() != currentId) {
       throw TidemarkException.of(ErrorCode.UNKNOWN_LOG, "log " + Names.quote(options.logName())
           + " was deleted and created again; start the projection with an empty state");
     }
     logId = OptionalLong.of(currentId);
-    history.verifyHistory(nextOffset);
+    history.verifyHistory(nextOffset, location.firstOffset());
+    return location;
   }
 
   private static boolean hasElapsed(long startNanos, Duration duration) {

@@ -49,8 +49,30 @@ public final class TidemarkAdmin {
     return createLog(logName, Map.of());
   }
 
-  /** Creates a log, and returns once it accepts appends. {@link LogSettings#toMap()} has the keys of the settings. */
+  /**
+   * Creates a log, and returns once it accepts appends. {@link LogSettings#toMap()} has the keys of the settings. If a
+   * log of that name was deleted, the new one starts at its end offset.
+   */
   public Response.LogLocation createLog(String logName, Map<String, String> settings) {
+    return commitCreation(logName, settings, Optional.empty());
+  }
+
+  /**
+   * Creates a log that starts at {@code firstOffset}. If a deleted log of that name had higher offsets, a reader that
+   * resumes at one of those skips records.
+   */
+  public Response.LogLocation createLog(String logName, Map<String, String> settings, long firstOffset) {
+    Response.LogLocation location =
+        commitCreation(logName, settings, Optional.of(Arguments.requireOffset(firstOffset)));
+    if (location.firstOffset() != firstOffset) {
+      throw TidemarkException.of(ErrorCode.OUTCOME_UNKNOWN, "a node of an older release has created log "
+          + Names.quote(logName) + " and ignored firstOffset=" + firstOffset + "; delete it, and finish the upgrade");
+    }
+    return location;
+  }
+
+  private Response.LogLocation commitCreation(String logName, Map<String, String> settings,
+      Optional<Long> firstOffset) {
     try {
       // Without a majority this fails with NO_QUORUM, where the creation could only report an unknown outcome.
       client.resolveLog(logName);
@@ -59,7 +81,7 @@ public final class TidemarkAdmin {
         throw e;
       }
     }
-    return client.await(client.async.createLog(logName, new TreeMap<>(settings), client.timeout));
+    return client.await(client.async.createLog(logName, new TreeMap<>(settings), firstOffset, client.timeout));
   }
 
   /** Returns the id and the replicas of a log. */

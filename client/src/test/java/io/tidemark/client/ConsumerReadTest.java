@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ConsumerReadTest {
   private static final Response.StartPoint START = new Response.StartPoint(
       Optional.of(new ConsumerInfo("audit", ConsumerInfo.State.REGISTERED, 0, 1, false, "", "", 0, 0, 0, 0)), 0,
-      Optional.empty(), EpochUse.EXCLUSIVE, true, 7, Optional.empty(), Optional.empty());
+      Optional.empty(), EpochUse.EXCLUSIVE, true, 7, Optional.empty());
 
   private final List<Command> commands = new ArrayList<>();
 

@@ -110,7 +110,7 @@ class DiscardedHistoryTest {
 
   private void recreateLog() {
     cluster.getAdmin().deleteLog(log);
-    cluster.getAdmin().createLog(log, Map.of("max-bytes", "1MiB"));
+    cluster.getAdmin().createLog(log, Map.of("max-bytes", "1MiB"), 0);
     cluster.appendRecords(log, 5);
   }
 }

@@ -88,7 +88,7 @@ class GroupTest {
   void readsTheCheckpointOfARecreatedLogOnTheSameConnection() {
     assertThat(fetchCommitted(client, group, log).committedOffset()).isZero();
     cluster.getAdmin().deleteLog(log);
-    cluster.getAdmin().createLog(log, Map.of("max-bytes", "1MiB"));
+    cluster.getAdmin().createLog(log, Map.of("max-bytes", "1MiB"), 0);
     cluster.appendRecords(log, 5);
     cluster.getAdmin().registerConsumer(log, ConsumerRegistration.fromOffset(group, 5));
 
@@ -251,7 +251,7 @@ class GroupTest {
   void removesMembersWhoseLogWasCreatedAgain(boolean hasResolvedNewLog) throws IOException {
     JoinGroupResponseData member = joinGroup(client, group, log);
     cluster.getAdmin().deleteLog(log);
-    cluster.getAdmin().createLog(log, Map.of("max-bytes", "1MiB"));
+    cluster.getAdmin().createLog(log, Map.of("max-bytes", "1MiB"), 0);
     if (hasResolvedNewLog) {
       reconnect();
     }

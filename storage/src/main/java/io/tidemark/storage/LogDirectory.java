@@ -44,6 +44,7 @@ final class LogDirectory {
   private final FileSystem fileSystem;
   private final Path replicaPath;
   private final long generation;
+  private final StateCheckpoint initialCheckpoint;
   private final Path path;
   private final List<Segment> segments = new ArrayList<>();
   /** The size of each checkpoint file, by index. */
@@ -51,10 +52,12 @@ final class LogDirectory {
   private final TreeSet<Long> omittedIndexes = new TreeSet<>();
   private long startIndex;
 
-  LogDirectory(FileSystem fileSystem, Path replicaPath, long generation, long startIndex) {
+  LogDirectory(FileSystem fileSystem, Path replicaPath, long generation, long startIndex,
+      StateCheckpoint initialCheckpoint) {
     this.fileSystem = fileSystem;
     this.replicaPath = replicaPath;
     this.generation = generation;
+    this.initialCheckpoint = initialCheckpoint;
     this.path = getGenerationPath(replicaPath, generation);
     this.startIndex = startIndex;
   }
@@ -79,7 +82,7 @@ final class LogDirectory {
 
   /** Returns the next generation, whose files {@link #createFiles} has yet to create. */
   LogDirectory createSuccessor(long successorStartIndex) {
-    return new LogDirectory(fileSystem, replicaPath, generation + 1, successorStartIndex);
+    return new LogDirectory(fileSystem, replicaPath, generation + 1, successorStartIndex, initialCheckpoint);
   }
 
   /** Atomically and durably creates the directory, holding only the checkpoint at the start index. */
@@ -117,7 +120,7 @@ final class LogDirectory {
   /** Returns the checkpoint unless it is missing or damaged. That of the empty log needs no file. */
   Optional<StateCheckpoint> readCheckpoint(long index) throws IOException {
     return index == 0
-        ? Optional.of(StateCheckpoint.INITIAL)
+        ? Optional.of(initialCheckpoint)
         : CHECKPOINT_FORMAT.readFile(fileSystem, getPath(index, CHECKPOINT_SUFFIX))
             .filter(checkpoint -> checkpoint.tail().getIndex() == index);
   }

@@ -39,12 +39,13 @@ final class LogRecovery {
   private final TreeMap<Long, Long> termStarts = new TreeMap<>();
   private final List<Membership> memberships = new ArrayList<>();
 
-  LogRecovery(StorageContext context, Path replicaPath, long generation) throws IOException {
+  LogRecovery(StorageContext context, Path replicaPath, long generation, StateCheckpoint initialCheckpoint)
+      throws IOException {
     this.context = context;
     this.fileSystem = context.fileSystem();
     this.names = FileOperations.recoverDirectory(fileSystem, LogDirectory.getGenerationPath(replicaPath, generation));
     this.checkpointIndexes = LogDirectory.parseIndexes(names, LogDirectory.CHECKPOINT_SUFFIX);
-    this.directory = new LogDirectory(fileSystem, replicaPath, generation, findStartIndex());
+    this.directory = new LogDirectory(fileSystem, replicaPath, generation, findStartIndex(), initialCheckpoint);
   }
 
   LogDirectory getDirectory() {

@@ -33,7 +33,8 @@ record ReplicaDirectory(StorageContext context, Path path) {
     fileSystem.createDirectory(temporary.path);
     fileSystem.createDirectory(temporary.getBlobPath());
     temporary.getHardStateFile().writeValue(hardState);
-    new LogDirectory(fileSystem, temporary.path, 0, 0).createFiles(StateCheckpoint.INITIAL);
+    StateCheckpoint initial = StateCheckpoint.createInitial(descriptor.firstOffset());
+    new LogDirectory(fileSystem, temporary.path, 0, 0, initial).createFiles(initial);
     DESCRIPTOR_FORMAT.writeFile(fileSystem, temporary.getDescriptorPath(), descriptor);
     FileOperations.renameDurably(fileSystem, temporary.path, path);
   }
@@ -54,16 +55,17 @@ record ReplicaDirectory(StorageContext context, Path path) {
     FileOperations.unshareFile(fileSystem, getHardStateFile().file());
     Optional<HardState> stored = getHardStateFile().recoverValue();
     HardState hardState = stored.isPresent() ? stored.get() : markLost("its hard state is unreadable");
+    StateCheckpoint initial = StateCheckpoint.createInitial(descriptor.firstOffset());
     long generation = generations.isEmpty() ? 0 : generations.last();
     Optional<RecoveredReplica> replica = generations.isEmpty()
         ? Optional.empty()
-        : recoverGeneration(generation, hardState);
+        : recoverGeneration(generation, hardState, initial);
     if (replica.isEmpty()) {
       // The flag is durable before the log is emptied, so a crash in between cannot hide the loss.
       hardState = markLost("it has no usable checkpoint");
       generation++;
-      new LogDirectory(fileSystem, path, generation, 0).createFiles(StateCheckpoint.INITIAL);
-      replica = recoverGeneration(generation, hardState);
+      new LogDirectory(fileSystem, path, generation, 0, initial).createFiles(initial);
+      replica = recoverGeneration(generation, hardState, initial);
     }
     for (long replaced : generations.headSet(generation)) {
       FileOperations.deleteRecursively(fileSystem, LogDirectory.getGenerationPath(path, replaced));
@@ -71,8 +73,9 @@ record ReplicaDirectory(StorageContext context, Path path) {
     return replica.orElseThrow();
   }
 
-  private Optional<RecoveredReplica> recoverGeneration(long generation, HardState hardState) throws IOException {
-    LogRecovery recovery = new LogRecovery(context, path, generation);
+  private Optional<RecoveredReplica> recoverGeneration(long generation, HardState hardState, StateCheckpoint initial)
+      throws IOException {
+    LogRecovery recovery = new LogRecovery(context, path, generation, initial);
     return recovery.recoverLog(hardState)
         .map(log -> new RecoveredReplica(getHardStateFile(), recovery.getDirectory(), log));
   }

@@ -132,7 +132,8 @@ class DataDirectoryTest {
       assertThat(directory.listReplicas()).isEmpty();
       assertThat(root.resolve("logs/7.removed-20")).isEmptyDirectory();
       assertThat(directory.isRetired(original)).isTrue();
-      assertThat(directory.isRetired(new LogDescriptor(7, "orders", removal, original.initialSettings(), 1))).isFalse();
+      assertThat(directory.isRetired(new LogDescriptor(7, "orders", removal, original.initialSettings(), 1, 0)))
+          .isFalse();
       directory.deleteTombstone(original.logId());
       assertThat(root.resolve("logs")).isEmptyDirectory();
     }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -39,14 +40,22 @@ public final class LogCommands {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = SET_DESCRIPTION)
     private List<String> assignments = new ArrayList<>();
 
+    @Option(names = "--first-offset", paramLabel = "OFFSET", converter = Converters.NonNegativeConverter.class,
+        description = "The offset of the first record. Default: the end of the deleted log of that name, or else 0. "
+            + "With a lower one, a reader of the deleted log can skip records.")
+    private @Nullable Long firstOffset;
+
     @Override
     protected void run(TidemarkClient client) {
       Map<String, String> changes = parseAssignments(assignments);
       LogSettings settings = LogSettings.DEFAULTS.withChanges(changes);
-      Response.LogLocation location = client.getAdmin().createLog(logName, changes);
+      Response.LogLocation location = firstOffset == null
+          ? client.getAdmin().createLog(logName, changes)
+          : client.getAdmin().createLog(logName, changes, firstOffset);
       Optional<String> notice = Results.findCreationNotice(logName, settings);
       getOutput().printResult(Results.convertCreatedLog(location, settings),
           "Created log " + logName + " on nodes " + formatReplicas(location) + "."
+              + (location.firstOffset() == 0 ? "" : " Its first offset is " + location.firstOffset() + ".")
               + notice.map(text -> "\n" + text).orElse(""));
     }
   }

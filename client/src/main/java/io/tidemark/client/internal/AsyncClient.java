@@ -20,6 +20,7 @@ import io.tidemark.transport.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -92,9 +93,16 @@ public final class AsyncClient implements AutoCloseable {
   /** Creates a log, once however often the request is retried. */
   public CompletableFuture<Response.LogLocation> createLog(String name, Map<String, String> settings,
       Duration timeout) {
+    return createLog(name, settings, Optional.empty(), timeout);
+  }
+
+  /** Creates a log that starts at {@code firstOffset}, or else at the end of the deleted logs of its name. */
+  public CompletableFuture<Response.LogLocation> createLog(String name, Map<String, String> settings,
+      Optional<Long> firstOffset, Duration timeout) {
     return new AnyNodeCall(context, "creating log " + Names.quote(name),
-        () -> new NodeRequest.CreateLog(name, settings, context.createToken(), context.options.getActor()), timeout,
-        context::rankContacts).submit()
+        () -> new NodeRequest.CreateLog(name, settings, context.createToken(), context.options.getActor(), 0,
+            firstOffset),
+        timeout, context::rankContacts).submit()
         .thenApply(response -> Failures.castResponse(response, Response.LogLocation.class));
   }
 

@@ -74,7 +74,7 @@ public final class AsyncSubscription {
     this.spec = spec;
     this.listener = listener;
     window = new CreditWindow(context.options.getReadWindowBytes());
-    nextOffset = spec.fromOffset();
+    nextOffset = location.resolveOffset(spec.fromOffset());
     historyId = spec.historyId();
     rotation = new NodeRotation(this::rankReplicas, context.random);
     leaderAvoidance = new LeaderAvoidance(context.random);

@@ -100,7 +100,7 @@ final class ClientContext {
   void updateRoute(Response.LogLocation resolved) {
     var dialed = new Response.LogLocation(resolved.logId(), resolved.name(),
         resolved.replicas().stream().map(node -> node.withAddress(getDialAddress.apply(node))).toList(),
-        resolved.leaderId(), resolved.readReplicaIds(), resolved.placementVersion());
+        resolved.leaderId(), resolved.readReplicaIds(), resolved.placementVersion(), 0, resolved.firstOffset());
     getRoute(dialed).replaceLocation(dialed, resolved.unconfirmedVersion() == 0 && resolved.logId() != METADATA_LOG_ID);
   }
 

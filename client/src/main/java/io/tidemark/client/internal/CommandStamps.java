@@ -46,7 +46,8 @@ final class CommandStamps {
     }
     long index = answer instanceof Response.LogList list ? list.nextLogId() : 0;
     if (request instanceof NodeRequest.CreateLog create) {
-      return new NodeRequest.CreateLog(create.name(), create.settings(), create.token(), create.actor(), index);
+      return new NodeRequest.CreateLog(create.name(), create.settings(), create.token(), create.actor(), index,
+          create.firstOffset());
     }
     if (request instanceof NodeRequest.SetNodeState change) {
       return new NodeRequest.SetNodeState(change.nodeId(), change.state(), change.actor(), token, index);

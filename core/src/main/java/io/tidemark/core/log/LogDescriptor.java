@@ -10,9 +10,10 @@ import java.util.random.RandomGenerator;
  *
  * @param membership a committed membership, the newest that the catalog knew when the replica was started; the replica
  *        votes for no candidate that lacks it
+ * @param firstOffset the offset of the log's first record; 0 before format 3
  */
 public record LogDescriptor(long logId, String name, Membership membership, LogSettings initialSettings,
-    long initialBudgetBytes) {
+    long initialBudgetBytes, long firstOffset) {
   /** The id of the log that records the other logs. */
   public static final long METADATA_LOG_ID = 0;
   /**
@@ -24,10 +25,10 @@ public record LogDescriptor(long logId, String name, Membership membership, LogS
   /** Ids stay exact in the floating-point numbers of JSON. */
   private static final long MAX_ID = 1L << 53;
 
-  /** Describes a new log. */
+  /** Describes a new log that starts at offset 0. */
   public LogDescriptor(long logId, String name, List<Integer> voters, LogSettings initialSettings,
       long initialBudgetBytes) {
-    this(logId, name, Membership.createInitial(voters), initialSettings, initialBudgetBytes);
+    this(logId, name, Membership.createInitial(voters), initialSettings, initialBudgetBytes, 0);
   }
 
   /** Returns a random number to which {@link #getCreationVersion} is added to make an id. */
@@ -41,7 +42,7 @@ public record LogDescriptor(long logId, String name, Membership membership, LogS
   }
 
   public LogDescriptor withMembership(Membership newMembership) {
-    return new LogDescriptor(logId, name, newMembership, initialSettings, initialBudgetBytes);
+    return new LogDescriptor(logId, name, newMembership, initialSettings, initialBudgetBytes, firstOffset);
   }
 
   /** Returns the voters of {@link #membership}. A running replica may know later ones. */

@@ -12,6 +12,11 @@ public record LogTail(LogPosition position, long bytePosition, long timeMillis) 
   /** The end of the empty log. */
   public static final LogTail START = new LogTail(LogPosition.START, 0, 0);
 
+  /** Returns the end of an empty log whose first record will have {@code firstOffset}. */
+  public static LogTail createEmpty(long firstOffset) {
+    return new LogTail(new LogPosition(0, 0, firstOffset), 0, 0);
+  }
+
   public long getIndex() {
     return position.index();
   }

@@ -12,11 +12,13 @@ import java.util.Optional;
 public record StateCheckpoint(LogTail tail, byte[] state, Optional<Membership> membership) {
   public static final Codec<StateCheckpoint> CODEC = Codec.of(StateCheckpoint.class);
 
-  /** The checkpoint of the empty log; no bytes stand for the initial state. */
-  public static final StateCheckpoint INITIAL = new StateCheckpoint(LogTail.START, new byte[0]);
-
   /** Creates a checkpoint of a log that has had no membership entry. */
   public StateCheckpoint(LogTail tail, byte[] state) {
     this(tail, state, Optional.empty());
+  }
+
+  /** Returns the checkpoint of an empty log; no bytes stand for the initial state. */
+  public static StateCheckpoint createInitial(long firstOffset) {
+    return new StateCheckpoint(LogTail.createEmpty(firstOffset), new byte[0]);
   }
 }

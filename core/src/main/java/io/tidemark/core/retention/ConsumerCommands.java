@@ -192,7 +192,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     if (validateText("reason", command.reason()).isBlank()) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "reason is blank; an eviction's record needs one");
     }
-    LogExtent extent = LogExtent.approximateAt(entry);
+    LogExtent extent = LogExtent.approximateAt(entry, data.descriptor.firstOffset());
     Response.Eviction preview = previewEviction(data, consumer, extent, data.formatVersion);
     ConsumerRecord evicted = recordEviction(consumer, command.reason());
     data.removeObsoleteSnapshots();
@@ -322,7 +322,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
   }
 
   private ConsumerRecord.Progress resolveStart(long requestedOffset, String snapshotKind) {
-    long offset = requestedOffset;
+    long offset = data.resolveOffset(requestedOffset);
     if (offset == LogRequest.FROM_FLOOR) {
       offset = data.floorOffset;
     } else if (offset == LogRequest.FROM_END) {
@@ -334,6 +334,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
 
   private Response storeConsumer(ConsumerRecord consumer) {
     data.putConsumer(consumer);
-    return new Response.ConsumerResult(consumer.toInfo(LogExtent.approximateAt(entry), data.originTimeMillis));
+    return new Response.ConsumerResult(
+        consumer.toInfo(LogExtent.approximateAt(entry, data.descriptor.firstOffset()), data.originTimeMillis));
   }
 }

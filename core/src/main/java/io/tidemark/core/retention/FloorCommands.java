@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 record FloorCommands(RetentionData data, EntryHeader entry) {
   /** Applies a trim that no leader added its facts to. */
   Response trimLog(String actor, long toOffset) {
-    LogExtent extent = LogExtent.approximateAt(entry);
+    LogExtent extent = LogExtent.approximateAt(entry, data.descriptor.firstOffset());
     return advanceFloor(new LeaderCommand.AdvanceFloor(toOffset, actor, RetentionPlanner.TRIM_REASON,
         new LeaderCommand.CutFacts(0, entry.firstOffset(), extent.estimateBytesFrom(0), Map.of())));
   }

@@ -12,8 +12,8 @@ import java.util.function.ToLongFunction;
 /** Converts offsets to sizes and ages, from a replica's segment starts and its visible point {@code end}. */
 public record LogExtent(SegmentTable segments, LogTail end) {
   /** Returns the extent that applying {@code entry} may use: it knows only the average record size. */
-  static LogExtent approximateAt(EntryHeader entry) {
-    return new LogExtent(new SegmentTable(List.of(LogTail.START)), entry.getTailBefore());
+  static LogExtent approximateAt(EntryHeader entry, long firstOffset) {
+    return new LogExtent(new SegmentTable(List.of(LogTail.createEmpty(firstOffset))), entry.getTailBefore());
   }
 
   public long getEndOffset() {

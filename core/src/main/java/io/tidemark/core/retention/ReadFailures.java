@@ -13,8 +13,12 @@ final class ReadFailures {
 
   static Failure createBelowFloor(RetentionData data, long offset, String snapshotKind) {
     MissingRange range = createRange(data, offset, snapshotKind, 0);
+    long firstOffset = data.descriptor.firstOffset();
+    String cause = offset < firstOffset
+        ? ": the log was created at offset " + firstOffset + ", so lower offsets are of a deleted log of that name"
+        : "";
     return new Failure(ErrorCode.BELOW_FLOOR, "offset " + offset + " of log '" + data.getLogName()
-        + "' is below the floor " + data.floorOffset + "; " + describeRecovery(range, snapshotKind), 0,
+        + "' is below the floor " + data.floorOffset + cause + "; " + describeRecovery(range, snapshotKind), 0,
         Optional.of(range));
   }
 

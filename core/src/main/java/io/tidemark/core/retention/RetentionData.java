@@ -99,8 +99,9 @@ final class RetentionData {
 
   static RetentionData create(LogDescriptor descriptor) {
     return new RetentionData(descriptor,
-        new Image(0, descriptor.initialSettings(), descriptor.initialBudgetBytes(), 0, false, false, 0,
-            Optional.empty(), List.of(), new SnapshotCatalog.Image(List.of(), List.of()), DecisionLog.Image.EMPTY,
+        new Image(descriptor.firstOffset(), descriptor.initialSettings(), descriptor.initialBudgetBytes(), 0, false,
+            false, 0, Optional.empty(), List.of(), new SnapshotCatalog.Image(List.of(), List.of()),
+            DecisionLog.Image.EMPTY,
             FormatVersion.V1, 0, List.of(), List.of(), Map.of(), 0, false, 0));
   }
 
@@ -190,6 +191,11 @@ final class RetentionData {
 
   String getLogName() {
     return descriptor.name();
+  }
+
+  /** Returns the offset that a client's {@code offset} stands for: 0 is the log's first offset. */
+  long resolveOffset(long offset) {
+    return offset == 0 ? descriptor.firstOffset() : offset;
   }
 
   boolean isMetadataLog() {

@@ -31,8 +31,8 @@ import java.util.function.Supplier;
  * entry depends on this state and the entry alone, so every replica reaches the same state.
  *
  * <p>
- * Invariants: the floor never falls; it is at or below the checkpoint of every registered consumer; and a floor above 0
- * has a snapshot at or above it.
+ * Invariants: the floor never falls; it is at or below the checkpoint of every registered consumer; and a floor above
+ * the first offset has a snapshot at or above it.
  */
 public final class RetentionState {
   private static final Codec<LeaderCommand> LEADER_COMMAND_CODEC = Codec.of(LeaderCommand.class);
@@ -90,10 +90,12 @@ public final class RetentionState {
     return applyChange(entry, () -> switch (command) {
       case Command.RegisterConsumer register -> consumers.registerConsumer(register);
       case Command.OpenConsumer open -> consumers.openConsumer(open);
-      case Command.Checkpoint checkpoint -> consumers.moveCheckpoint(checkpoint);
+      case Command.Checkpoint checkpoint ->
+          consumers.moveCheckpoint(checkpoint.withOffset(data.resolveOffset(checkpoint.offset())));
       case Command.RewindConsumer rewind -> consumers.rewindConsumer(rewind);
       case Command.RecordRead read -> consumers.recordRead(read);
-      case Command.ReopenConsumer reopen -> consumers.reopenConsumer(reopen);
+      case Command.ReopenConsumer reopen ->
+          consumers.reopenConsumer(reopen.withOffset(data.resolveOffset(reopen.offset())));
       case Command.EvictConsumer evict -> consumers.evictConsumer(evict);
       case Command.UnregisterConsumer unregister -> consumers.unregisterConsumer(unregister);
       case Command.BeginSnapshot begin -> snapshots.beginSnapshot(begin);
@@ -124,7 +126,7 @@ public final class RetentionState {
 
   /** Applies a committed entry of records. The first one dates the lag of holders in the first segment. */
   public void applyData(EntryHeader entry) {
-    if (entry.firstOffset() == 0) {
+    if (entry.firstOffset() == data.descriptor.firstOffset()) {
       data.originTimeMillis = entry.timeMillis();
     }
   }
@@ -171,6 +173,11 @@ public final class RetentionState {
   /** Returns the format by whose rules the next entry is applied. It is the same on all replicas at one index. */
   public int getFormatVersion() {
     return data.formatVersion;
+  }
+
+  /** Returns the offset at which the log was created. Lower offsets belong to deleted logs of its name. */
+  public long getFirstOffset() {
+    return data.descriptor.firstOffset();
   }
 
   public Floor getFloor() {
@@ -257,7 +264,7 @@ public final class RetentionState {
         consumer.filter(ConsumerRecord::mayHaveReplacedReader).isPresent(),
         consumer.map(data::computeReadEpoch).orElse(0L),
         consumer.flatMap(found -> found.getOwnership().restoredEndOffset()),
-        consumer.flatMap(ConsumerRecord::findKeptEndOffset));
+        consumer.flatMap(ConsumerRecord::findKeptEndOffset), getFirstOffset());
   }
 
   /**

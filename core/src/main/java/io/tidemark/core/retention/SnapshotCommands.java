@@ -31,7 +31,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
 
   /** Makes the checks that no budget affects, changes nothing, and returns the snapshot's kind. */
   String validateUpload(Command.BeginSnapshot command) {
-    String kind = validateManifest(command.offset(), command.kind(), command.sizeBytes());
+    String kind = validateManifest(data.resolveOffset(command.offset()), command.kind(), command.sizeBytes());
     if (data.snapshots.listUploads().size() >= MAX_UPLOAD_COUNT) {
       throw new RefusedException(ErrorCode.LIMIT_EXCEEDED, "log '" + data.getLogName() + "' has the maximum of "
           + MAX_UPLOAD_COUNT + " open snapshot uploads; " + Limits.UPLOAD_LIMIT_ADVICE);
@@ -46,7 +46,8 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
       throw new RefusedException(createUploadTooLarge(data, command.sizeBytes(), availableBytes));
     }
     data.snapshots.addUpload(
-        new SnapshotCatalog.Upload(entry.index(), entry.term(), kind, command.offset(), command.sizeBytes(), actor));
+        new SnapshotCatalog.Upload(entry.index(), entry.term(), kind, data.resolveOffset(command.offset()),
+            command.sizeBytes(), actor));
     data.removeObsoleteSnapshots();
     return new Response.UploadOpened(entry.index());
   }
@@ -86,7 +87,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
   }
 
   Response publishExternal(Command.PublishExternalSnapshot command) {
-    String kind = validateManifest(command.offset(), command.kind(), command.sizeBytes());
+    String kind = validateManifest(data.resolveOffset(command.offset()), command.kind(), command.sizeBytes());
     if (validateText("uri", command.uri()).isBlank()) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "uri is blank; give the location of the snapshot");
     }
@@ -95,8 +96,9 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT,
           "sha256 " + Names.quote(command.sha256()) + " is not 64 hexadecimal digits");
     }
-    return publishSnapshot(new SnapshotInfo(entry.index(), SnapshotInfo.Form.EXTERNAL, kind, command.offset(),
-        command.sizeBytes(), sha256, command.uri(), entry.timeMillis(), actor));
+    return publishSnapshot(
+        new SnapshotInfo(entry.index(), SnapshotInfo.Form.EXTERNAL, kind, data.resolveOffset(command.offset()),
+            command.sizeBytes(), sha256, command.uri(), entry.timeMillis(), actor));
   }
 
   static String validateKind(String kind) {

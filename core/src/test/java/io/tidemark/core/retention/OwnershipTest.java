@@ -406,7 +406,7 @@ class OwnershipTest {
 
   private Response.StartPoint findStart(String consumerName) {
     return (Response.StartPoint) log.state.findStart(consumerName,
-        LogExtent.approximateAt(log.appendEntry(EntryType.REJOIN, 0, 40)));
+        LogExtent.approximateAt(log.appendEntry(EntryType.REJOIN, 0, 40), 0));
   }
 
   private long getReadEpoch() {

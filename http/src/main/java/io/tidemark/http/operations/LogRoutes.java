@@ -24,7 +24,8 @@ public final class LogRoutes {
   public static List<Route> listRoutes(LateCommandGuard commandGuard) {
     return List.of(
         Route.of("GET /api/v1/logs", LogRoutes::listLogs).withQuery("search", "after", "limit"),
-        Route.of("POST /api/v1/logs", call -> createLog(call, commandGuard)).withFields("log", "settings"),
+        Route.of("POST /api/v1/logs", call -> createLog(call, commandGuard)).withFields("log", "settings",
+            "first_offset"),
         Route.of("GET /api/v1/logs/{log}", LogRoutes::getStatus),
         Route.of("DELETE /api/v1/logs/{log}", call -> deleteLog(call, commandGuard)).withQuery("log_id"),
         Route.of("GET /api/v1/logs/{log}/settings", LogRoutes::getSettings),
@@ -54,7 +55,9 @@ public final class LogRoutes {
   private static void createLog(Call call, LateCommandGuard commandGuard) {
     Map<String, String> changes = call.getArguments().getObject("settings");
     LogSettings settings = LogSettings.DEFAULTS.withChanges(changes);
-    Response.LogLocation location = call.getAdmin().createLog(call.getLogName(), changes);
+    Response.LogLocation location = call.getArguments().findNumber("first_offset")
+        .map(firstOffset -> call.getAdmin().createLog(call.getLogName(), changes, firstOffset))
+        .orElseGet(() -> call.getAdmin().createLog(call.getLogName(), changes));
     commandGuard.recordCreation(location.logId());
     call.sendObject(HttpResponseStatus.CREATED, Results.convertCreatedLog(location, settings));
   }

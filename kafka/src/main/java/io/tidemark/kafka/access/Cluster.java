@@ -266,7 +266,7 @@ public final class Cluster {
 
   private Response.LogLocation toDialed(Response.LogLocation location) {
     return new Response.LogLocation(location.logId(), location.name(), listDialedNodes(location.replicas()),
-        location.leaderId(), location.readReplicaIds(), location.placementVersion());
+        location.leaderId(), location.readReplicaIds(), location.placementVersion(), 0, location.firstOffset());
   }
 
   private List<NodeInfo> listDialedNodes(List<NodeInfo> nodes) {

@@ -111,7 +111,7 @@ public final class FetchHandler {
   /**
    * Completes on the loop with {@code resolved}, or with the failure of a stale position. A member that has started
    * over may have the same offset as before, so a checkpoint of the current log is never stale. Nor is the
-   * offset at which the client stands on another connection, if it has read the current log from 0.
+   * offset at which the client stands on another connection, if it has read the current log from its start.
    */
   private CompletableFuture<Response> verifyPosition(Request header, Partition<FetchRequest.Range> partition,
       Response resolved) {
@@ -125,7 +125,8 @@ public final class FetchHandler {
         : CompletableFuture.completedFuture(List.of());
     return caller.queryLog(location, new Query.ListConsumers()).thenCombineAsync(fetched, (response, ranges) -> {
       boolean hasStartedOver =
-          ranges.stream().anyMatch(range -> range.isContinuedAt(offset)) && FetchRange.isReachedFrom(ranges, 0, offset);
+          ranges.stream().anyMatch(range -> range.isContinuedAt(offset))
+              && FetchRange.isReachedFrom(ranges, location.firstOffset(), offset);
       if (hasStartedOver || caller.checkLocation(partition.topic(), response) instanceof Response.ConsumerList list
           && list.consumers().stream().anyMatch(consumer -> consumer.checkpointOffset() == offset)) {
         positions.forgetPosition(partition.topic());
@@ -169,12 +170,12 @@ public final class FetchHandler {
     }
     router.searchReplica(location, request.rack());
     FetchBuffer buffer = buffers.get(location.logId());
-    if (buffer == null || buffer.getNextOffset() != offset) {
+    if (buffer == null || buffer.getNextOffset() != location.resolveOffset(offset)) {
       closeBuffer(location.logId());
       // Twice the size of a fetch, so that the next one is read while the client processes this one.
       long creditBytes = Math.min(2L * partition.value().maxBytes(), MAX_RESPONSE_BYTES / request.partitions().size());
-      buffer = new FetchBuffer(channel, location.logId(), offset, (int) Math.max(creditBytes, MIN_CREDIT_BYTES),
-          this::completeIfReady);
+      buffer = new FetchBuffer(channel, location.logId(), location.resolveOffset(offset),
+          (int) Math.max(creditBytes, MIN_CREDIT_BYTES), this::completeIfReady);
       buffers.put(location.logId(), buffer);
     }
     buffer.markUsed();

@@ -37,7 +37,10 @@ final class FetchPositions {
   @Nullable
   Failure checkOffset(String topic, long offset, Response resolved) {
     Position position = positions.get(topic);
-    if (position instanceof Stale stale && stale.offset() != offset) {
+    if (resolved instanceof Response.LogLocation location && location.firstOffset() == offset) {
+      // A reader at the end of a deleted log misses nothing in the log that continues there.
+      positions.remove(topic);
+    } else if (position instanceof Stale stale && stale.offset() != offset) {
       positions.remove(topic);
     } else if (position instanceof Valid valid && resolved instanceof Response.LogLocation location
         && location.logId() != valid.logId()) {

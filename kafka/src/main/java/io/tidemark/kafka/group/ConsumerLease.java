@@ -155,7 +155,7 @@ final class ConsumerLease {
       if (start.consumer().isPresent()) {
         return takeRegisteredEpoch(caller, start.consumer().get());
       }
-      if (start.floorOffset() > 0) {
+      if (start.isCut()) {
         return CompletableFuture.completedFuture(createUnregisteredFailure(location.name(), name, start));
       }
       epoch = UNREGISTERED;

@@ -109,7 +109,7 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
    * power loss looks like a restore, but its readers continue to fetch within the records that were kept.
    */
   private CompletableFuture<Response> verifyHistory(Response.StartPoint start, String clientId, long offset) {
-    if (offset == start.consumer().map(ConsumerInfo::checkpointOffset).orElse(0L)) {
+    if (offset == start.consumer().map(ConsumerInfo::checkpointOffset).orElse(start.firstOffset())) {
       return CompletableFuture.completedFuture(start);
     }
     if (observedEpochs.mayBeDiscarded(location, name, offset)) {
@@ -126,7 +126,7 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
   /** Returns the end of the records that a possible restore has kept, or that an operator has skipped since. */
   private static long getKeptEndOffset(Response.StartPoint start) {
     return Math.max(start.restoredEndOffset().orElse(Long.MAX_VALUE),
-        start.consumer().map(ConsumerInfo::checkpointOffset).orElse(0L));
+        start.consumer().map(ConsumerInfo::checkpointOffset).orElse(start.firstOffset()));
   }
 
   private Failure createHistoryFailure(long offset) {

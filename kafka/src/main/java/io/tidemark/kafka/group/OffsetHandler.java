@@ -84,7 +84,7 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
   /** A tool gets the checkpoint of an evicted consumer, since an error would fail its listing of all groups. */
   private Committed translateStart(Request request, String logName, String groupId, Response.StartPoint start,
       boolean isTool) {
-    if (start.consumer().isEmpty() && start.floorOffset() > 0) {
+    if (start.consumer().isEmpty() && start.isCut()) {
       refusals.recordRefusal(KafkaRefusal.OFFSET_FETCH, request, groupId,
           ConsumerLease.createUnregisteredFailure(logName, groupId, start).message());
       return new Committed(KafkaError.POLICY_VIOLATION, -1, "");
@@ -97,7 +97,7 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
           + logName + "' is evicted; restore " + (metadata.isEmpty() ? "its state" : metadata) + " and register it");
     }
     return new Committed(isRefused ? KafkaError.POLICY_VIOLATION : KafkaError.NONE,
-        start.consumer().map(ConsumerInfo::checkpointOffset).orElse(0L), metadata);
+        start.consumer().map(ConsumerInfo::checkpointOffset).orElse(start.firstOffset()), metadata);
   }
 
   /** Clients report the error of the whole response, and may ignore that of a partition. */

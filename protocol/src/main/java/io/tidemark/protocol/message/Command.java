@@ -85,6 +85,10 @@ public sealed interface Command {
     public Checkpoint(String name, long epoch, long offset) {
       this(name, epoch, offset, 0, 0);
     }
+
+    public Checkpoint withOffset(long newOffset) {
+      return new Checkpoint(name, epoch, newOffset, readEpoch, historyId);
+    }
   }
 
   /**
@@ -106,7 +110,11 @@ public sealed interface Command {
    * @param isShared see {@link EpochUse}
    */
   @WireTag(45)
-  record ReopenConsumer(String name, long epoch, long offset, boolean isShared) implements RetentionCommand {}
+  record ReopenConsumer(String name, long epoch, long offset, boolean isShared) implements RetentionCommand {
+    public ReopenConsumer withOffset(long newOffset) {
+      return new ReopenConsumer(name, epoch, newOffset, isShared);
+    }
+  }
 
   /** Answered with {@link Response.Eviction}. */
   @WireTag(14)

@@ -4,6 +4,7 @@ import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.NodeState;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * A request that any node answers. Each names its response; any may be answered with a {@link Failure}. A change has a
@@ -54,13 +55,14 @@ public sealed interface NodeRequest extends Message {
    * Answered with {@link Response.LogLocation} once the log accepts appends.
    *
    * @param token a random nonzero number; a retry with the same token succeeds if the first attempt did
+   * @param firstOffset replaces the end offset of the deleted logs of that name; a positive one needs format 3
    */
   @WireTag(5)
-  record CreateLog(String name, Map<String, String> settings, long token, String actor,
-      long firstIndex) implements NodeRequest, ControllerRequest {
+  record CreateLog(String name, Map<String, String> settings, long token, String actor, long firstIndex,
+      Optional<Long> firstOffset) implements NodeRequest, ControllerRequest {
     /** Creates a request without {@code firstIndex}. */
     public CreateLog(String name, Map<String, String> settings, long token, String actor) {
-      this(name, settings, token, actor, 0);
+      this(name, settings, token, actor, 0, Optional.empty());
     }
   }
 

@@ -52,14 +52,15 @@ public sealed interface Response extends Message
    * @param readReplicaIds those of {@code replicas} that are read replicas
    * @param placementVersion grows with every change of {@code replicas}
    * @param unconfirmedVersion as in {@link Failure}; set only in the answer to {@link NodeRequest.ResolveLog}
+   * @param firstOffset the offset at which the log was created
    */
   @WireTag(103)
   record LogLocation(long logId, String name, List<NodeInfo> replicas, int leaderId, List<Integer> readReplicaIds,
-      long placementVersion, long unconfirmedVersion) implements Response {
-    /** Creates a confirmed location. */
+      long placementVersion, long unconfirmedVersion, long firstOffset) implements Response {
+    /** Creates the confirmed location of a log that starts at offset 0. */
     public LogLocation(long logId, String name, List<NodeInfo> replicas, int leaderId, List<Integer> readReplicaIds,
         long placementVersion) {
-      this(logId, name, replicas, leaderId, readReplicaIds, placementVersion, 0);
+      this(logId, name, replicas, leaderId, readReplicaIds, placementVersion, 0, 0);
     }
     /** Locates a log whose replicas have never changed. */
     public LogLocation(long logId, String name, List<NodeInfo> replicas, int leaderId) {
@@ -68,7 +69,12 @@ public sealed interface Response extends Message
 
     /** Returns this location as the answer of a node that could not confirm its catalog. */
     public LogLocation withUnconfirmedVersion(long version) {
-      return new LogLocation(logId, name, replicas, leaderId, readReplicaIds, placementVersion, version);
+      return new LogLocation(logId, name, replicas, leaderId, readReplicaIds, placementVersion, version, firstOffset);
+    }
+
+    /** Returns the offset that a reader's {@code offset} stands for: 0 is the log's first offset. */
+    public long resolveOffset(long offset) {
+      return offset == 0 ? firstOffset : offset;
     }
   }
 
@@ -205,16 +211,22 @@ public sealed interface Response extends Message
    * @param restoredEndOffset the end of the log when it may have been restored, if nobody has opened or checkpointed
    *        the consumer since
    * @param keptEndOffset the same, unless a takeover has also replaced the consumer's reader
+   * @param firstOffset the offset at which the log was created
    */
   @WireTag(96)
   record StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
       EpochUse epochUse, boolean needsRecordedRead, long readEpoch,
-      Optional<Long> restoredEndOffset, Optional<Long> keptEndOffset) implements Response {
+      Optional<Long> restoredEndOffset, Optional<Long> keptEndOffset, long firstOffset) implements Response {
     /** Names no kept records. */
     public StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
         EpochUse epochUse, boolean needsRecordedRead, long readEpoch, Optional<Long> restoredEndOffset) {
       this(consumer, floorOffset, snapshot, epochUse, needsRecordedRead, readEpoch, restoredEndOffset,
-          Optional.empty());
+          Optional.empty(), 0);
+    }
+
+    /** Returns whether the log has deleted any of its records. */
+    public boolean isCut() {
+      return floorOffset > firstOffset;
     }
   }
 

@@ -113,7 +113,7 @@ final class Controller {
           nodes.probeSilentNode(report.nodeId()).thenApply(_ -> Response.DONE);
       case ControllerRequest.ReportLogs report -> context.metadataLog
           .awaitOffset(report.catalogOffset(), ControllerContext.CALL_TIMEOUT).thenApply(_ -> recordReports(report));
-      case NodeRequest.CreateLog create -> createLog(create);
+      case NodeRequest.CreateLog create -> founded.thenCompose(_ -> createLog(create));
       case NodeRequest.ListNodes _ -> founded.thenCompose(_ -> listNodes());
       case NodeRequest.SetNodeState change -> commands.runOnce(change.token(), change.firstIndex(),
           () -> operatorRequests.setNodeState(change).thenApply(_ -> Response.DONE), () -> Response.DONE);

@@ -91,7 +91,7 @@ final class IdentityRecorder {
     LOGGER.warn("the catalog is older than log {}, which it now lists on the nodes {}", request.name(),
         request.membership().listMembers());
     return context.appendRecord(new CatalogRecord.LogAdopted(new LogDescriptor(request.logId(), request.name(),
-        request.membership(), request.initialSettings(), request.initialBudgetBytes()),
+        request.membership(), request.initialSettings(), request.initialBudgetBytes(), request.firstOffset()),
         catalog.findById(request.logId()).isPresent()));
   }
 

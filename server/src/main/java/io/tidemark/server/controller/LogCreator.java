@@ -7,6 +7,7 @@ import io.tidemark.core.retention.Budget;
 import io.tidemark.core.retention.SnapshotCatalog;
 import io.tidemark.core.retention.SpaceDivision;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
@@ -34,6 +35,8 @@ public final class LogCreator {
    * the election timeout, and their retries would do the same to every successor.
    */
   public static final int MAX_ACTIVE_COUNT = 64;
+  /** Leaves as many offsets again that are exact in the floating-point numbers of JSON. */
+  private static final long MAX_FIRST_OFFSET = 1L << 52;
 
   private record Creation(long token, CompletableFuture<LogEntry> result) {}
 
@@ -57,6 +60,10 @@ public final class LogCreator {
     if (Names.requireValidLogName("log name", request.name()).equals(MetadataLocator.METADATA_LOG_NAME)) {
       throw new IllegalArgumentException("log name '" + request.name() + "' is reserved; choose another");
     }
+    long firstOffset = request.firstOffset().orElse(0L);
+    if (firstOffset < 0 || firstOffset > MAX_FIRST_OFFSET) {
+      throw new IllegalArgumentException("first offset " + firstOffset + " is outside [0, " + MAX_FIRST_OFFSET + "]");
+    }
     LogSettings settings = LogSettings.DEFAULTS.withChanges(request.settings());
     if (settings.maxBytes() > Budget.MAX_BYTES) {
       throw new IllegalArgumentException("max-bytes=" + settings.maxBytes() + " exceeds " + Budget.MAX_BYTES);
@@ -67,6 +74,10 @@ public final class LogCreator {
 
   CompletableFuture<LogEntry> createLog(NodeRequest.CreateLog request) {
     LogSettings settings = parseSettings(request);
+    if (request.firstOffset().orElse(0L) > 0 && context.catalog.getFormatVersion() < FormatVersion.V3) {
+      throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION, "log '" + request.name() + "' cannot start at offset "
+          + request.firstOffset().orElseThrow() + " until every node is upgraded");
+    }
     Creation running = creationsByName.get(request.name());
     if (running != null) {
       return running.token() == request.token()
@@ -151,8 +162,7 @@ public final class LogCreator {
       return budgets.reserveSpace(request.name(), voters, settings.maxBytes())
           .thenCompose(budgetBytes -> context.appendRecord(
               new CatalogRecord.LogCreated(request.name(), request.token(), voters, foundingNonces, settings,
-                  budgetBytes,
-                  context.logIdBase)));
+                  budgetBytes, context.logIdBase, request.firstOffset())));
     });
   }
 

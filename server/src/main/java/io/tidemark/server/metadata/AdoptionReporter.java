@@ -65,8 +65,7 @@ final class AdoptionReporter {
       LogDescriptor stored = owner.getDescriptor();
       owner.getRunningReplica().filter(replica -> !replica.getRetention().isDeleted()).map(Replica::getRaft)
           .filter(raft -> raft.getLeader() != null && raft.getLeader().isReady())
-          .ifPresent(raft -> logs.add(new LogDescriptor(stored.logId(), stored.name(), raft.getCommittedMembership(),
-              stored.initialSettings(), stored.initialBudgetBytes())));
+          .ifPresent(raft -> logs.add(stored.withMembership(raft.getCommittedMembership())));
     }
     return logs;
   }
@@ -78,7 +77,7 @@ final class AdoptionReporter {
     }
     var request = new ControllerRequest.AdoptLog(log.logId(), log.name(), log.membership(),
         replicas.getNodeDirectory().listNodes(log.membership().listMembers()), log.initialSettings(),
-        log.initialBudgetBytes());
+        log.initialBudgetBytes(), log.firstOffset());
     metadataLog.callController(request, TIMEOUT).whenComplete((_, error) -> {
       if (error != null && Failures.unwrapFailure(error).code() == ErrorCode.LOG_EXISTS
           && refusedLogIds.add(log.logId())) {

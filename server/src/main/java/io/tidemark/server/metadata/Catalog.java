@@ -29,7 +29,8 @@ import java.util.stream.Stream;
 public final class Catalog {
   /** A whole catalog, for snapshots. Its encoding is a disk format. */
   public record Image(long nextOffset, long controllerEpoch, List<NodeEntry> nodes, List<LogEntry> logs,
-      int formatVersion, String clusterUuid, List<Long> deletedLogIds, CommandHistory.Image commands, long epochBase) {}
+      int formatVersion, String clusterUuid, List<Long> deletedLogIds, CommandHistory.Image commands, long epochBase,
+      Map<String, Long> endOffsetsByName) {}
 
   /** The ids of the nodes and logs that were added, changed or removed. */
   public record Changes(Set<Integer> nodeIds, Set<Long> logIds) {
@@ -43,6 +44,8 @@ public final class Catalog {
   /** Puts an adopted log's version above those that clients have from the lost records, which follow its epoch. */
   private static final long ADOPTION_VERSION_STEP = 1 << 20;
   private static final int REMEMBERED_COMMAND_COUNT = 1024;
+  /** The record count that is assumed for a log whose replicas are all lost: 21 years of 150,000 records a second. */
+  private static final long LOST_RECORD_COUNT = 100_000_000_000_000L;
 
   private final CommandHistory commands = new CommandHistory(REMEMBERED_COMMAND_COUNT);
   private final Map<Integer, NodeEntry> nodesById = new TreeMap<>();
@@ -50,6 +53,8 @@ public final class Catalog {
   private final NavigableMap<Long, LogEntry> logsById = new TreeMap<>();
   private final Map<String, LogEntry> logsByName = new HashMap<>();
   private final SequencedSet<Long> deletedLogIds = new LinkedHashSet<>();
+  /** The highest end offset of the removed logs of each name, if it is positive. Empty before format 3. */
+  private final Map<String, Long> endOffsetsByName = new TreeMap<>();
   private String clusterUuid = "";
   private volatile long nextOffset;
   private long controllerEpoch;
@@ -86,9 +91,9 @@ public final class Catalog {
     return commands;
   }
 
-  /** Returns the number of nodes and logs. */
+  /** Returns the number of nodes, logs and names of removed logs. */
   public int getEntryCount() {
-    return nodesById.size() + logsById.size();
+    return nodesById.size() + logsById.size() + endOffsetsByName.size();
   }
 
   /** Returns the nodes in the order of their ids, removed ones included. */
@@ -154,7 +159,8 @@ public final class Catalog {
 
   Image createImage() {
     return new Image(nextOffset, controllerEpoch, List.copyOf(nodesById.values()), List.copyOf(logsById.values()),
-        formatVersion, clusterUuid, List.copyOf(deletedLogIds), commands.createImage(), epochBase);
+        formatVersion, clusterUuid, List.copyOf(deletedLogIds), commands.createImage(), epochBase,
+        new TreeMap<>(endOffsetsByName));
   }
 
   /** Replaces the whole content. */
@@ -169,6 +175,8 @@ public final class Catalog {
     controllerEpoch = image.controllerEpoch();
     epochBase = image.epochBase();
     clusterUuid = image.clusterUuid();
+    endOffsetsByName.clear();
+    endOffsetsByName.putAll(image.endOffsetsByName());
     deletedLogIds.clear();
     deletedLogIds.addAll(image.deletedLogIds());
     if (image.formatVersion() == 0) {
@@ -185,7 +193,8 @@ public final class Catalog {
     switch (record) {
       case CatalogRecord.LogCreated creation -> createLog(new LogDescriptor(
           version + (formatVersion >= FormatVersion.V2 ? creation.idBase() : 0), creation.name(),
-          creation.voters(), creation.settings(), creation.budgetBytes()), creation.token(), creation.foundingNonces());
+          Membership.createInitial(creation.voters()), creation.settings(), creation.budgetBytes(),
+          chooseFirstOffset(creation)), creation.token(), creation.foundingNonces());
       case CatalogRecord.ClusterFounded founding -> {
         formatVersion = Math.max(formatVersion, founding.formatVersion());
         createLog(MetadataLocator.describeMetadataLog(Membership.createInitial(founding.metadataVoters())), 0,
@@ -193,13 +202,17 @@ public final class Catalog {
       }
       case CatalogRecord.LogDeleted deletion -> {
         if (deletion.logId() != LogDescriptor.METADATA_LOG_ID) {
-          findById(deletion.logId()).ifPresent(log -> commands.addAnswer(log.token(), Response.DONE, version));
+          findById(deletion.logId()).ifPresent(log -> {
+            commands.addAnswer(log.token(), Response.DONE, version);
+            recordEndOffset(log, Math.max(deletion.endOffset(), log.descriptor().firstOffset()));
+          });
           deleteLog(deletion.logId());
         }
       }
       case CatalogRecord.LogUnlisted unlisting -> findById(unlisting.logId())
           .filter(log -> log.getLogId() != LogDescriptor.METADATA_LOG_ID).ifPresent(log -> {
             commands.addAnswer(log.token(), Response.DONE, version);
+            recordEndOffset(log, log.descriptor().firstOffset() + LOST_RECORD_COUNT);
             removeLog(log.getLogId());
             changes.logIds().add(log.getLogId());
           });
@@ -249,6 +262,18 @@ public final class Catalog {
   private void createLog(LogDescriptor descriptor, long token, List<Long> foundingNonces) {
     if (!logsByName.containsKey(descriptor.name()) && isValidPlacement(descriptor.voters(), List.of())) {
       putLog(new LogEntry(descriptor, token, foundingNonces, 0, Optional.empty(), 0));
+    }
+  }
+
+  private long chooseFirstOffset(CatalogRecord.LogCreated creation) {
+    return formatVersion < FormatVersion.V3
+        ? 0
+        : creation.firstOffset().orElse(endOffsetsByName.getOrDefault(creation.name(), 0L));
+  }
+
+  private void recordEndOffset(LogEntry log, long endOffset) {
+    if (formatVersion >= FormatVersion.V3 && endOffset > 0) {
+      endOffsetsByName.merge(log.getName(), endOffset, Math::max);
     }
   }
 

@@ -9,6 +9,7 @@ import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MoveReason;
 import io.tidemark.server.security.AccessRecord;
 import java.util.List;
+import java.util.Optional;
 
 /** The value of a record in the metadata log. Its encoding is a disk format. */
 public sealed interface CatalogRecord {
@@ -20,14 +21,15 @@ public sealed interface CatalogRecord {
    * @param foundingNonces the process nonces of the voters that were running, and the boot nonces of all voters;
    *        replaying the record founds no replica twice
    * @param idBase from {@link LogDescriptor#drawIdBase}; ignored in format 1
+   * @param firstOffset replaces the end offset of the deleted logs of that name; ignored before format 3
    */
   @WireTag(1)
   record LogCreated(String name, long token, List<Integer> voters, List<Long> foundingNonces, LogSettings settings,
-      long budgetBytes, long idBase) implements CatalogRecord {}
+      long budgetBytes, long idBase, Optional<Long> firstOffset) implements CatalogRecord {}
 
-  /** Removes a log from the catalog. */
+  /** Removes a log from the catalog. From format 3 on, the next log of its name starts at {@code endOffset}. */
   @WireTag(2)
-  record LogDeleted(long logId) implements CatalogRecord {}
+  record LogDeleted(long logId, long endOffset) implements CatalogRecord {}
 
   /**
    * Removes a log whose listed replicas are all lost and empty. This is no proof of a deletion: the catalog may have

@@ -70,7 +70,8 @@ public record LogEntry(LogDescriptor descriptor, long token, List<Long> founding
     List<Integer> readReplicas = Stream
         .concat(descriptor.membership().readReplicas().stream(), getTargetReadReplicas().stream()).distinct()
         .filter(nodeId -> !descriptor.voters().contains(nodeId) && !getTargetVoters().contains(nodeId)).toList();
-    return new Response.LogLocation(getLogId(), getName(), nodes.apply(listHosts()), leaderId, readReplicas, version);
+    return new Response.LogLocation(getLogId(), getName(), nodes.apply(listHosts()), leaderId, readReplicas, version, 0,
+        descriptor.firstOffset());
   }
 
   /** Returns the version after the record with {@code recordVersion}, which an adoption may have passed. */

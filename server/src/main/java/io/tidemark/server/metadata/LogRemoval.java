@@ -27,8 +27,14 @@ public record LogRemoval(AsyncClient client, MetadataLog metadataLog) {
                 ? recordDecision(log, list.decisions().stream().findFirst().orElseThrow(
                     () -> new IllegalArgumentException("log '" + log.name() + "' has not committed its deletion")))
                 : CompletableFuture.completedFuture(response));
-    return recorded.thenCompose(
-        _ -> metadataLog.appendRecord(new CatalogRecord.LogDeleted(log.logId()), LogAdministration.STEP_TIMEOUT));
+    return recorded.thenCompose(_ -> readEndOffset(log)).thenCompose(endOffset -> metadataLog
+        .appendRecord(new CatalogRecord.LogDeleted(log.logId(), endOffset), LogAdministration.STEP_TIMEOUT));
+  }
+
+  /** No record follows the log's deletion entry. Completes with 0 if a concurrent removal has recorded the offset. */
+  private CompletableFuture<Long> readEndOffset(Response.LogLocation log) {
+    return ignoreRemovedLog(client.queryLog(log, new Query.GetOffsets(), LogAdministration.STEP_TIMEOUT))
+        .thenApply(response -> response instanceof Response.Offsets offsets ? offsets.endOffset() : 0L);
   }
 
   /** A concurrent deletion may have removed the replicas since the catalog was read. */

@@ -70,7 +70,7 @@ public final class MetadataLocator {
   }
 
   static LogDescriptor describeMetadataLog(Membership membership) {
-    return new LogDescriptor(LogDescriptor.METADATA_LOG_ID, METADATA_LOG_NAME, membership, SETTINGS, BUDGET_BYTES);
+    return new LogDescriptor(LogDescriptor.METADATA_LOG_ID, METADATA_LOG_NAME, membership, SETTINGS, BUDGET_BYTES, 0);
   }
 
   void setListener(Runnable listener) {

@@ -171,7 +171,8 @@ final class ReplicaRequests {
       EntryHeader first = entries.getFirst().header();
       // If no stored entry is older, deleted records may be as recent as the requested time.
       boolean oldestStored = first.index() <= raft.getSegments().getFirstStart().getIndex() + 1;
-      long neededOffset = oldestStored ? Math.max(0, first.firstOffset() - 1) : first.firstOffset();
+      long neededOffset =
+          oldestStored ? Math.max(context.descriptor().firstOffset(), first.firstOffset() - 1) : first.firstOffset();
       Optional<Failure> failure = replica.getRetention().checkRead(neededOffset, "");
       responder.respond(failure.isPresent() ? failure.get() : new Response.OffsetFound(first.firstOffset()));
     });

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.FormatVersion;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class CatalogDeletionTest {
@@ -25,7 +26,7 @@ class CatalogDeletionTest {
     Catalog catalog = new Catalog();
     catalog.restoreImage(
         new Catalog.Image(20, 1, List.of(), List.of(), formatVersion, "", List.of(), catalog.createImage().commands(),
-            0));
+            0, Map.of()));
     return catalog;
   }
 }

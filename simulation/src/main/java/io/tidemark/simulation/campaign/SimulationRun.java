@@ -23,6 +23,8 @@ public final class SimulationRun {
 
   /** In a managed run, nodes join and leave, and the controller's delays are shorter than the faults. */
   private static final double MANAGED_PROBABILITY = 0.1;
+  /** Exceeds 32 bits. */
+  private static final long LARGE_FIRST_OFFSET = 10_000_000_000L;
 
   private SimulationRun() {}
 
@@ -40,7 +42,8 @@ public final class SimulationRun {
     try {
       WorkloadParameters parameters = WorkloadParameters.draw(random);
       cluster.getTrace().writeLine(() -> parameters + " " + faultParameters);
-      Response.LogLocation log = cluster.createLog("events", parameters.logSettings());
+      Response.LogLocation log = cluster.createLog("events", parameters.logSettings(),
+          seed % 5 == 0 ? Optional.of(LARGE_FIRST_OFFSET) : Optional.empty());
       // Every cluster starts with a unanimous election, which would hide how often the faults cause one.
       cluster.getCoverage().clear();
       cluster.getNetwork().setConditions(drawMessageFaults(cluster.getNetwork().getConditions(), random));
@@ -69,7 +72,7 @@ public final class SimulationRun {
         recovery.checkControllerSettles();
       }
       recovery.checkRecovery();
-      committedRecordCount = cluster.getCommittedLog(log.logId()).getCommitOffset();
+      committedRecordCount = cluster.getCommittedLog(log.logId()).getCommitOffset() - log.firstOffset();
       cluster.stopAndCheckLeaks();
     } catch (RuntimeException | AssertionError e) {
       failure = e;

@@ -151,7 +151,13 @@ public final class SimulatedCluster {
 
   /** Creates a log, and runs until all its replicas are active. */
   public Response.LogLocation createLog(String name, Map<String, String> settings) {
-    Response.LogLocation log = awaitResult(getClient().getAsyncClient().createLog(name, settings, DEFAULT_TIMEOUT));
+    return createLog(name, settings, Optional.empty());
+  }
+
+  /** Creates a log that starts at {@code firstOffset}, or else at the end of the deleted logs of its name. */
+  public Response.LogLocation createLog(String name, Map<String, String> settings, Optional<Long> firstOffset) {
+    Response.LogLocation log =
+        awaitResult(getClient().getAsyncClient().createLog(name, settings, firstOffset, DEFAULT_TIMEOUT));
     awaitConvergence(log.logId());
     return log;
   }

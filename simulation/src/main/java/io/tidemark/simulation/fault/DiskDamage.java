@@ -148,7 +148,7 @@ final class DiskDamage {
 
   /** A log that is marked as deleted needs a leader, to complete the deletion, until the catalog has removed it. */
   private boolean isRemoved(CommittedLog log) {
-    var removal = new CatalogRecord.LogDeleted(log.getLogId());
+    var removal = new CatalogRecord.LogDeleted(log.getLogId(), log.getCommitOffset());
     return log.isDeleted() && cluster.getCommittedLog(LogDescriptor.METADATA_LOG_ID).listRecords().stream()
         .anyMatch(stored -> CatalogRecord.CODEC.decode(stored.value()).equals(removal));
   }

@@ -22,6 +22,10 @@ final class BelowFloorNamesSnapshot extends Invariant {
   }
 
   private static boolean isJustified(CommittedLog log, SentRequest request, MissingRange range) {
+    if (range.floorOffset() == log.getFirstOffset()) {
+      // The offset is of a deleted log, for whose records no snapshot stands.
+      return range.fromOffset() > 0 && range.fromOffset() < range.floorOffset();
+    }
     // A refused command can name a snapshot that the same task published and then replaced, which no check has seen.
     boolean isCommand = request.message() instanceof LogRequest.Control
         || request.message() instanceof LogRequest.FinishSnapshot;

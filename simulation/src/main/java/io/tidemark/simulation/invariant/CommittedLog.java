@@ -49,6 +49,7 @@ public final class CommittedLog {
   private final NavigableMap<Long, Membership> membershipsByIndex = new TreeMap<>();
   private long committerMembershipIndex;
   private boolean deleted;
+  private long firstOffset;
 
   CommittedLog(long logId) {
     this.logId = logId;
@@ -68,6 +69,11 @@ public final class CommittedLog {
     return logId;
   }
 
+  /** Returns the offset at which the log was created, or 0 until a replica has run. */
+  public long getFirstOffset() {
+    return firstOffset;
+  }
+
   public long getCommitIndex() {
     return entries.size();
   }
@@ -83,7 +89,9 @@ public final class CommittedLog {
 
   /** Returns the retention state of the most advanced replica so far. */
   public RetentionView getRetention() {
-    return retentionByCommandIndex.isEmpty() ? RetentionView.EMPTY : retentionByCommandIndex.lastEntry().getValue();
+    return retentionByCommandIndex.isEmpty()
+        ? RetentionView.createEmpty(firstOffset)
+        : retentionByCommandIndex.lastEntry().getValue();
   }
 
   public List<Decision> getDecisions() {
@@ -134,9 +142,12 @@ public final class CommittedLog {
     committerMembershipIndex = index;
   }
 
-  /** The first replica that runs has the membership with which the log was created. */
-  void addInitialMembership(Membership membership) {
-    membershipsByIndex.putIfAbsent(0L, membership);
+  /** The first replica that runs has the membership and the first offset with which the log was created. */
+  void addInitialState(Membership membership, long initialOffset) {
+    if (membershipsByIndex.putIfAbsent(0L, membership) == null) {
+      firstOffset = initialOffset;
+      segmentStartsByIndex.put(0L, LogTail.createEmpty(firstOffset));
+    }
   }
 
   void addLeaderTail(LogPosition tail, long nowNanos) {
@@ -174,7 +185,7 @@ public final class CommittedLog {
   }
 
   LogPosition getPosition(long index) {
-    return index == 0 ? LogPosition.START : getEntry(index).header().getPosition();
+    return index == 0 ? LogTail.createEmpty(firstOffset).position() : getEntry(index).header().getPosition();
   }
 
   boolean contains(LogPosition position) {

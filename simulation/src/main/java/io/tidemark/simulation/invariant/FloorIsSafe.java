@@ -9,7 +9,8 @@ final class FloorIsSafe extends Invariant {
   void onRetentionChanged(CommittedLog log, RetentionView previous, RetentionView current, List<Decision> decisions) {
     long floorOffset = current.floorOffset();
     require(floorOffset >= previous.floorOffset(), "the floor fell from %s to %s", previous.floorOffset(), floorOffset);
-    require(floorOffset == 0 || current.snapshots().stream().anyMatch(snapshot -> snapshot.offset() >= floorOffset),
+    require(floorOffset == log.getFirstOffset()
+        || current.snapshots().stream().anyMatch(snapshot -> snapshot.offset() >= floorOffset),
         "no snapshot covers the floor in %s", current);
     for (RetentionView.ConsumerView consumer : current.consumers()) {
       require(!consumer.isRegistered() || consumer.checkpointOffset() >= floorOffset, "the floor %s is above %s",

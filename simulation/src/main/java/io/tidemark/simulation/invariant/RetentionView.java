@@ -17,15 +17,16 @@ import java.util.Set;
 /** The part of a log's retention state that must be the same on every replica that has applied the same commands. */
 public record RetentionView(long floorOffset, List<ConsumerView> consumers, List<SnapshotInfo> snapshots,
     List<String> requiredKinds, Set<String> requiredBlobNames, long decisionCount, int formatVersion) {
-  static final RetentionView EMPTY =
-      new RetentionView(0, List.of(), List.of(), List.of(), Set.of(), 0, FormatVersion.V1);
-
   /** A consumer, without the estimates that differ between replicas. */
   public record ConsumerView(String name, long checkpointOffset, long epoch, boolean evictable, String snapshotKind,
       long evictionDecisionId) {
     public boolean isRegistered() {
       return evictionDecisionId == 0;
     }
+  }
+
+  static RetentionView createEmpty(long firstOffset) {
+    return new RetentionView(firstOffset, List.of(), List.of(), List.of(), Set.of(), 0, FormatVersion.V1);
   }
 
   static RetentionView capture(Replica replica) {

@@ -29,7 +29,7 @@ final class SingleHistory extends Invariant {
 
   @Override
   void onReplicaChanged(CommittedLog log, @Nullable ReplicaView previous, ReplicaView current) {
-    log.addInitialMembership(current.membership());
+    log.addInitialState(current.membership(), current.replica().getRetention().getFirstOffset());
     if (current.commit().getIndex() > log.getCommitIndex()) {
       extendChain(log, current);
     }

@@ -19,7 +19,7 @@ final class CheckedSubscription implements SubscriptionListener {
 
   CheckedSubscription(Actor owner, SubscriptionSpec spec) {
     this.owner = owner;
-    nextOffset = spec.fromOffset();
+    nextOffset = owner.context.log().resolveOffset(spec.fromOffset());
     maxCreditDelayNanos = owner.random.drawNanos(0.1, 500);
     subscription = owner.client.getAsyncClient().subscribe(owner.context.log(), spec, this);
   }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,6 +19,7 @@ final class LogAdministrator extends Actor {
   private final Set<Long> deletedLogIds = new TreeSet<>();
   /** The logs that were created and that no request has tried to delete. */
   private final Set<Long> keptLogIds = new TreeSet<>();
+  private final Map<String, Long> lastLogIdsByName = new TreeMap<>();
 
   LogAdministrator(WorkloadContext context) {
     super(context);
@@ -47,7 +49,19 @@ final class LogAdministrator extends Actor {
     });
   }
 
+  private void checkFirstOffset(Response.LogLocation log) {
+    Long previousId = lastLogIdsByName.put(log.name(), log.logId());
+    if (previousId == null || previousId != log.logId()) {
+      long expectedOffset = previousId == null ? 0 : context.cluster().getCommittedLog(previousId).getCommitOffset();
+      if (log.firstOffset() != expectedOffset) {
+        throw new InvariantViolation("OffsetsAreNotReused", "log '" + log.name() + "' starts at offset "
+            + log.firstOffset() + ", but the previous log of that name ended at " + expectedOffset, null);
+      }
+    }
+  }
+
   private void useLog(Response.LogLocation log) {
+    checkFirstOffset(log);
     if (random.drawChance(0.6)) {
       continueAfter(client.openSession(log, "").thenCompose(session -> session.append("record")),
           _ -> scheduleStep(this::start));

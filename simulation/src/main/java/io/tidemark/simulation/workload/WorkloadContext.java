@@ -32,7 +32,7 @@ record WorkloadContext(SimulatedCluster cluster, Response.LogLocation log, Workl
     long endOffset = getCommittedLog().getCommitOffset();
     return random.drawChance(0.8)
         ? random.nextLong(getCommittedLog().getRetention().floorOffset(), endOffset + 1)
-        : random.nextLong(endOffset + 3);
+        : random.nextLong(Math.max(0, log.firstOffset() - 2), endOffset + 3);
   }
 
   static String formatConsumerName(int consumerIndex) {
