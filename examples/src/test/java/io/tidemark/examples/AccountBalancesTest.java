@@ -212,6 +212,19 @@ class AccountBalancesTest {
   }
 
   @Test
+  void emptyProjectionStartsAtTheFirstOffsetOfARecreatedLog() {
+    appendTransfers(10);
+    cluster.admin.deleteLog(logName);
+    cluster.admin.createLog(logName);
+    appendTransfers(20);
+    ProjectionRunner runner = createRunner();
+
+    runner.runToEnd();
+
+    assertThat(runner.getNextOffset()).isEqualTo(30);
+  }
+
+  @Test
   void restartedProjectionRefusesOtherHistoryOfItsLog() {
     appendTransfers(10);
     createRunner().runToEnd();

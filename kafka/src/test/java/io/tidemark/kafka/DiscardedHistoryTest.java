@@ -42,6 +42,30 @@ class DiscardedHistoryTest {
   }
 
   @Test
+  void readerAtTheEndOfADeletedLogContinuesWithTheFirstRecordOfTheNewOne() throws IOException {
+    assertThat(listOffsetsOf(fetchRecords(client, log, 2))).containsExactly(2L);
+    recreateLogAtItsEnd();
+
+    assertThat(repeatUntil(() -> listOffsetsOf(fetchRecords(client, log, 3)), it -> !it.isEmpty())).startsWith(3L);
+    try (WireClient other = cluster.connectTo(1)) {
+      assertThat(listOffsetsOf(fetchRecords(other, log, 3))).startsWith(3L);
+      assertThat(fetchRecords(other, log, 2).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());
+      assertThat(listOffsetsOf(fetchRecords(other, log, 0))).startsWith(3L);
+    }
+    assertThat(cluster.getAdmin().getOffsets(log).floorOffset()).isEqualTo(3);
+  }
+
+  @Test
+  void newGroupStartsAtTheFirstOffsetOfARecreatedLog() {
+    recreateLogAtItsEnd();
+
+    repeatUntil(() -> fetchCommitted(client, GROUP, log).committedOffset(), offset -> offset == 3);
+    assertThat(commitOffset(client, GROUP, null, log, 0)).isEqualTo(Errors.NONE);
+    assertThat(fetchCommitted(client, GROUP, log).committedOffset()).isEqualTo(3);
+    assertThat(commitOffset(client, GROUP, null, log, 5)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void servesNoRecordAtAPositionOfADeletedLog() {
     assertThat(listOffsetsOf(fetchRecords(client, log, 2))).containsExactly(2L);
     recreateLog();
@@ -111,6 +135,12 @@ class DiscardedHistoryTest {
   private void recreateLog() {
     cluster.getAdmin().deleteLog(log);
     cluster.getAdmin().createLog(log, Map.of("max-bytes", "1MiB"), 0);
+    cluster.appendRecords(log, 5);
+  }
+
+  private void recreateLogAtItsEnd() {
+    cluster.getAdmin().deleteLog(log);
+    cluster.getAdmin().createLog(log, Map.of("max-bytes", "1MiB"));
     cluster.appendRecords(log, 5);
   }
 }

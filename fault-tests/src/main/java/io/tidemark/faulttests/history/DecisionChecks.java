@@ -24,7 +24,7 @@ record DecisionChecks(History history, Observations observed, Report report) {
 
   private void checkChain(Collection<Event.Decision> decisions) {
     long previousId = 0;
-    long floorOffset = 0;
+    long floorOffset = observed.firstOffset;
     String previousHash = "";
     for (Event.Decision decision : decisions) {
       boolean isCut = decision.type().equals(Event.Decision.FLOOR_ADVANCE);

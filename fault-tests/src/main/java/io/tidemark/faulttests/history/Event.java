@@ -37,6 +37,9 @@ public sealed interface Event {
   record Begin(Interval time, int formatVersion, long originEpochMicros, String logName, List<Integer> nodeIds,
       String snapshotKind) implements Event {}
 
+  /** The log has replaced a deleted one of its name, which ended at {@code deletedEndOffset}. */
+  record Recreation(Interval time, long deletedEndOffset) implements Event {}
+
   /** The last event. Every submitted record has an {@link Append} before it. */
   record End(Interval time) implements Event {}
 

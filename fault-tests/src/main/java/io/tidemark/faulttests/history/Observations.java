@@ -14,8 +14,12 @@ final class Observations {
   final Map<Long, Long> offsetsByDigest = new HashMap<>();
   final Timeline endOffsets = new Timeline();
   final Timeline floorOffsets = new Timeline();
+  /** The offset that the first record must have. */
+  final long firstOffset;
 
   Observations(History history) {
+    firstOffset =
+        history.streamEvents(Event.Recreation.class).mapToLong(Event.Recreation::deletedEndOffset).max().orElse(0);
     for (Event.Read read : history.listEvents(Event.Read.class)) {
       for (int index = 0; index < read.digests().length; index++) {
         digestsByOffset.putIfAbsent(read.firstOffset() + index, read.digests()[index]);

@@ -63,7 +63,11 @@ record RecordChecks(History history, Observations observed, Report report) {
           "%s received offset %d, expected %s", read.reader(), read.firstOffset(), expectedOffset);
     }
     long endOffset = observed.endOffsets.getMaximum();
-    long unreadCount = endOffset - observed.digestsByOffset.size();
+    long reusedCount =
+        observed.digestsByOffset.keySet().stream().filter(offset -> offset < observed.firstOffset).count();
+    report.require(reusedCount == 0, Promise.DENSE_OFFSETS, "%d records reuse offsets of the deleted log, below %d",
+        reusedCount, observed.firstOffset);
+    long unreadCount = endOffset - observed.firstOffset - (observed.digestsByOffset.size() - reusedCount);
     report.require(unreadCount == 0, Promise.DENSE_OFFSETS, "no reader received %d of the offsets below %d",
         unreadCount, endOffset);
   }

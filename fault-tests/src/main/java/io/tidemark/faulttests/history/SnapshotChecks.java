@@ -41,7 +41,7 @@ final class SnapshotChecks {
   private void checkCuts(String kind) {
     observed.floorOffsets.forEachIncrease((timeMicros, floorOffset) -> {
       long coveredOffset = getTimeline(possibleOffsets, kind).getMaximumBefore(timeMicros + 1);
-      report.require(floorOffset <= coveredOffset, Promise.CUT_NEEDS_SNAPSHOT,
+      report.require(floorOffset <= Math.max(coveredOffset, observed.firstOffset), Promise.CUT_NEEDS_SNAPSHOT,
           "the floor was %d at time %d, when snapshots of kind %s covered at most %d", floorOffset, timeMicros, kind,
           coveredOffset);
     });

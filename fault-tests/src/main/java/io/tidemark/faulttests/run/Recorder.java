@@ -1,5 +1,6 @@
 package io.tidemark.faulttests.run;
 
+import io.tidemark.client.AppendSession;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.client.TidemarkClient;
@@ -50,13 +51,15 @@ final class Recorder {
     try (TidemarkClient client =
         workload.connectClient(ClientOptions.builder().requestTimeout(workload.finalTimeout()))) {
       nodeCount = client.getClusterAdmin().listNodes().nodes().size();
+      long firstOffset = deletePredecessor(client);
       replicas.initialize(client.getAdmin().createLog(workload.logName(), workload.getLogSettings()), nodeCount);
       history.writeEvent(new Event.Begin(history.measureInstant(), Event.FORMAT_VERSION, history.getOriginEpochMicros(),
           workload.logName(), replicas.getNodeIds(), Workload.REQUIRED_KIND));
+      history.writeEvent(new Event.Recreation(history.measureInstant(), firstOffset));
       for (String name : CHECKPOINT_GAPS_MILLIS.keySet()) {
         long start = history.getTimeMicros();
         client.getAdmin().registerConsumer(workload.logName(), ConsumerRegistration.fromOffset(name, 0));
-        history.writeEvent(new Event.Register(history.measureSince(start), name, 0, false));
+        history.writeEvent(new Event.Register(history.measureSince(start), name, firstOffset, false));
       }
     }
     for (int index = 0; index < PRODUCER_COUNT; index++) {
@@ -190,5 +193,16 @@ final class Recorder {
 
   private void recordDefect(String description) {
     history.writeEvent(new Event.Defect(history.measureInstant(), description));
+  }
+
+  /** Creates and deletes a log of the workload's name, and returns its end offset. */
+  private long deletePredecessor(TidemarkClient client) {
+    client.getAdmin().createLog(workload.logName(), workload.getLogSettings());
+    long endOffset;
+    try (AppendSession session = client.openSession(workload.logName())) {
+      endOffset = session.append(null, new byte[0]).join() + 1;
+    }
+    client.getAdmin().deleteLog(workload.logName());
+    return endOffset;
   }
 }

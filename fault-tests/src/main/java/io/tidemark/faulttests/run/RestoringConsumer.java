@@ -26,7 +26,7 @@ final class RestoringConsumer extends TemporaryConsumer {
   /** Does nothing if the log has not been cut. */
   void readBelowFloor(RecordingClient client) {
     long offset = client.queryOffsets().floorOffset() - 1;
-    if (offset < 0) {
+    if (offset < client.client.getAdmin().resolveLog(client.logName).firstOffset()) {
       return;
     }
     try {

@@ -48,6 +48,13 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void reportsReusedOffsetsOfADeletedLog() {
+    Report report = new ValidHistory().add(new Event.Recreation(createTime(0), 3)).check();
+
+    assertThat(report.formatText()).contains("3 records reuse offsets of the deleted log");
+  }
+
+  @Test
   void failsEmptyHistory() {
     assertThat(HistoryChecker.checkHistory(new History(List.of())).getViolatedPromises())
         .containsExactly(Promise.SUFFICIENT_EVIDENCE);

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""A Kafka reader with assign continues at its old offset in a log that was created again while it was disconnected.
+"""A Kafka reader with assign continues at its old offset after a restore of all nodes has given that offset to other records.
 
-RACE: it must not fetch while the new log is shorter than its position.
+RACE: it must not fetch while the restored log is shorter than its position.
 CONTROL=1 assigns the log again.
 """
 from kafka_harness import *
@@ -9,15 +9,17 @@ from kafka_harness import *
 
 def check_behavior() -> tuple[bool, str]:
     with start_cluster() as cluster, contextlib.closing(create_kafka_reader(cluster)) as reader:
+        cluster.run_command("stop")
+        cluster.create_backup([1])
+        cluster.run_command("start")
         cluster.append(generate_values(100))
         reader.assign([TopicPartition(LOG, 0, 0)])
         require(len(reader.consume(100, 30)) == 100, "expected 100 records of the first log")
         reader.pause(reader.assignment())
         time.sleep(1)
         cluster.run_command("stop")
+        cluster.restore_backup([1])
         cluster.run_command("start")
-        cluster.call("log", "delete", LOG)
-        cluster.call("log", "create", LOG)
         cluster.append(generate_values(300))
         reader.resume(reader.assignment())
         if IS_CONTROL:
@@ -25,7 +27,7 @@ def check_behavior() -> tuple[bool, str]:
         message = reader.poll(30)
         require(message is not None, "no record and no error within 30 s")
         return bool(message.error()) or message.offset() == 0, (
-            f"the first offset of the new log was {message.offset()}; error: {message.error()}")
+            f"the first offset after the restore was {message.offset()}; error: {message.error()}")
 
 
 run_check(check_behavior)
