@@ -1,0 +1,123 @@
+package io.tidemark.core.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.model.LogPosition;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class FollowerTest extends ReplicaFixture {
+  private static final LogPosition NO_COMMIT = LogPosition.START;
+
+  FollowerTest() {
+    followWithEntries(1, 1);
+  }
+
+  @Test
+  void reportsEntriesOnlyAfterTheFlushAndItsMarker() {
+    assertThat(receiveEntries(2, 1, NO_COMMIT, createEntries(1, 1, 1, 1).subList(2, 4)))
+        .containsExactly("append 3@1 DATA", "append 4@1 DATA", "flush");
+    assertThat(completeFlush()).containsExactly("mark 4@1", "to 2: term=1 progress received=4 durable=4@1");
+  }
+
+  @Test
+  void answersHeartbeatAndAppliesCommittedEntriesWhileItsFlushStalls() {
+    receiveEntries(2, 1, NO_COMMIT, createEntries(1, 1, 1).subList(2, 3));
+
+    assertThat(receiveMessage(2, 1, createHeartbeat(createPosition(3, 1), 7)))
+        .containsExactly("apply 1", "apply 2", "apply 3", "to 2: term=1 progress received=3 durable=2@1 round=7");
+  }
+
+  @Test
+  void storesAndTruncatesNothingForARepeatedMessage() {
+    assertThat(receiveEntries(2, 1, NO_COMMIT, createEntries(1)))
+        .containsExactly("to 2: term=1 progress received=2 durable=2@1");
+  }
+
+  @Test
+  void rejectsEntriesAfterAGap() {
+    assertThat(receiveEntries(2, 1, NO_COMMIT, createEntries(1, 1, 1, 1).subList(3, 4)))
+        .containsExactly("to 2: term=1 rejected 3 hint=2@1");
+  }
+
+  @Test
+  void rejectsEntriesAfterOneOfAnotherTerm() {
+    assertThat(receiveEntries(3, 2, NO_COMMIT, createEntries(1, 2, 2).subList(2, 3)))
+        .containsExactly("save term=2", "to 3: term=2 rejected 2 hint=2@1", "flush",
+            "to 3: term=2 progress received=0 durable=0@0");
+  }
+
+  @Test
+  void lowersItsMarkerBeforeItReplacesAConflictingSuffix() {
+    assertThat(receiveEntries(3, 2, NO_COMMIT, createEntries(1, 2)))
+        .containsExactly("save term=2", "mark 1@1", "truncate after 1", "append 2@2 DATA", "flush",
+            "to 3: term=2 progress received=2 durable=0@0");
+    assertThat(completeFlush()).containsExactly("mark 2@2", "to 3: term=2 progress received=2 durable=2@2");
+  }
+
+  @Test
+  void doesNotCountAnEarlierFlushForReplacedEntries() {
+    receiveEntries(2, 1, NO_COMMIT, createEntries(1, 1, 1));
+    receiveEntries(3, 2, NO_COMMIT, createEntries(1, 1, 2));
+
+    assertThat(completeFlush()).isEmpty();
+    assertThat(completeFlush()).containsExactly("mark 3@2", "to 3: term=2 progress received=3 durable=3@2");
+  }
+
+  @Test
+  void appliesNoEntryThatTheNewLeaderHasNotMatched() {
+    assertThat(receiveMessage(3, 2, createHeartbeat(createPosition(2, 2), 1)))
+        .containsExactly("save term=2", "flush", "to 3: term=2 progress received=0 durable=0@0 round=1");
+  }
+
+  @Test
+  void reportsNothingAsDurableUntilTheNewTermIs() {
+    assertThat(receiveMessage(3, 2, new ConsensusMessage.AppendEntries(createPosition(2, 1), NO_COMMIT)))
+        .containsExactly("save term=2", "flush", "to 3: term=2 progress received=2 durable=0@0");
+    assertThat(completeFlush()).containsExactly("to 3: term=2 progress received=2 durable=2@1");
+  }
+
+  @Test
+  void ignoresTheEntriesOfADeposedLeaderAndTellsItTheTerm() {
+    receiveMessage(3, 2, createHeartbeat(NO_COMMIT, 1));
+
+    assertThat(receiveEntries(2, 1, createPosition(3, 1), createEntries(1, 1, 1))).isEmpty();
+    assertThat(receiveMessage(2, 1, createHeartbeat(createPosition(2, 1), 1)))
+        .containsExactly("to 2: term=2 StaleTerm");
+  }
+
+  @Test
+  void reportsAnInstalledSnapshotAsDurableOnlyAfterTheFlush() {
+    assertThat(receiveMessage(2, 1, createInstall(createPosition(9, 1))))
+        .containsExactly("install 9@1", "flush", "to 2: term=1 progress received=9 durable=0@0");
+    assertThat(completeFlush()).containsExactly("mark 9@1", "to 2: term=1 progress received=9 durable=9@1");
+  }
+
+  @Test
+  void keepsItsEntriesIfTheyIncludeTheSnapshot() {
+    assertThat(receiveMessage(2, 1, createInstall(createPosition(1, 1))))
+        .containsExactly("to 2: term=1 progress received=2 durable=2@1");
+  }
+
+  @Test
+  void passesReadBarrierOnceItHasAppliedTheReadIndexOfALaterRequest() {
+    raft.addReadBarrier(hasPassed -> host.recordEffect("first barrier " + hasPassed));
+    assertThat(drainReplica()).containsExactly("to 2: term=1 read-index? id=1");
+    raft.addReadBarrier(hasPassed -> host.recordEffect("second barrier " + hasPassed));
+    assertThat(drainReplica()).containsExactly("to 2: term=1 read-index? id=2");
+
+    assertThat(receiveMessage(2, 1, new ConsensusMessage.ReadIndexReply(nonce - 1, 2, 0))).isEmpty();
+    assertThat(receiveMessage(2, 1, new ConsensusMessage.ReadIndexReply(nonce, 1, 1))).isEmpty();
+    assertThat(receiveMessage(2, 1, new ConsensusMessage.Heartbeat(createPosition(1, 1), 0, false, Map.of())))
+        .containsExactly("apply 1", "first barrier true");
+  }
+
+  private static ConsensusMessage createInstall(LogPosition position) {
+    var checkpoint = new StateCheckpoint(new LogTail(position, position.index() * EntryHeader.BYTES, 0), new byte[0]);
+    return new ConsensusMessage.InstallCheckpoint(StateCheckpoint.CODEC.encode(checkpoint), Map.of());
+  }
+}

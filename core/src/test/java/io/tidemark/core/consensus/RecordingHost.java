@@ -1,0 +1,181 @@
+package io.tidemark.core.consensus;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.Witness;
+import io.tidemark.core.log.WitnessStore;
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.model.Membership;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A host with a manual clock and no randomness, which records the effects of a replica in their order. */
+final class RecordingHost implements ReplicaHost, WitnessStore {
+  private static final class UnlimitedMemory implements ReplicationMemory {
+    @Override
+    public long getLimitBytes() {
+      return Integer.MAX_VALUE;
+    }
+
+    @Override
+    public long getCachedBytes() {
+      return 0;
+    }
+
+    @Override
+    public long getUnflushedBytes() {
+      return 0;
+    }
+
+    @Override
+    public void addBytes(long cachedDeltaBytes, long unflushedDeltaBytes) {}
+  }
+
+  private final List<String> effects = new ArrayList<>();
+  private Optional<Witness> witness = Optional.empty();
+  private long nanoTime;
+  private boolean isDrainRequested;
+  private boolean holdsSnapshots = true;
+
+  void recordEffect(String effect) {
+    effects.add(effect);
+  }
+
+  List<String> takeEffects() {
+    List<String> taken = List.copyOf(effects);
+    effects.clear();
+    return taken;
+  }
+
+  boolean takeDrainRequest() {
+    boolean wasRequested = isDrainRequested;
+    isDrainRequested = false;
+    return wasRequested;
+  }
+
+  void setNanoTime(long newNanoTime) {
+    nanoTime = newNanoTime;
+  }
+
+  void setHoldsSnapshots(boolean holds) {
+    holdsSnapshots = holds;
+  }
+
+  /** Equal messages to consecutive receivers form one effect, such as {@code to 2,3: term=1 commit=4}. */
+  @Override
+  public void sendMessage(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload) {
+    String suffix = ": " + EffectFormat.formatMessage(message, payload);
+    payload.forEach(ByteBuf::release);
+    boolean isRepeated = !effects.isEmpty() && effects.getLast().endsWith(suffix);
+    effects.add((isRepeated ? effects.removeLast().replace(suffix, ",") : "to ") + nodeId + suffix);
+  }
+
+  @Override
+  public Optional<Witness> readWitness() {
+    return witness;
+  }
+
+  /** Only the changes of the durable point are effects. */
+  @Override
+  public void writeWitness(Witness written) {
+    if (written.durable().index() != witness.map(previous -> previous.durable().index()).orElse(0L)) {
+      effects.add("mark " + EffectFormat.formatPosition(written.durable()));
+    }
+    witness = Optional.of(written);
+  }
+
+  @Override
+  public void clearWitness() {
+    witness = Optional.empty();
+  }
+
+  @Override
+  public long getNanoTime() {
+    return nanoTime;
+  }
+
+  @Override
+  public long getUptimeNanos() {
+    return nanoTime;
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return 0;
+  }
+
+  @Override
+  public long nextRandom(long bound) {
+    return 0;
+  }
+
+  @Override
+  public ByteBufAllocator getAllocator() {
+    return UnpooledByteBufAllocator.DEFAULT;
+  }
+
+  @Override
+  public ReplicationMemory getReplicationMemory() {
+    return new UnlimitedMemory();
+  }
+
+  @Override
+  public void requestDrain() {
+    isDrainRequested = true;
+  }
+
+  @Override
+  public boolean isCoalescing() {
+    return false;
+  }
+
+  @Override
+  public boolean hasReaders() {
+    return false;
+  }
+
+  @Override
+  public void paceCatchUp(long readBytes, Runnable onResume) {
+    onResume.run();
+  }
+
+  @Override
+  public boolean holdsRequiredSnapshots() {
+    return holdsSnapshots;
+  }
+
+  @Override
+  public Optional<String> findRack(int nodeId) {
+    return Optional.empty();
+  }
+
+  @Override
+  public void onEntryApplied(Entry entry) {
+    effects.add("apply " + entry.getIndex());
+  }
+
+  @Override
+  public void restartReplica(String reason) {
+    effects.add("restart");
+  }
+
+  @Override
+  public void discardReplica(String reason) {
+    effects.add("discard");
+  }
+
+  @Override
+  public void setInitialMembership(Membership membership) {
+    effects.add("set voters=" + membership.voters());
+  }
+
+  @Override
+  public void reportEvent(ReplicaEvent event, String details) {
+    if (event == ReplicaEvent.ELECTED || event == ReplicaEvent.STEPPED_DOWN || event.name().startsWith("ACTIVE_BY")) {
+      effects.add(event.name());
+    }
+  }
+}
