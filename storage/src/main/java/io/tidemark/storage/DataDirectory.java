@@ -53,6 +53,8 @@ public final class DataDirectory implements Closeable {
   private final WriteAheadLog wal;
   private final Map<Long, Long> initialBytesByLogId = new HashMap<>();
   private final IndexCache indexCache = new IndexCache();
+  /** Discarded files are deleted while their replica runs, which can overlap with its removal. */
+  private final Object discardedFilesLock = new Object();
 
   private DataDirectory(StorageContext context, Path root, Identity identity, Closeable lock, boolean reuseSegments,
       WalOptions walOptions) throws IOException {
@@ -133,7 +135,11 @@ public final class DataDirectory implements Closeable {
 
   /** Returns whether the file system has too little free space for a replica to continue. */
   public boolean isDiskFull() throws IOException {
-    return context.fileSystem().getFreeBytes(logsPath) < MIN_FREE_BYTES;
+    return getFreeBytes() < MIN_FREE_BYTES;
+  }
+
+  public long getFreeBytes() throws IOException {
+    return context.fileSystem().getFreeBytes(logsPath);
   }
 
   /** Returns the descriptors of the stored replicas by ascending log id, without those that are unreadable. */
@@ -202,14 +208,49 @@ public final class DataDirectory implements Closeable {
     }
   }
 
+  /**
+   * Atomically and durably renames a replica's directory, so that the replica next opens empty. Its files stay until
+   * {@link #deleteDiscardedFiles}. If those of an earlier call remain, this incomplete copy is deleted.
+   */
+  public void discardReplica(LogDescriptor descriptor) throws IOException {
+    long logId = descriptor.logId();
+    ReplicaDirectory replica = getReplicaDirectory(logId);
+    if (containsReplica(logId) && !containsDiscardedFiles(logId)) {
+      // The write-ahead log may hold the only local copy of the newest entries.
+      WalReplay.recoverReplica(replica, replica.readDescriptor().orElse(descriptor), wal);
+      FileOperations.renameDurably(context.fileSystem(), replica.path(), getDiscardedPath(logId));
+    } else {
+      replica.deleteFiles();
+    }
+    wal.releaseChunks(logId, Integer.MAX_VALUE);
+  }
+
+  public boolean containsDiscardedFiles(long logId) throws IOException {
+    return context.fileSystem().exists(getDiscardedPath(logId));
+  }
+
+  /** Returns the size of the files that {@link #discardReplica} has kept, or 0. */
+  public long measureDiscardedBytes(long logId) throws IOException {
+    return FileOperations.measureBytes(context.fileSystem(), getDiscardedPath(logId));
+  }
+
+  /** Atomically and durably removes the files that {@link #discardReplica} has kept, if there are any. */
+  public void deleteDiscardedFiles(long logId) throws IOException {
+    synchronized (discardedFilesLock) {
+      FileOperations.deleteAtomically(context.fileSystem(), getDiscardedPath(logId));
+    }
+  }
+
   /** Atomically and durably removes a replica. Does nothing if it is missing. */
   public void deleteReplica(long logId) throws IOException {
+    deleteDiscardedFiles(logId);
     getReplicaDirectory(logId).deleteFiles();
     wal.releaseChunks(logId, Integer.MAX_VALUE);
   }
 
   /** Atomically and durably replaces a replica, which may be missing, by a tombstone. */
   public void retireReplica(long logId, Membership removal) throws IOException {
+    deleteDiscardedFiles(logId);
     tombstones.replaceReplica(getReplicaDirectory(logId).path(), logId, removal.index());
     wal.releaseChunks(logId, Integer.MAX_VALUE);
   }
@@ -234,6 +275,10 @@ public final class DataDirectory implements Closeable {
 
   private ReplicaDirectory getReplicaDirectory(long logId) {
     return new ReplicaDirectory(context, logsPath.resolve(Long.toString(logId)));
+  }
+
+  private Path getDiscardedPath(long logId) {
+    return logsPath.resolve(logId + ".discarded");
   }
 
   private static void checkIdentity(FileSystem fileSystem, Path root, Identity expected) throws IOException {

@@ -57,6 +57,7 @@ public final class LogReplica {
   private final EventLoop eventLoop;
   private final NodeSpace.Account spaceAccount;
   private final FullDiskStatus fullDisk;
+  private final DiscardedFiles discardedFiles;
   private final BootNonce bootNonce;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
@@ -80,6 +81,8 @@ public final class LogReplica {
     eventLoop = shard.eventLoop();
     this.spaceAccount = spaceAccount;
     stopped.thenRun(() -> spaceAccount.setUsedBytes(0));
+    discardedFiles =
+        new DiscardedFiles(descriptor, dataDirectory, eventLoop, environment.storage().maintenanceExecutor());
     fullDisk = new FullDiskStatus(dataDirectory, eventLoop, environment.storage().maintenanceExecutor());
   }
 
@@ -233,7 +236,7 @@ public final class LogReplica {
     descriptor = getDescriptor().withMembership(membership);
   }
 
-  /** Like {@link #restart}, but the next run starts empty, as a replica that has lost its state. */
+  /** Like {@link #restart}, but the next run starts empty and lost, and the files become {@link DiscardedFiles}. */
   void discardFiles(String reason) {
     discardingFiles = true;
     restart(reason);
@@ -323,9 +326,10 @@ public final class LogReplica {
     environment.storage().maintenanceExecutor().execute(() -> {
       try {
         if (discardingFiles) {
-          dataDirectory.deleteReplica(descriptor.logId());
+          dataDirectory.discardReplica(descriptor);
           discardingFiles = false;
         }
+        discardedFiles.prepareRun();
         WitnessStore witnessStore = environment.witnessStores().apply(descriptor.logId());
         boolean neverRan = bootNonce.checkNeverRan(descriptor.logId(), witnessStore);
         boolean founding = permission == FoundingProof.BY_PROCESS
@@ -362,6 +366,7 @@ public final class LogReplica {
         witnessStore, founding);
     events.setRepairService(run.getRepairService());
     fullDisk.watchRun(run);
+    discardedFiles.watchRun(run);
     run.start();
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.invariant;
 
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,10 @@ final class RecoveryKeepsDurable extends Invariant {
         || disks.get(current.nodeId() - 1).getLastEntryLossNanos(log.getLogId()) >= 0) {
       return;
     }
+    NodeDisk disk = disks.get(current.nodeId() - 1);
+    Path discardedPath = disk.getReplicaPath(log.getLogId()).resolveSibling(log.getLogId() + ".discarded");
+    require(disk.getFileSystem().readDurable(discardedPath.resolve("hard-state")).isEmpty(),
+        "%s of log %s has discarded its undamaged files", current, log.getLogId());
     // A node that was removed from the log and added again starts with an empty replica.
     boolean isAddedAgain = current.tail().getIndex() == 0 && current.membership().index() > 0;
     require(isAddedAgain || current.tail().getIndex() >= durableIndex,

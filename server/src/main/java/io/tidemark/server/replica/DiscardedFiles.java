@@ -1,0 +1,91 @@
+package io.tidemark.server.replica;
+
+import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.watermark.Watermarks;
+import io.tidemark.storage.DataDirectory;
+import io.tidemark.transport.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the old files of a replica that is copied anew until the new copy is durable. They are deleted earlier only if
+ * the file system cannot hold both, because a full disk would stop the copy and the node's other logs.
+ */
+final class DiscardedFiles {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiscardedFiles.class);
+  private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  /** Exceeds what a node writes and preallocates between two checks. */
+  private static final long MIN_FREE_BYTES = 256 << 20;
+
+  private final LogDescriptor descriptor;
+  private final DataDirectory dataDirectory;
+  private final EventLoop eventLoop;
+  private final Executor diskExecutor;
+  /** 0 if there are no such files. */
+  private volatile long sizeBytes;
+
+  DiscardedFiles(LogDescriptor descriptor, DataDirectory dataDirectory, EventLoop eventLoop, Executor diskExecutor) {
+    this.descriptor = descriptor;
+    this.dataDirectory = dataDirectory;
+    this.eventLoop = eventLoop;
+    this.diskExecutor = diskExecutor;
+  }
+
+  /** Finds the files, which an earlier process may have left. Blocks, and precedes the opening of the replica. */
+  void prepareRun() throws IOException {
+    sizeBytes = dataDirectory.measureDiscardedBytes(descriptor.logId());
+    deleteIfRequired(false);
+  }
+
+  /** Only for use on the replica's event loop. */
+  void watchRun(ReplicaRun run) {
+    scheduleCheck(run, Long.MAX_VALUE);
+  }
+
+  private void scheduleCheck(ReplicaRun run, long requiredIndex) {
+    if (sizeBytes > 0 && !run.isClosed()) {
+      eventLoop.schedule(CHECK_INTERVAL_NANOS, () -> run.runGuarded(() -> checkCopy(run, requiredIndex)));
+    }
+  }
+
+  /** The copy must reach the first commit index that a leader has announced for its own term. */
+  private void checkCopy(ReplicaRun run, long previousRequiredIndex) {
+    RaftReplica raft = run.getReplica().getRaft();
+    Watermarks watermarks = raft.getWatermarks();
+    boolean isCommitCurrent = raft.getLeaderId() != 0 && watermarks.getCommit().position().term() == raft.getTerm();
+    long requiredIndex =
+        isCommitCurrent ? Math.min(previousRequiredIndex, watermarks.getCommit().getIndex()) : previousRequiredIndex;
+    boolean isCopyDurable = watermarks.getDurable().getIndex() >= requiredIndex
+        && watermarks.getVisible().getIndex() >= requiredIndex && raft.canServeReads() && run.holdsRequiredSnapshots();
+    diskExecutor.execute(() -> {
+      deleteIfRequired(isCopyDurable);
+      eventLoop.execute(() -> scheduleCheck(run, requiredIndex));
+    });
+  }
+
+  private void deleteIfRequired(boolean isCopyDurable) {
+    if (sizeBytes == 0) {
+      return;
+    }
+    try {
+      long freeBytes = dataDirectory.getFreeBytes();
+      if (isCopyDurable) {
+        LOGGER.info("log {}: the new copy is durable; deleting the discarded files", descriptor.name());
+      } else if (freeBytes < Math.min(sizeBytes, MIN_FREE_BYTES)) {
+        LOGGER.warn("log {}: deleting {} bytes of discarded files before the new copy is durable, because the file"
+            + " system has only {} bytes free", descriptor.name(), sizeBytes, freeBytes);
+      } else {
+        return;
+      }
+      dataDirectory.deleteDiscardedFiles(descriptor.logId());
+    } catch (IOException e) {
+      LOGGER.warn("log {}: cannot delete the discarded files until the next start: {}", descriptor.name(),
+          e.toString());
+    }
+    sizeBytes = 0;
+  }
+}
