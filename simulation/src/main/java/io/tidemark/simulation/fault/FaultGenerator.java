@@ -7,6 +7,7 @@ import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
+import io.tidemark.simulation.invariant.RarePath;
 import io.tidemark.simulation.network.Envelope;
 import io.tidemark.simulation.network.SimulatedNetwork;
 import io.tidemark.simulation.runtime.SeededRandom;
@@ -27,6 +28,7 @@ public final class FaultGenerator {
   private static final long UNLIMITED_CAPACITY_BYTES = 1L << 40;
   private static final long SUPERVISOR_INTERVAL_NANOS = 200_000_000;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+  private static final double UPGRADE_POWER_LOSS_PROBABILITY = 0.3;
 
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
@@ -52,6 +54,14 @@ public final class FaultGenerator {
     network.addObserver(this::triggerFault);
     scheduleRandomFault();
     restartStoppedNodes();
+  }
+
+  /**
+   * Upgrades the nodes, which run {@code previousFormat}, one by one in a random order. Power losses come between and
+   * after the steps, besides the run's other faults.
+   */
+  public void startRollingUpgrade(int previousFormat) {
+    scheduleUpgradeStep(random.drawElements(cluster.getNodes(), cluster.getNodes().size()), previousFormat);
   }
 
   /** Returns whether a file of the node was damaged, so that it may need any of its peers for the repair. */
@@ -80,6 +90,25 @@ public final class FaultGenerator {
     cluster.runFor(cluster.getMaxDiskLatency().multipliedBy(2).plusMillis(50));
     cluster.runUntil("the nodes to stop", () -> nodes.stream().noneMatch(SimulatedNode::isStopping), STOP_TIMEOUT);
     nodes.forEach(SimulatedNode::start);
+  }
+
+  private void scheduleUpgradeStep(List<SimulatedNode> remaining, int previousFormat) {
+    schedule(random.drawNanos(100, 800), () -> {
+      if (remaining.isEmpty() || random.drawChance(UPGRADE_POWER_LOSS_PROBABILITY)) {
+        cluster.getCoverage().recordEvent(
+            remaining.isEmpty() ? RarePath.POWER_LOSS_AFTER_UPGRADE : RarePath.POWER_LOSS_DURING_UPGRADE);
+        List<SimulatedNode> group = !remaining.isEmpty() && random.nextBoolean()
+            ? cluster.getNodes()
+            : selectGroup(random.drawElement(cluster.getNodes()));
+        group.forEach(node -> stopNode(node, node::losePower));
+      }
+      if (!remaining.isEmpty()) {
+        SimulatedNode node = remaining.getFirst();
+        cluster.getTrace().writeLine(() -> "FAULT node " + node.getNodeId() + " is upgraded");
+        ReleaseUpgrade.upgradeNode(node, previousFormat);
+        scheduleUpgradeStep(remaining.subList(1, remaining.size()), previousFormat);
+      }
+    });
   }
 
   private void scheduleRandomFault() {
