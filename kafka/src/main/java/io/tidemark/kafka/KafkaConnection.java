@@ -199,7 +199,8 @@ final class KafkaConnection implements RawFrameListener {
         closeSocket();
         return CompletableFuture.completedFuture(_ -> {});
       }
-      dispatcher = new RequestDispatcher(listener, new Caller(listener.cluster(), socket, identity), software);
+      dispatcher =
+          new RequestDispatcher(listener, new Caller(listener.cluster(), socket, identity, software), software);
     }
     return dispatcher.dispatchRequest(request);
   }

@@ -7,6 +7,7 @@ import io.tidemark.kafka.access.BatchScan;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Cluster;
 import io.tidemark.kafka.access.Futures;
+import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Failure;
@@ -54,7 +55,8 @@ class BatchScanTest {
   @Test
   void completesWithAFailureIfTheVisitorCannotDecodeABatch(TestCluster testCluster) {
     Cluster cluster = testCluster.getListener(1).cluster();
-    Caller caller = new Caller(cluster, new IdleConnection(cluster.getEventLoop()), Identity.UNRESTRICTED);
+    Caller caller =
+        new Caller(cluster, new IdleConnection(cluster.getEventLoop()), Identity.UNRESTRICTED, ClientSoftware.JAVA);
     long logId = ((Response.LogLocation) caller.resolveTopic(testCluster.createLog(1)).join()).logId();
 
     assertThat(BatchScan.scanLog(caller, logId, 0, 0, (_, _, _) -> {
@@ -67,7 +69,7 @@ class BatchScanTest {
   void runsTimersBetweenTheSlowBatchesOfConcurrentScans(TestCluster testCluster) {
     Cluster cluster = testCluster.getListener(1).cluster();
     EventLoop loop = cluster.getEventLoop();
-    Caller caller = new Caller(cluster, new IdleConnection(loop), Identity.UNRESTRICTED);
+    Caller caller = new Caller(cluster, new IdleConnection(loop), Identity.UNRESTRICTED, ClientSoftware.JAVA);
     long logId = ((Response.LogLocation) caller.resolveTopic(testCluster.createLog(1)).join()).logId();
     AtomicInteger pendingTimerCount = new AtomicInteger();
     List<Integer> observedCounts = new CopyOnWriteArrayList<>();

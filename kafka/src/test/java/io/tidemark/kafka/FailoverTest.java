@@ -116,6 +116,7 @@ class FailoverTest {
 
   private static void checkFollower(TestCluster cluster, String log, int leaderId, int followerId) throws IOException {
     try (WireClient leader = cluster.connectTo(leaderId); WireClient follower = cluster.connectTo(followerId)) {
+      Requests.identifyAsJavaClient(follower);
       FetchResponseData redirect = leader.call(createFetch(log, 1, 20_000).setRackId("rack-" + followerId));
       assertThat(getPartition(redirect).preferredReadReplica()).isEqualTo(followerId);
       FetchResponseData served = follower.call(createFetch(log, 0, 20_000).setRackId("rack-" + followerId));

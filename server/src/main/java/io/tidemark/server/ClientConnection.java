@@ -31,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /** The requests of one client. Checks what needs no replica state here, off the replica's event loop. */
 final class ClientConnection implements ConnectionListener {
@@ -41,6 +42,8 @@ final class ClientConnection implements ConnectionListener {
   private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
   private final OpenRequestLimit.Account openRequests;
   private final ValidationQueue validationQueue;
+  private final RequestForwarder forwarder;
+  private final Map<Long, ForwardedSubscription> forwardedSubscriptions = new LinkedHashMap<>();
   private boolean moveRequested;
 
   ClientConnection(ReplicaManager replicas, MetadataService metadata) {
@@ -48,6 +51,7 @@ final class ClientConnection implements ConnectionListener {
     this.metadata = metadata;
     openRequests = replicas.getResources().getOpenRequestLimit().openAccount();
     validationQueue = new ValidationQueue(replicas.getResources());
+    forwarder = new RequestForwarder(replicas, metadata);
   }
 
   @Override
@@ -70,8 +74,11 @@ final class ClientConnection implements ConnectionListener {
           replicas.getResources().getFetchRanges().listRanges(list.logId(), list.clientHash())));
       case LogRequest request -> {
         LogReplica replica = replicas.findReplica(request.logId());
+        int leaderId = replica == null ? 0 : forwarder.findRemoteLeaderId(replica, request.logId());
         if (replica == null) {
-          metadata.explainMissingReplica(request.logId(), responder);
+          serveWithoutReplica(connection, requestId, request, payload, responder);
+        } else if (leaderId != 0 && isForwardedAppend(connection, request)) {
+          forwarder.forwardToNode(leaderId, request, payload.slice(), responder);
         } else if (request instanceof LogRequest.Append append) {
           moveToIngestLoop(connection, append.logId());
           validationQueue.submitBatch(connection::getEventLoop, payload, responder, connection::close,
@@ -97,8 +104,32 @@ final class ClientConnection implements ConnectionListener {
   @Override
   public void onClosed(Connection connection, String reason) {
     List.copyOf(subscriptions.values()).forEach(Subscription::close);
+    forwardedSubscriptions.values().forEach(ForwardedSubscription::close);
     validationQueue.close();
     openRequests.close();
+  }
+
+  private static Optional<Response.LogLocation> findForwardedLog(Connection connection, LogRequest request) {
+    return connection instanceof ForwardingPolicy policy ? policy.findForwardedLog(request) : Optional.empty();
+  }
+
+  private static boolean isForwardedAppend(Connection connection, LogRequest request) {
+    return request instanceof LogRequest.Produce && findForwardedLog(connection, request).isPresent();
+  }
+
+  private void serveWithoutReplica(Connection connection, long requestId, LogRequest request, ByteBuf payload,
+      Responder responder) {
+    Response.LogLocation location = findForwardedLog(connection, request).orElse(null);
+    if (location == null) {
+      metadata.explainMissingReplica(request.logId(), responder);
+    } else if (request instanceof LogRequest.Subscribe subscribe) {
+      var subscription =
+          new ForwardedSubscription(replicas.getShard(request.logId()), connection, subscribe, responder);
+      forwardedSubscriptions.put(requestId, subscription);
+      forwarder.runIfLogExists(request.logId(), responder, () -> subscription.open(location));
+    } else {
+      forwarder.forwardToLog(location, request, payload.slice(), responder);
+    }
   }
 
   /** Batches and subscriptions have limits of their own, and a ping is answered at once. */
@@ -173,6 +204,13 @@ final class ClientConnection implements ConnectionListener {
   }
 
   private void controlSubscription(long requestId, StreamControl control) {
+    ForwardedSubscription forwarded = forwardedSubscriptions.get(requestId);
+    if (forwarded != null && control instanceof StreamControl.AddCredit credit) {
+      forwarded.addCredit(credit.creditBytes());
+    } else if (forwarded != null) {
+      forwardedSubscriptions.remove(requestId);
+      forwarded.close();
+    }
     Subscription subscription = subscriptions.get(requestId);
     if (subscription == null) {
       return;

@@ -197,14 +197,16 @@ public final class ProducerTable {
     if (batch.sequence() > producer.window().getFirst().sequence() && batch.sequence() > expectedSequence) {
       // librdkafka gives such a sequence to an unstored batch that the first batch of its epoch has overtaken.
       return Failure.of(ErrorCode.OUTCOME_UNKNOWN, "sequence " + batch.sequence() + " of producer "
-          + producer.producerId() + " precedes its latest sequence 0, so the batch may never have been stored");
+          + producer.producerId() + " precedes its latest sequence 0, so the batch may never have been stored")
+          .toConclusive();
     }
     // The stored sequences have no gaps, so every record before the window is stored.
     return producer.window().size() == WINDOW_BATCHES
         && isAtOrAfter(producer.window().getFirst().sequence(), batch.sequence() + batch.recordCount())
             ? new Response.Appended(UNKNOWN_OFFSET)
             : Failure.of(ErrorCode.OUTCOME_UNKNOWN, "sequence " + batch.sequence() + " of producer "
-                + producer.producerId() + " starts none of the last " + WINDOW_BATCHES + " batches, but overlaps them");
+                + producer.producerId() + " starts none of the last " + WINDOW_BATCHES + " batches, but overlaps them")
+                .toConclusive();
   }
 
   /** Compares modulo 2^31. */

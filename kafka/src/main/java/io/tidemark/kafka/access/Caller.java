@@ -1,9 +1,10 @@
 package io.tidemark.kafka.access;
 
-import io.netty.buffer.ByteBuf;
+import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.kafka.wire.Partition;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
@@ -13,7 +14,6 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.FetchRange;
 import io.tidemark.protocol.model.Identity;
-import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.DecompressionScheduler;
 import io.tidemark.server.security.Permission;
 import io.tidemark.server.security.Permissions;
@@ -40,14 +40,16 @@ public final class Caller {
   private final Cluster cluster;
   private final Connection socket;
   private final Identity identity;
+  private final ClientSoftware software;
   private final NativeChannel channel;
   private final Map<String, Response.LogLocation> locations = new ConcurrentHashMap<>();
 
-  public Caller(Cluster cluster, Connection socket, Identity identity) {
+  public Caller(Cluster cluster, Connection socket, Identity identity, ClientSoftware software) {
+    this.software = software;
     this.cluster = cluster;
     this.socket = socket;
     this.identity = identity;
-    channel = cluster.openChannel(socket, identity);
+    channel = cluster.openChannel(socket, identity, this::findForwardedLog);
   }
 
   /** Returns the channel to the local node, which checks the rights of this client. */
@@ -135,21 +137,28 @@ public final class Caller {
   }
 
   /**
-   * Passes a batch to the local replica, or on to a leader that has no Kafka listener. Call it on the loop, where the
-   * future completes.
+   * Allows forwarding where an error would not move the client to the leader: it has acks=0, it is told one broker for
+   * all its logs, or the leader has no listener. A leader that reads only format 1 ignores parts of a request.
    */
-  public CompletableFuture<Response> submitBatch(Response.LogLocation location, LogRequest.Produce request,
-      ByteBuf batch) {
-    Optional<NodeInfo> leader = cluster.findLeaderWithoutListener(location.logId());
-    // The local node reports a denial.
-    return leader.isPresent() && !channel.isClosed() && hasPermission(Permissions.forRequest(request, location.name()))
-        ? cluster.forwardBatch(leader.get(), request, batch).thenApplyAsync(Function.identity(), channel)
-        : channel.submitRequest(request, batch);
+  private Optional<Response.LogLocation> findForwardedLog(LogRequest request) {
+    boolean isForwarded = hasSingleBroker() || request instanceof LogRequest.Produce produce
+        && (produce.assignedSequence().isPresent() || cluster.hasLeaderWithoutListener(request.logId()));
+    return isForwarded && cluster.getClusterFormat() >= FormatVersion.V2
+        ? locations.values().stream().filter(location -> location.logId() == request.logId()).findAny()
+        : Optional.empty();
+  }
+
+  /**
+   * Returns whether Metadata names one broker as the leader of all the client's logs. When kafkajs retries a send to
+   * several logs, it skips each broker that has answered, and reports success even if a log has moved to that broker.
+   */
+  public boolean hasSingleBroker() {
+    return software == ClientSoftware.UNNAMED;
   }
 
   /** Opens a channel with the node's rights. Close each of its streams. */
   public NativeChannel openNodeChannel() {
-    return cluster.openNodeChannel(socket);
+    return cluster.openNodeChannel(socket, this::findForwardedLog);
   }
 
   /** Asks any replica of the log. */

@@ -1,14 +1,11 @@
 package io.tidemark.kafka.access;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.core.log.LogDescriptor;
-import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
-import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
@@ -17,6 +14,7 @@ import io.tidemark.protocol.model.FetchRange;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
+import io.tidemark.server.ForwardingPolicy;
 import io.tidemark.server.Node;
 import io.tidemark.server.NodeResources;
 import io.tidemark.server.config.NodeConfig;
@@ -41,13 +39,13 @@ public final class Cluster {
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(300);
   private static final Duration RANGES_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration ISOLATION_CHECK_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeConfig config;
   private final Node node;
   private final AsyncClient client;
   private final SecureRandom random = new SecureRandom();
   private final Brokers brokers;
+  private final InSyncReplicas inSyncReplicas;
   private final Isolation isolation = new Isolation(this::scheduleIsolationCheck);
   private final AtomicBoolean isIsolationCheckScheduled = new AtomicBoolean();
   private final AtomicBoolean isResolvingMetadataLog = new AtomicBoolean();
@@ -58,6 +56,7 @@ public final class Cluster {
     this.node = node;
     client = node.getClient();
     brokers = new Brokers(node.getNodeDirectory(), config.nodeId());
+    inSyncReplicas = new InSyncReplicas(client, brokers);
   }
 
   public NodeConfig getConfig() {
@@ -184,31 +183,22 @@ public final class Cluster {
     return random.nextLong() | 1;
   }
 
-  NativeChannel openChannel(Connection socket, Identity identity) {
-    return new NativeChannel(socket, getSecurity().guardRequests(identity, node.createClientListener()));
+  NativeChannel openChannel(Connection socket, Identity identity, ForwardingPolicy policy) {
+    return new NativeChannel(socket, getSecurity().guardRequests(identity, node.createClientListener()), policy);
   }
 
-  NativeChannel openNodeChannel(Connection socket) {
-    return new NativeChannel(socket, node.createClientListener());
+  NativeChannel openNodeChannel(Connection socket, ForwardingPolicy policy) {
+    return new NativeChannel(socket, node.createClientListener(), policy);
   }
 
-  /** Finds none while a node reads only format 1, because such a leader ignores parts of a forwarded request. */
-  Optional<NodeInfo> findLeaderWithoutListener(long logId) {
-    int leaderId = getLocalLeaderId(logId);
-    return leaderId == config.nodeId() || getClusterFormat() < FormatVersion.V2
-        ? Optional.empty()
-        : node.getNodeDirectory().findDialedNode(leaderId).filter(leader -> leader.kafkaAddress().isEmpty());
+  boolean hasLeaderWithoutListener(long logId) {
+    return node.getNodeDirectory().findNode(getLocalLeaderId(logId)).filter(leader -> leader.kafkaAddress().isEmpty())
+        .isPresent();
   }
 
-  /** Sends a batch once. A lost connection is reported like a lost leadership, which the producer retries. */
-  CompletableFuture<Response> forwardBatch(NodeInfo leader, LogRequest.Produce request, ByteBuf batch) {
-    CompletableFuture<Response> result = new CompletableFuture<>();
-    client.callNode(leader, request, List.of(batch.slice().retain()), FORWARD_TIMEOUT,
-        (response, _) -> result.complete(response instanceof Failure failure
-            && (failure.code() == ErrorCode.OUTCOME_UNKNOWN || failure.code() == ErrorCode.UNREACHABLE)
-                ? Failure.of(ErrorCode.NOT_LEADER, failure.message())
-                : response));
-    return result;
+  /** Completes with the replicas that hold what the leader has committed; see {@link InSyncReplicas}. */
+  public CompletableFuture<Set<Integer>> findInSyncIds(Response.LogLocation location, int leaderBrokerId) {
+    return inSyncReplicas.findNodeIds(toDialed(location), leaderBrokerId);
   }
 
   CompletableFuture<Response> queryLog(Response.LogLocation location, Query query) {

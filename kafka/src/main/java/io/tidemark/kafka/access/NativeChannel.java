@@ -4,15 +4,18 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
+import io.tidemark.server.ForwardingPolicy;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -22,7 +25,7 @@ import java.util.function.BooleanSupplier;
  * native client's, on the Kafka connection's event loop, but nothing is encoded or copied. As an {@link Executor} it
  * runs tasks on that loop, which may change once.
  */
-public final class NativeChannel implements Connection, Executor {
+public final class NativeChannel implements Connection, Executor, ForwardingPolicy {
   /** Receives the messages with one request id, and one reference to each payload buffer. */
   @FunctionalInterface
   public interface Receiver {
@@ -32,11 +35,13 @@ public final class NativeChannel implements Connection, Executor {
   private final Connection socket;
   private final Executor loop;
   private final ConnectionListener server;
+  private final ForwardingPolicy forwardingPolicy;
   private final Map<Long, Receiver> receivers = new HashMap<>();
   private long lastRequestId;
   private volatile boolean closed;
 
-  NativeChannel(Connection socket, ConnectionListener server) {
+  NativeChannel(Connection socket, ConnectionListener server, ForwardingPolicy forwardingPolicy) {
+    this.forwardingPolicy = forwardingPolicy;
     this.socket = socket;
     this.server = server;
     loop = new ConnectionExecutor(socket);
@@ -100,6 +105,11 @@ public final class NativeChannel implements Connection, Executor {
   @Override
   public void execute(Runnable task) {
     loop.execute(task);
+  }
+
+  @Override
+  public Optional<Response.LogLocation> findForwardedLog(LogRequest request) {
+    return forwardingPolicy.findForwardedLog(request);
   }
 
   @Override

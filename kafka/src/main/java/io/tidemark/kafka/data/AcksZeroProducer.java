@@ -10,10 +10,12 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.transport.MemoryQuota;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
@@ -31,6 +33,8 @@ final class AcksZeroProducer {
   private final class Session {
     private final Map<Long, LogRequest.ProducerSequence> pendingSequences = new LinkedHashMap<>();
     private LogRequest.ProducerSequence next = new LogRequest.ProducerSequence(producerIds.allocateId(), 0);
+    /** Pending batches with an attempt of unknown outcome. Under a new producer id they could be stored twice. */
+    private final Set<Long> possiblyStoredIndexes = new HashSet<>();
     private long batchCount;
 
     /** Returns the batch's key in {@link #pendingSequences}. */
@@ -76,12 +80,15 @@ final class AcksZeroProducer {
     NativeChannel channel = caller.getChannel();
     LogRequest.ProducerSequence sequence = Objects.requireNonNull(session.pendingSequences.get(batchIndex));
     var request = new LogRequest.Produce(location.logId(), 0, Optional.of(sequence));
-    caller.submitBatch(location, request, batch).thenAccept(response -> {
+    channel.submitRequest(request, batch).thenAccept(response -> {
       if (response instanceof Failure failure
-          && (failure.code() == ErrorCode.OVERLOADED || failure.code() == ErrorCode.SEQUENCE_GAP || isExpired(failure))
+          && (failure.code().isRetriable() || failure.code() == ErrorCode.NO_QUORUM
+              || isExpired(failure) && session.possiblyStoredIndexes.isEmpty())
           && channel.getEventLoop().getNanoTime() - deadlineNanos < 0) {
         if (isExpired(failure)) {
           session.replaceProducerId(sequence.producerId());
+        } else if (failure.code() == ErrorCode.NOT_LEADER) {
+          session.possiblyStoredIndexes.add(batchIndex);
         }
         // A batch counts between its attempts too, so that the node stops reading further ones.
         MemoryQuota.Reservation reservation = caller.getRequestQuota().tryOverdraw(batch.readableBytes());
@@ -93,12 +100,12 @@ final class AcksZeroProducer {
         });
       } else {
         session.pendingSequences.remove(batchIndex);
+        session.possiblyStoredIndexes.remove(batchIndex);
         result.complete(response);
       }
     });
   }
 
-  /** Only a refused batch is sent again, so neither code can concern a stored one. */
   private static boolean isExpired(Failure failure) {
     return failure.code() == ErrorCode.SESSION_FENCED || failure.code() == ErrorCode.SESSION_EXPIRED;
   }

@@ -136,7 +136,7 @@ public final class ProduceHandler {
     boolean mayHavePredecessor = isEarliestRetry && software == ClientSoftware.OTHER;
     var produce =
         new LogRequest.Produce(location.logId(), mayHavePredecessor ? 0 : acknowledgedEndOffset, Optional.empty());
-    return caller.submitBatch(location, produce, bytes).thenApply(response -> {
+    return caller.getChannel().submitRequest(produce, bytes).thenApply(response -> {
       if (response instanceof Response.Appended appended && appended.baseOffset() != ProducerTable.UNKNOWN_OFFSET) {
         acknowledged.addBatch(location.logId(), header, appended);
       } else if (response instanceof Failure failure && failure.code() == ErrorCode.SEQUENCE_GAP && isEarliestRetry) {

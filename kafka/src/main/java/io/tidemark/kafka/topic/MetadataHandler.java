@@ -12,8 +12,8 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -26,14 +26,26 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
   /** Lets the response leave first. */
   private static final long CLOSE_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
-  private record Topic(String name, KafkaError error, List<Integer> replicaIds, int leaderId) {}
+  private record Topic(String name, KafkaError error, List<Integer> replicaIds, int leaderId, Set<Integer> inSyncIds) {
+    /** Clients expect a leader to be among the replicas, and in sync. */
+    Topic withLeader(int brokerId) {
+      return new Topic(name, error, Stream.concat(replicaIds.stream(), Stream.of(brokerId)).distinct().toList(),
+          brokerId,
+          Stream.concat(inSyncIds.stream(), Stream.of(brokerId)).collect(Collectors.toSet()));
+    }
+
+    boolean isLagging(int nodeId) {
+      return replicaIds.contains(nodeId) && !inSyncIds.contains(nodeId);
+    }
+  }
 
   public CompletableFuture<Reply> handleMetadata(Request request) {
     List<String> names = request.readNullableArray(request::readString);
     CompletableFuture<List<Topic>> topics = names == null || names.isEmpty() && request.getVersion() == 0
         ? describeAllTopics()
         : Futures.mapAll(names.stream().distinct().toList(),
-            name -> caller.resolveTopic(name).thenCompose(response -> describeTopic(name, response)));
+            name -> caller.resolveTopic(name).thenCompose(response -> describeTopic(name, response)))
+            .thenApply(found -> caller.hasSingleBroker() ? assignSingleBroker(found) : found);
     return topics.thenCompose(found -> cluster.checkIsolation(found.stream().anyMatch(topic -> topic.leaderId() >= 0))
         .thenApply(isolation -> {
           List<NodeInfo> brokers = isolation.map(this::redirectClient)
@@ -81,10 +93,28 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
   private CompletableFuture<Topic> describeTopic(String name, Response resolved) {
     if (!(resolved instanceof Response.LogLocation location)) {
       KafkaError error = KafkaError.fromResponse(resolved, KafkaError.LEADER_NOT_AVAILABLE, KafkaError.INVALID_TOPIC);
-      return CompletableFuture.completedFuture(new Topic(name, error, List.of(), -1));
+      return CompletableFuture.completedFuture(new Topic(name, error, List.of(), -1, Set.of()));
     }
-    return cluster.findLeader(location).thenApply(leader -> new Topic(name, KafkaError.NONE,
-        location.replicas().stream().map(NodeInfo::nodeId).toList(), leader.map(NodeInfo::nodeId).orElse(-1)));
+    List<Integer> replicaIds = location.replicas().stream().map(NodeInfo::nodeId).toList();
+    Topic leaderless = new Topic(name, KafkaError.NONE, replicaIds, -1, Set.of());
+    return cluster.findLeader(location).thenCompose(leader -> leader.map(NodeInfo::nodeId)
+        .map(leaderId -> cluster.findInSyncIds(location, leaderId)
+            .thenApply(inSyncIds -> new Topic(name, KafkaError.NONE, replicaIds, leaderId, inSyncIds)))
+        .orElseGet(
+            () -> CompletableFuture.completedFuture(leaderless)));
+  }
+
+  /**
+   * Replaces all leaders by one of them; see {@link Caller#hasSingleBroker}. A lagging replica may fail fetches, and a
+   * missing one costs a hop, so the broker with the fewest of those is chosen.
+   */
+  private static List<Topic> assignSingleBroker(List<Topic> topics) {
+    int brokerId = topics.stream().map(Topic::leaderId).filter(id -> id >= 0).distinct()
+        .min(Comparator.<Integer>comparingLong(id -> topics.stream().filter(topic -> topic.isLagging(id)).count())
+            .thenComparingLong(id -> topics.stream().filter(topic -> !topic.replicaIds().contains(id)).count())
+            .thenComparing(Comparator.naturalOrder()))
+        .orElse(-1);
+    return topics.stream().map(topic -> topic.leaderId() < 0 ? topic : topic.withLeader(brokerId)).toList();
   }
 
   private void writeMetadata(ResponseWriter output, List<NodeInfo> brokers, List<Topic> topics) {
@@ -99,9 +129,10 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
   }
 
   private void writeTopic(ResponseWriter output, Topic topic) {
-    // A quorum has no in-sync set, so every replica counts that is not down.
-    Map<Boolean, List<Integer>> idsByDown = topic.replicaIds().stream()
-        .collect(Collectors.groupingBy(id -> id != topic.leaderId() && cluster.getBrokers().isDown(id)));
+    List<Integer> offlineIds =
+        topic.replicaIds().stream().filter(id -> id != topic.leaderId() && cluster.getBrokers().isDown(id)).toList();
+    List<Integer> inSyncIds =
+        topic.replicaIds().stream().filter(id -> topic.inSyncIds().contains(id) && !offlineIds.contains(id)).toList();
     output.writeError(topic.error()).writeString(topic.name());
     if (output.hasVersion(1)) {
       output.writeByte(0); // Not internal.
@@ -111,9 +142,9 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
           .writeInt(topic.leaderId())
           .writeIntSince(7, -1) // Leader epoch.
           .writeArray(topic.replicaIds(), output::writeInt)
-          .writeArray(idsByDown.getOrDefault(false, List.of()), output::writeInt); // In sync.
+          .writeArray(inSyncIds, output::writeInt); // In sync.
       if (output.hasVersion(5)) {
-        output.writeArray(idsByDown.getOrDefault(true, List.of()), output::writeInt); // Offline.
+        output.writeArray(offlineIds, output::writeInt); // Offline.
       }
     });
     output.writeIntSince(8, UNKNOWN_OPERATIONS);

@@ -14,6 +14,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.server.ForwardingPolicy;
 import io.tidemark.server.replica.Responder;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
@@ -90,7 +91,9 @@ final class RequestGuard implements ConnectionListener {
     }
     Responder responder = (response, responsePayload) -> connection.send(requestId, response, responsePayload);
     OptionalLong logId = Permissions.findLogId(message);
-    Optional<String> logName = logId.isPresent() ? metadata.findReplicaName(logId.getAsLong()) : Optional.of("");
+    Optional<String> logName = logId.isPresent()
+        ? metadata.findReplicaName(logId.getAsLong()).or(() -> findForwardedLogName(connection, message))
+        : Optional.of("");
     if (message instanceof NodeRequest request && logId.isPresent()) {
       guardRequestForAnyLog(request, logId.getAsLong(), responder);
     } else if (logName.isEmpty()) {
@@ -128,6 +131,12 @@ final class RequestGuard implements ConnectionListener {
         }
       }
     }
+  }
+
+  private static Optional<String> findForwardedLogName(Connection connection, Message message) {
+    return connection instanceof ForwardingPolicy policy && message instanceof LogRequest request
+        ? policy.findForwardedLog(request).map(Response.LogLocation::name)
+        : Optional.empty();
   }
 
   /** Such a request may name a log of which this node has no replica, so the name comes from the catalog. */

@@ -73,6 +73,10 @@ public final class Shard {
     scrubScheduler = lane == 0 ? new ScrubScheduler(eventLoop) : earlierShards.getFirst().scrubScheduler;
   }
 
+  public int getNodeId() {
+    return config.nodeId();
+  }
+
   public EventLoop eventLoop() {
     return eventLoop;
   }

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# kafkajs 2.2.4: an awaited sendBatch() to two logs resolves, but the records of one
-# log are never stored, if that log's leadership has moved to the leader of the other log. Needs node and npm.
-# RACE: no election may move the leaders meanwhile.
+# kafkajs 2.2.4: an awaited sendBatch() to two logs must store the records of both, also if one log's leadership has
+# moved to the leader of the other. Needs node and npm.
 # Run from the root of a built checkout. Exit status: 0 correct behavior, 1 defect reproduced, 2 setup failure.
 set -Eeuo pipefail
 source bin/find-jdk.bash; find_jdk

@@ -1,0 +1,167 @@
+package io.tidemark.kafka;
+
+import static io.tidemark.kafka.Requests.allocateProducerId;
+import static io.tidemark.kafka.Requests.createBatch;
+import static io.tidemark.kafka.Requests.createProduce;
+import static io.tidemark.kafka.Requests.getPartition;
+import static io.tidemark.kafka.Requests.produceBatch;
+import static io.tidemark.kafka.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.LogReader;
+import io.tidemark.client.ReadOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Requests that reach a node other than the leader of their log. */
+class ForwardingTest {
+  private static final int NODE_COUNT = 3;
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, NODE_COUNT, Map.of("leader-balance-interval", "off"),
+        ClientOptions.builder().build());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void storesAcksZeroBatchesOnceAndInOrderAcrossATransfer() throws IOException {
+    String log = cluster.createLog(0);
+    int leaderId = cluster.findLeader(log);
+    List<String> sentValues = new ArrayList<>();
+    try (WireClient client = cluster.connectTo(leaderId)) {
+      Requests.identifyClient(client, "librdkafka");
+      CompletableFuture<Void> transfer =
+          CompletableFuture.runAsync(() -> moveLeader(log, leaderId % NODE_COUNT + 1));
+      for (int laterCount = 0; laterCount < 20; laterCount += transfer.isDone() ? 1 : 0) {
+        sentValues.add("value-" + sentValues.size());
+        client.sendWithoutResponse(createProduce(log, createBatch(-1, -1, -1, sentValues.getLast())));
+        if (sentValues.size() % 50 == 0) {
+          allocateProducerId(client); // Its response follows the completion of all earlier requests.
+        }
+      }
+      transfer.join();
+      allocateProducerId(client);
+    }
+    assertThat(cluster.getEndOffset(log)).isEqualTo(sentValues.size());
+    List<String> storedValues = new ArrayList<>();
+    try (LogReader reader = cluster.getClient().openReader(log, ReadOptions.fromOffset(0))) {
+      waitUntil(() -> {
+        reader.poll(Duration.ofMillis(10)).forEach(record -> storedValues.add(Utils.utf8(record.value())));
+        return storedValues.size() >= sentValues.size();
+      });
+    }
+    assertThat(storedValues).isEqualTo(sentValues);
+  }
+
+  @Test
+  void namesOneBrokerOnlyToAClientWithoutASoftwareName() throws IOException {
+    String first = cluster.createLog(0);
+    String second = cluster.createLog(0);
+    moveLeader(first, 1);
+    moveLeader(second, 2);
+    try (WireClient unnamed = cluster.connectTo(1); WireClient named = cluster.connectTo(1)) {
+      Requests.identifyAsJavaClient(named);
+      waitUntil(() -> listLeaderIds(named, first, second).equals(List.of(1, 2)));
+      assertThat(listLeaderIds(unnamed, first, second)).isIn(List.of(1, 1), List.of(2, 2));
+      long producerId = allocateProducerId(unnamed);
+      assertThat(produceBatch(named, second, createBatch(producerId, 0, 0, "a")).errorCode())
+          .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+      assertThat(produceBatch(unnamed, second, createBatch(producerId, 0, 0, "a")).errorCode()).isZero();
+    }
+  }
+
+  @Test
+  void servesALogWithoutALocalReplica(@TempDir Path directory) throws IOException {
+    try (TestCluster large = new TestCluster(directory, 6)) {
+      String log = large.createLog(0);
+      long logId = large.getAdmin().getLogStatus(log).logId();
+      int spareId = TestCluster.repeatUntil(() -> IntStream.rangeClosed(1, 6)
+          .filter(id -> !large.getListener(id).cluster().holdsReplica(logId)).toArray(), ids -> ids.length == 1)[0];
+      checkAppendsAndReads(large.connectTo(spareId), log);
+    }
+  }
+
+  private static void checkAppendsAndReads(WireClient client, String log) throws IOException {
+    int batchCount = 100;
+    String value = "x".repeat(120_000);
+    try (client) {
+      long producerId = allocateProducerId(client);
+      IntStream.range(0, batchCount)
+          .forEach(sequence -> client.send(createProduce(log, createBatch(producerId, 0, sequence, value))));
+      for (long offset = 0; offset < batchCount; offset++) {
+        assertThat(getPartition(client.<ProduceResponseData>receive()).baseOffset()).isEqualTo(offset);
+      }
+      assertThat(Requests.findOffset(client, log, Requests.LATEST).offset()).isEqualTo(batchCount);
+      assertThat(Requests.findOffset(client, log, 1).offset()).isZero();
+      for (long offset = 0; offset < batchCount;) {
+        List<Long> offsets = Requests.listOffsetsOf(Requests.fetchRecords(client, log, offset));
+        assertThat(offsets).startsWith(offset);
+        offset += offsets.size();
+      }
+    }
+  }
+
+  @Test
+  void omitsAStoppedReplicaFromTheInSyncSetBeforeItsNodeIsFoundDown() throws IOException {
+    String log = cluster.createLog(0);
+    int leaderId = cluster.findCoordinator();
+    moveLeader(log, leaderId);
+    int followerId = leaderId % NODE_COUNT + 1;
+    try (WireClient client = cluster.connectTo(leaderId)) {
+      cluster.stopNode(followerId);
+      try {
+        cluster.appendRecords(log, 1);
+        assertThat(describePartitions(client, log).getFirst().isrNodes()).contains(leaderId).doesNotContain(followerId);
+      } finally {
+        cluster.startNode(followerId);
+      }
+      waitUntil(() -> describePartitions(client, log).getFirst().isrNodes().size() == NODE_COUNT);
+    }
+  }
+
+  private static void moveLeader(String log, int nodeId) {
+    try (WireClient client = cluster.connectTo(nodeId)) {
+      waitUntil(() -> Requests.findOffset(client, log, Requests.LATEST).errorCode() == 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    cluster.getAdmin().transferLeadership(log, nodeId);
+    waitUntil(() -> cluster.findLeader(log) == nodeId);
+  }
+
+  private static List<Integer> listLeaderIds(WireClient client, String... logs) {
+    return describePartitions(client, logs).stream().map(partition -> partition.leaderId()).toList();
+  }
+
+  private static List<MetadataResponseData.MetadataResponsePartition> describePartitions(WireClient client,
+      String... logs) {
+    MetadataResponseData response = client.call(new MetadataRequestData().setTopics(
+        Arrays.stream(logs).map(log -> new MetadataRequestData.MetadataRequestTopic().setName(log)).toList()));
+    return Arrays.stream(logs).map(log -> response.topics().find(log).partitions().getFirst()).toList();
+  }
+}

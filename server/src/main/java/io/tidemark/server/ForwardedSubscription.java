@@ -1,0 +1,112 @@
+package io.tidemark.server;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.client.internal.AsyncSubscription;
+import io.tidemark.client.internal.SubscriptionListener;
+import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.server.replica.Responder;
+import io.tidemark.server.shard.Shard;
+import io.tidemark.transport.Connection;
+import io.tidemark.transport.MemoryQuota;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves a subscription from other nodes, for a log of which this node has no replica. Its state belongs to the log's
+ * event loop. Records count against the node's read quota until the client has taken them.
+ */
+final class ForwardedSubscription implements SubscriptionListener {
+  private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(3);
+  private static final long QUOTA_RETRY_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final Shard shard;
+  private final Connection connection;
+  private final LogRequest.Subscribe request;
+  private final Responder responder;
+  private @Nullable AsyncSubscription upstream;
+  private MemoryQuota.@Nullable Reservation reservation;
+  private long historyId;
+  private boolean closed;
+
+  ForwardedSubscription(Shard shard, Connection connection, LogRequest.Subscribe request, Responder responder) {
+    this.shard = shard;
+    this.connection = connection;
+    this.request = request;
+    this.responder = responder;
+  }
+
+  /** May be called from any thread, as may {@link #addCredit} and {@link #close}. */
+  void open(Response.LogLocation location) {
+    shard.eventLoop().execute(() -> {
+      if (!closed) {
+        upstream = shard.client().subscribe(location, new SubscriptionSpec(request.fromOffset(), true, request.local(),
+            0, request.consumerName(), OPEN_TIMEOUT, request.historyId()), this);
+      }
+    });
+  }
+
+  void addCredit(int creditBytes) {
+    shard.eventLoop().execute(() -> {
+      if (upstream != null) {
+        upstream.returnCredit(creditBytes);
+      }
+    });
+  }
+
+  void close() {
+    shard.eventLoop().execute(() -> {
+      closed = true;
+      releaseReservation();
+      if (upstream != null) {
+        upstream.close();
+      }
+    });
+  }
+
+  @Override
+  public void onHistory(long id) {
+    historyId = id;
+  }
+
+  @Override
+  public void onOpened(long startOffset, long endOffset) {
+    responder.respond(new Response.Subscribed(startOffset, endOffset, historyId));
+  }
+
+  @Override
+  public boolean admitRecords(int sizeBytes, Runnable onRoom) {
+    releaseReservation(); // Records that failed their checksum were admitted and not delivered.
+    reservation = shard.resources().getReadQuota(request.logId()).tryOverdraw(sizeBytes);
+    if (reservation == null) {
+      shard.eventLoop().schedule(QUOTA_RETRY_NANOS, onRoom);
+    }
+    return reservation != null;
+  }
+
+  @Override
+  public void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset) {
+    MemoryQuota.Reservation admitted = Objects.requireNonNull(reservation);
+    reservation = null;
+    admitted.watchProgress(connection::getSendProgress, connection::close);
+    // A slice would keep the whole read buffer allocated.
+    responder.respond(new Response.Records(visibleOffset, false, historyId),
+        List.of(admitted.attachTo(batches.copy(), () -> {})));
+  }
+
+  @Override
+  public void onFailure(TidemarkException exception) {
+    responder.respond(exception.getFailure());
+  }
+
+  private void releaseReservation() {
+    if (reservation != null) {
+      reservation.close();
+      reservation = null;
+    }
+  }
+}
