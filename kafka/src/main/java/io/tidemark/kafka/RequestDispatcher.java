@@ -46,6 +46,9 @@ final class RequestDispatcher {
 
   /** Reads the request's body, or throws {@link MalformedDataException}. The future may complete on any thread. */
   CompletableFuture<Reply> dispatchRequest(Request request) {
+    if (request.getKey().predatesRecordBatches(request.getVersion())) {
+      return CompletableFuture.completedFuture(MessageSetRequests.refuseRequest(request, listener.refusals()));
+    }
     return switch (request.getKey()) {
       case PRODUCE -> produce.handleProduce(request);
       case FETCH -> fetch.handleFetch(request);

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs each client against one cluster of three packaged servers. */
 @Timeout(300)
@@ -196,6 +198,49 @@ class StockClientsSuite {
     assertThat(runTool("consumer.ConsoleConsumer", "--topic " + log + " --group audit --max-messages 1"))
         .contains("third");
     assertThat(admin.listConsumers(log)).extracting(ConsumerInfo::checkpointOffset).containsExactly(3L);
+  }
+
+  /** Later releases of Sarama default to these versions. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1.0.0", "2.1.0"})
+  void saramaGroupHoldsTheFloorFromItsAssignmentAndCommits(String version) throws InterruptedException {
+    try (ClientProcess member = startSarama(version, "consume", "group-" + log)) {
+      member.awaitLine("assigned");
+      assertThat(admin.listConsumers(log)).extracting(ConsumerInfo::checkpointOffset).containsExactly(0L);
+      assertThat(runSarama(version, "produce", "refused")).startsWith("error ").contains("87");
+      assertThat(runSarama(version, "produce-idempotent", "first")).isEqualTo("acknowledged 0\n");
+      assertThat(member.awaitLine("record ")).isEqualTo("record 0 first");
+      assertThat(member.awaitExit()).isEmpty();
+    }
+    appendNatively(RECORDS);
+    client.getSnapshots().publishSnapshot(log, 4, "default", new byte[1]);
+    assertThat(admin.trimLog(log).floorOffset()).isEqualTo(1);
+    assertThat(runSarama(version, "read")).isEqualTo("record 1 value\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.11.0.0", "2.1.0"})
+  void saramaCreatesAndDescribesATopic(String version) throws InterruptedException {
+    log += "-sarama";
+    assertThat(runSarama(version, "create")).contains("setting max-bytes 16777216\n");
+  }
+
+  @Test
+  void saramaReportsThatItsVersionPredatesRecordBatches() throws InterruptedException {
+    assertThat(List.of(runSarama("default", "produce", "refused"), runSarama("0.10.2.0", "produce", "refused"),
+        runSarama("default", "read"))).allMatch(output -> output.contains("version of API is not supported"));
+  }
+
+  private ClientProcess startSarama(String version, String... action) {
+    return new ClientProcess(Stream
+        .concat(Stream.of(ClientProcess.INSTALL_DIRECTORY + "/sarama", version, bootstrap, log), Stream.of(action))
+        .toList());
+  }
+
+  private String runSarama(String version, String... action) throws InterruptedException {
+    try (ClientProcess process = startSarama(version, action)) {
+      return process.awaitExit();
+    }
   }
 
   private static String runTool(String className, String arguments, String... inputLines) throws InterruptedException {

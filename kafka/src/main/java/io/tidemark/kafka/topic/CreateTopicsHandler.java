@@ -34,7 +34,7 @@ public record CreateTopicsHandler(Cluster cluster, Caller caller) {
   public CompletableFuture<Reply> handleCreateTopics(Request request) {
     List<NewTopic> topics = request.readArray(() -> readTopic(request));
     request.skipBytes(Integer.BYTES); // Timeout.
-    boolean validateOnly = request.readByte() != 0;
+    boolean validateOnly = request.getVersion() >= 1 && request.readByte() != 0;
     // One at a time: each creation reserves space, and a request may hold thousands.
     CompletableFuture<List<Result>> results = CompletableFuture.completedFuture(new ArrayList<>());
     for (NewTopic topic : topics) {
@@ -44,7 +44,7 @@ public record CreateTopicsHandler(Cluster cluster, Caller caller) {
       }));
     }
     return results.thenApply(list -> output -> output.writeThrottleTime(2).writeArray(list,
-        result -> output.writeString(result.name()).writeError(result.error()).writeString(result.message())));
+        result -> output.writeString(result.name()).writeError(result.error()).writeStringSince(1, result.message())));
   }
 
   private static NewTopic readTopic(Request request) {

@@ -67,9 +67,9 @@ public record DescribeConfigsHandler(Caller caller) {
     output.writeArray(result.entries().entrySet(), entry -> {
       output.writeString(entry.getKey()).writeString(entry.getValue())
           .writeByte(1) // Read-only.
-          .writeByte(DYNAMIC_TOPIC_SOURCE)
+          .writeByte(output.hasVersion(1) ? DYNAMIC_TOPIC_SOURCE : 0) // In version 0: not the default.
           .writeByte(0) // Not sensitive.
-          .writeInt(0); // Synonyms.
+          .writeIntSince(1, 0); // Synonyms.
       if (output.hasVersion(3)) {
         output.writeByte(STRING_TYPE).writeString(null); // No documentation.
       }

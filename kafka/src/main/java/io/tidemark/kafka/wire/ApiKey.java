@@ -5,7 +5,8 @@ import java.util.List;
 
 /**
  * The requests that the listener advertises. No version has flexible encoding, topic ids or reliable leader epochs.
- * librdkafka enables a feature only if the range includes certain old versions, so the minimums must not rise.
+ * librdkafka enables a feature only if the range includes certain old versions, and Sarama, aiokafka and kafka-go send
+ * some versions without negotiation, so the minimums must not rise.
  */
 public enum ApiKey {
   PRODUCE(0, 0, 8),
@@ -13,7 +14,7 @@ public enum ApiKey {
   LIST_OFFSETS(2, 1, 5),
   METADATA(3, 0, 8),
   OFFSET_COMMIT(8, 2, 7),
-  OFFSET_FETCH(9, 1, 5),
+  OFFSET_FETCH(9, 0, 5),
   FIND_COORDINATOR(10, 0, 2),
   JOIN_GROUP(11, 0, 5),
   HEARTBEAT(12, 0, 3),
@@ -23,9 +24,9 @@ public enum ApiKey {
   LIST_GROUPS(16, 0, 2),
   SASL_HANDSHAKE(17, 0, 1),
   API_VERSIONS(18, 0, 2),
-  CREATE_TOPICS(19, 2, 4),
+  CREATE_TOPICS(19, 0, 4),
   INIT_PRODUCER_ID(22, 0, 1),
-  DESCRIBE_CONFIGS(32, 1, 3),
+  DESCRIBE_CONFIGS(32, 0, 3),
   SASL_AUTHENTICATE(36, 0, 1);
 
   private static final List<ApiKey> KEYS = List.of(values());
@@ -58,6 +59,15 @@ public enum ApiKey {
     if (isSupported) {
       output.writeThrottleTime(1);
     }
+  }
+
+  /** Returns whether {@code version} is one that only clients without record batches send. */
+  public boolean predatesRecordBatches(int version) {
+    return version >= 0 && switch (this) {
+      case PRODUCE -> version < 3;
+      case FETCH, LIST_OFFSETS -> version < minVersion;
+      default -> false;
+    };
   }
 
   boolean supportsVersion(int version) {

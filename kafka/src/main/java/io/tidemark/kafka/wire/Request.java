@@ -20,7 +20,7 @@ public final class Request extends FieldReader {
     version = readShort();
     correlationId = readInt();
     clientId = readString();
-    if (key != ApiKey.API_VERSIONS && !key.supportsVersion(version)) {
+    if (key != ApiKey.API_VERSIONS && !key.supportsVersion(version) && !key.predatesRecordBatches(version)) {
       throw new MalformedDataException("version " + version + " of the Kafka request " + key + " is not supported");
     }
     if (key != ApiKey.PRODUCE && frame.readableBytes() > MAX_CONTROL_REQUEST_BYTES) {
