@@ -86,6 +86,17 @@ groups:
           summary: Consumer {{ $labels.consumer }} of log {{ $labels.log }} was evicted
           runbook: docs/monitoring.md#tidemarkconsumerevicted
 
+      - alert: TidemarkConsumerAwaitsResume
+        expr: |
+          max by (job, log, consumer) (tidemark_consumer_awaiting_resume) == 1
+          or max by (job, log, consumer) (ALERTS{alertname="TidemarkConsumerAwaitsResume"})
+            and on (job, log) (tidemark_replica_term unless on (job, log) tidemark_log_voters)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Consumer {{ $labels.consumer }} of log {{ $labels.log }} refuses Kafka commits until 'consumer resume'
+          runbook: docs/monitoring.md#tidemarkconsumerawaitsresume
+
       - alert: TidemarkConsumerLagging
         expr: |
           max by (job, log, consumer) (

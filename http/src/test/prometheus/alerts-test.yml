@@ -156,6 +156,22 @@ tests:
               summary: Consumer search of log orders was evicted
               runbook: docs/monitoring.md#tidemarkconsumerevicted
 
+  - name: TidemarkConsumerAwaitsResume
+    interval: 1m
+    input_series:
+      - series: tidemark_consumer_awaiting_resume{job="tidemark",log="orders",consumer="search"}
+        values: 1x6 0
+    alert_rule_test:
+      - {alertname: TidemarkConsumerAwaitsResume, eval_time: 4m, exp_alerts: []}
+      - alertname: TidemarkConsumerAwaitsResume
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: tidemark, severity: warning, log: orders, consumer: search}
+            exp_annotations:
+              summary: Consumer search of log orders refuses Kafka commits until 'consumer resume'
+              runbook: docs/monitoring.md#tidemarkconsumerawaitsresume
+      - {alertname: TidemarkConsumerAwaitsResume, eval_time: 7m, exp_alerts: []}
+
   - name: TidemarkConsumerLagging
     interval: 1m
     input_series:

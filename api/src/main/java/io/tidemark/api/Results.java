@@ -2,6 +2,7 @@ package io.tidemark.api;
 
 import io.tidemark.client.LogStatus;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
@@ -70,6 +71,12 @@ public final class Results {
         .put("decision_id", dryRun ? null : eviction.decisionId())
         .put("safe_limit_offset", eviction.safeLimitOffset()).put("released_bytes", eviction.releasedBytes())
         .put("restore_snapshot", eviction.snapshot());
+  }
+
+  /** Returns the rewound consumer, with a notice of what its Kafka readers need. */
+  public static JsonObject convertRewind(String logName, ConsumerInfo consumer) {
+    return convertLogResult(logName, consumer).put("notice",
+        consumer.kafkaSuspension().map(suspension -> suspension.formatDescription(logName, consumer.name())));
   }
 
   public static JsonObject convertUnregistration(String logName, String consumerName) {

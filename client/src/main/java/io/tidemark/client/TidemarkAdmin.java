@@ -217,10 +217,28 @@ public final class TidemarkAdmin {
         command -> client.async.commitCommand(location, command, client.timeout), client::await, start));
   }
 
-  /** Moves a consumer's checkpoint back, and fences its running instance. */
+  /** Moves a consumer's checkpoint back, fences its running instance, and suspends Kafka readers' commits. */
   public ConsumerInfo rewindConsumer(String logName, String consumerName, long offset) {
     Command command = new Command.RewindConsumer(Arguments.requireConsumerName(consumerName),
         Arguments.requireOffset(offset));
+    return client.commitCommand(logName, command, Response.ConsumerResult.class).consumer();
+  }
+
+  /**
+   * Accepts Kafka commits without a generation again, after a rewind or a restore. Call it once the readers that were
+   * running then have stopped. It changes nothing if {@link ConsumerInfo#kafkaSuspension()} is empty.
+   */
+  public ConsumerInfo resumeConsumer(String logName, String consumerName) {
+    ConsumerInfo consumer = client
+        .queryLog(logName, new Query.FindStart(Arguments.requireConsumerName(consumerName)), Response.StartPoint.class)
+        .consumer().orElseThrow(() -> TidemarkException.of(ErrorCode.UNKNOWN_CONSUMER, "consumer '" + consumerName
+            + "' of log '" + logName + "' does not exist; see 'tidemark consumer list " + logName + "'"));
+    return consumer.kafkaSuspension().map(found -> resumeConsumer(logName, consumerName, found.id())).orElse(consumer);
+  }
+
+  /** Like {@link #resumeConsumer(String, String)}, but fails with CONSUMER_FENCED after a later rewind or restore. */
+  public ConsumerInfo resumeConsumer(String logName, String consumerName, long suspensionId) {
+    Command command = new Command.ResumeConsumer(Arguments.requireConsumerName(consumerName), suspensionId);
     return client.commitCommand(logName, command, Response.ConsumerResult.class).consumer();
   }
 

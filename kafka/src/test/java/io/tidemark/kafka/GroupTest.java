@@ -64,14 +64,44 @@ class GroupTest {
   }
 
   @Test
-  void startsANewGroupAtZeroAndRegistersItOnlyAtItsFirstCommit() {
+  void holdsTheFloorFromTheFirstJoin() {
     JoinGroupResponseData member = joinGroup(client, group, log);
     assertThat(fetchCommitted(client, group, log).committedOffset()).isZero();
-    assertThat(cluster.getAdmin().listConsumers(log)).isEmpty();
+    cluster.getClient().getSnapshots().publishSnapshot(log, 8, "default", new byte[1]);
+    assertThat(cluster.getAdmin().trimLog(log).floorOffset()).isZero();
 
     assertThat(commitOffset(client, group, member, log, 3)).isEqualTo(Errors.NONE);
-    cluster.getClient().getSnapshots().publishSnapshot(log, 8, "default", new byte[1]);
     assertThat(cluster.getAdmin().trimLog(log).floorOffset()).isEqualTo(3);
+  }
+
+  @Test
+  void registersNothingIfAnotherLogRefusesTheJoin() {
+    String cutLog = cluster.createLog(2);
+    cluster.trimLog(cutLog, 1);
+    JoinGroupRequestData request = createJoin(group, "", log);
+    request.protocols().iterator().next().setMetadata(Utils.toArray(
+        ConsumerProtocol.serializeSubscription(new ConsumerPartitionAssignor.Subscription(List.of(log, cutLog)))));
+
+    assertThat(client.<JoinGroupResponseData>call(request).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());
+    assertThat(cluster.getAdmin().listConsumers(log)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"member", "reader", "tool"})
+  void returnsTheMetadataOfTheLastCommit(String sender) throws IOException {
+    cluster.getClient().getSnapshots().publishSnapshot(log, 8, "default", new byte[1]);
+    JoinGroupResponseData member = sender.equals("member") ? joinGroup(client, group, log) : null;
+    if (sender.equals("tool")) {
+      reconnectAsTool();
+    }
+    for (var commit : List.of(Map.entry(3, "first"), Map.entry(3, "größe"), Map.entry(5, "m".repeat(4096)),
+        Map.entry(2, "back"), Map.entry(2, ""))) {
+      assertThat(commitOffset(client, group, member, log, commit.getKey(), commit.getValue())).isEqualTo(Errors.NONE);
+      assertThat(fetchCommitted(client, group, log).metadata()).isEqualTo(commit.getValue());
+    }
+    assertThat(commitOffset(client, group, member, log, 9, "m".repeat(4097)))
+        .isEqualTo(Errors.OFFSET_METADATA_TOO_LARGE);
+    assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(2);
   }
 
   @Test
@@ -114,7 +144,8 @@ class GroupTest {
     assertThat(client.<OffsetFetchResponseData>call(createOffsetFetch(group, log)).errorCode())
         .isEqualTo(Errors.POLICY_VIOLATION.code());
 
-    assertThat(commitOffset(client, group, null, log, 6)).isEqualTo(Errors.NONE);
+    assertThat(commitOffset(client, group, null, log, 5)).isEqualTo(Errors.NONE);
+    cluster.getAdmin().checkpointConsumer(log, group, 6);
     assertThat(joinGroup(client, group, log).errorCode()).isZero();
     var committed = fetchCommitted(client, group, log);
     assertThat(committed.committedOffset()).isEqualTo(6);
@@ -122,7 +153,8 @@ class GroupTest {
   }
 
   @Test
-  void refusesAMembersFirstCommitIfACutFollowedItsJoin() {
+  void refusesAConsoleConsumersFirstCommitIfACutFollowedItsJoin() {
+    group = "console-consumer-1";
     JoinGroupResponseData member = joinGroup(client, group, log);
     cluster.trimLog(log, 5);
 
@@ -140,15 +172,21 @@ class GroupTest {
   }
 
   @Test
-  void refusesANonMembersCommitOnANewConnectionUntilAReaderHasSeenTheRewind() throws IOException {
+  void refusesEveryCommitWithoutAGenerationAfterARewindUntilResumed() throws IOException {
     assertThat(commitOffset(client, group, null, log, 8)).isEqualTo(Errors.NONE);
     cluster.getAdmin().rewindConsumer(log, group, 1);
+    assertThat(cluster.getAdmin().explainRetention(log).nextAction()).contains("consumer resume " + log + " " + group);
     reconnectAsTool();
-    assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(1);
+    assertThat(commitOffset(client, group, null, log, 9)).isEqualTo(Errors.POLICY_VIOLATION);
     reconnect();
     assertThat(commitOffset(client, group, null, log, 9)).isEqualTo(Errors.POLICY_VIOLATION);
+    for (long offset : List.of(1L, 9L, 0L)) {
+      assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(1);
+      assertThat(commitOffset(client, group, null, log, offset)).isEqualTo(Errors.POLICY_VIOLATION);
+    }
 
-    assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(1);
+    cluster.getAdmin().resumeConsumer(log, group);
+    assertThat(cluster.getAdmin().explainRetention(log).nextAction()).doesNotContain("resume");
     for (long offset : List.of(6L, 3L, 4L)) {
       reconnect();
       assertThat(commitOffset(client, group, null, log, offset)).isEqualTo(Errors.NONE);
@@ -168,12 +206,15 @@ class GroupTest {
   }
 
   @Test
-  void fencesANonMemberThatHasNotCommittedYetAfterAnOperatorsCheckpoint() {
+  void keepsANonMemberFromUndoingAnOperatorsCheckpoint() throws IOException {
     cluster.getAdmin().registerConsumer(log, ConsumerRegistration.fromOffset(group, 0));
     assertThat(fetchCommitted(client, group, log).committedOffset()).isZero();
     cluster.getAdmin().checkpointConsumer(log, group, 8);
 
-    assertThat(commitOffset(client, group, null, log, 9)).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(commitOffset(client, group, null, log, 7)).isEqualTo(Errors.POLICY_VIOLATION);
+    reconnect();
+    assertThat(commitOffset(client, group, null, log, 7)).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(commitOffset(client, group, null, log, 9)).isEqualTo(Errors.NONE);
   }
 
   @Test
@@ -250,6 +291,7 @@ class GroupTest {
   @ValueSource(booleans = {false, true})
   void removesMembersWhoseLogWasCreatedAgain(boolean hasResolvedNewLog) throws IOException {
     JoinGroupResponseData member = joinGroup(client, group, log);
+    cluster.getAdmin().unregisterConsumer(log, group);
     cluster.getAdmin().deleteLog(log);
     cluster.getAdmin().createLog(log, Map.of("max-bytes", "1MiB"), 0);
     if (hasResolvedNewLog) {
@@ -272,7 +314,7 @@ class GroupTest {
   }
 
   @Test
-  void refusesANonMembersCommitAfterARewindUntilItReadsTheCheckpoint() {
+  void refusesANonMembersCommitOnTheSameConnectionAfterARewindUntilResumed() {
     for (long offset : List.of(8L, 4L, 9L)) {
       assertThat(commitOffset(client, group, null, log, offset)).isEqualTo(Errors.NONE);
     }
@@ -281,6 +323,7 @@ class GroupTest {
       assertThat(commitOffset(client, group, null, log, offset)).isEqualTo(Errors.POLICY_VIOLATION);
     }
     assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(1);
+    cluster.getAdmin().resumeConsumer(log, group);
     assertThat(commitOffset(client, group, null, log, 2)).isEqualTo(Errors.NONE);
   }
 
@@ -289,6 +332,7 @@ class GroupTest {
     cluster.getAdmin().registerConsumer(log, ConsumerRegistration.fromOffset(group, 5));
     assertThat(fetchCommitted(client, group, log).committedOffset()).isEqualTo(5);
     cluster.getAdmin().rewindConsumer(log, group, 1);
+    cluster.getAdmin().resumeConsumer(log, group);
     assertThat(commitOffset(client, group, null, log, 7)).isEqualTo(Errors.POLICY_VIOLATION);
 
     assertThat(commitOffset(client, group, null, log, 1)).as("a commit of the checkpoint").isEqualTo(Errors.NONE);
@@ -357,6 +401,7 @@ class GroupTest {
 
   @Test
   void removesMembersThatStartedAtZeroIfAJoinFindsARegistration() {
+    group = "console-consumer-2";
     JoinGroupResponseData member = joinGroup(client, group, log);
     cluster.getAdmin().registerConsumer(log, ConsumerRegistration.fromOffset(group, 8));
 

@@ -15,43 +15,24 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A power loss of all nodes looks like a restore, so only a reader's fetches show that its position is valid. */
+/** A power loss of all nodes looks like a restore, which suspends the commits of readers with assign. */
 class PowerLossTest {
   private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
 
   @Test
-  void acceptsCommitsOnlyFromAReaderThatContinuedWithinTheKeptRecords(@TempDir Path directory) throws IOException {
-    try (TestCluster cluster = new TestCluster(directory, NODE_IDS.size())) {
-      String continuedLog = cluster.createLog(2);
-      String skippedLog = cluster.createLog(2);
-      assertThat(commitAtCoordinator(cluster, continuedLog, 2)).isEqualTo(Errors.NONE);
-      assertThat(commitAtCoordinator(cluster, skippedLog, 2)).isEqualTo(Errors.NONE);
-      simulatePowerLoss(cluster, directory);
-
-      cluster.appendRecords(skippedLog, 3);
-      assertThat(commitAtCoordinator(cluster, skippedLog, 3)).isEqualTo(Errors.POLICY_VIOLATION);
-      fetchRange(cluster, 1, skippedLog, 3, 5);
-      assertThat(commitAtCoordinator(cluster, skippedLog, 5)).isEqualTo(Errors.POLICY_VIOLATION);
-
-      for (int nodeId : NODE_IDS) {
-        cluster.appendRecords(continuedLog, 1);
-        fetchRange(cluster, nodeId, continuedLog, nodeId + 1, nodeId + 2);
-      }
-      assertThat(commitAtCoordinator(cluster, continuedLog, 5)).isEqualTo(Errors.NONE);
-    }
-  }
-
-  @Test
-  void refusesALaterOffsetAfterCommitsOfKeptOnes(@TempDir Path directory) throws IOException {
+  void refusesCommitsWithoutAGenerationUntilResumed(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = new TestCluster(directory, NODE_IDS.size())) {
       String log = cluster.createLog(3);
       assertThat(commitAtCoordinator(cluster, log, 1)).isEqualTo(Errors.NONE);
       simulatePowerLoss(cluster, directory);
       cluster.appendRecords(log, 2);
 
-      assertThat(commitOnOneConnection(cluster, log, List.of(1L, 3L, 2L, 4L)))
-          .containsExactly(Errors.NONE, Errors.NONE, Errors.NONE, Errors.POLICY_VIOLATION);
-      assertThat(commitAtCoordinator(cluster, log, 4)).isEqualTo(Errors.POLICY_VIOLATION);
+      assertThat(commitOnOneConnection(cluster, log, List.of(1L, 3L, 2L, 4L))).containsOnly(Errors.POLICY_VIOLATION);
+      fetchRange(cluster, 1, log, 1, 5);
+      assertThat(commitAtCoordinator(cluster, log, 5)).isEqualTo(Errors.POLICY_VIOLATION);
+
+      cluster.getAdmin().resumeConsumer(log, "indexer");
+      assertThat(commitAtCoordinator(cluster, log, 5)).isEqualTo(Errors.NONE);
     }
   }
 

@@ -155,7 +155,13 @@ final class Requests {
   /** {@code member} is null for a client outside the group's membership. */
   static Errors commitOffset(WireClient client, String group, @Nullable JoinGroupResponseData member, String log,
       long offset) {
+    return commitOffset(client, group, member, log, offset, "");
+  }
+
+  static Errors commitOffset(WireClient client, String group, @Nullable JoinGroupResponseData member, String log,
+      long offset, String metadata) {
     OffsetCommitRequestData request = createCommit(group, log, offset);
+    request.topics().getFirst().partitions().getFirst().setCommittedMetadata(metadata);
     if (member != null) {
       request.setMemberId(member.memberId()).setGenerationIdOrMemberEpoch(member.generationId());
     }

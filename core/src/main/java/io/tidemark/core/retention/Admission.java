@@ -37,6 +37,10 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
       return Optional.of(Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
           "log '" + data.getLogName() + "' cannot apply this command until it has format 2"));
     }
+    if (command instanceof Command.ResumeConsumer && data.formatVersion < FormatVersion.V3) {
+      return Optional.of(Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
+          "log '" + data.getLogName() + "' cannot apply this command until it has format 3"));
+    }
     long pinnedBytes = data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition);
     if (command instanceof Command.BeginSnapshot begin) {
       return checkUpload(begin, pinnedBytes);

@@ -37,7 +37,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     ConsumerRecord.Progress start = resolveStart(command.fromOffset(), command.snapshotKind());
     ConsumerRecord.Epoch epoch = data.computeEpoch(entry);
     ConsumerRecord consumer = new ConsumerRecord(name, epoch.getValue(), command.evictable(), command.snapshotKind(),
-        command.owner(), 0, start, start, start, Optional.empty(), epoch.base());
+        command.owner(), 0, start, start, start, Optional.empty(), epoch.base(), Optional.empty(), Optional.empty());
     boolean mayHaveReader = data.unregisteredNames.remove(name) || existing != null;
     Optional<Long> restoredEndOffset = existing == null
         ? Optional.ofNullable(data.restoredEndOffsetsByName.remove(name))
@@ -133,6 +133,23 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     ConsumerRecord rewound =
         takeOver(moveBack(consumer, command.offset()), Ownership.Holder.READER, EpochUse.AWAITING_READER);
     return storeConsumer(keepPossibleRestore(rewound, consumer.getOwnership().restoredEndOffset()));
+  }
+
+  Response resumeConsumer(Command.ResumeConsumer command) {
+    ConsumerRecord consumer = requireRegistered(data, command.name());
+    if (consumer.kafkaSuspension().isEmpty()) {
+      return storeConsumer(consumer);
+    }
+    long suspensionId = consumer.kafkaSuspension().get().id();
+    if (suspensionId != command.suspensionId()) {
+      throw new RefusedException(ErrorCode.CONSUMER_FENCED, describeConsumer(data, consumer.name())
+          + " has suspension " + suspensionId + ", not " + command.suspensionId()
+          + ": it was rewound or restored again; stop its Kafka readers, and resume it again");
+    }
+    addDecision(consumer, "Kafka commits without a generation resumed at checkpoint " + consumer.getCheckpointOffset());
+    Ownership ownership = consumer.getOwnership();
+    return storeConsumer(consumer.withKafkaState(Optional.empty(), consumer.kafkaMetadata())
+        .withOwnership(ownership.epochUse().awaitsReader() ? ownership.withEpochUse(EpochUse.SHARED) : ownership));
   }
 
   /** Neither a rewind nor a registration resets a reader whose position is in a discarded history. */

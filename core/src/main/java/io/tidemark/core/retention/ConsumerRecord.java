@@ -4,6 +4,7 @@ import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.EpochUse;
+import io.tidemark.protocol.model.KafkaSuspension;
 import java.util.Optional;
 
 /**
@@ -16,10 +17,11 @@ import java.util.Optional;
  * @param baseline the previous value of {@code recent}; the trend of the lag is measured from it
  * @param ownership absent until a log of format 2 has seen the consumer opened, rewound or checkpointed
  * @param epochBase what {@code epoch} adds to the index of its entry
+ * @param kafkaMetadata present if a Kafka client has set the checkpoint
  */
 record ConsumerRecord(String name, long epoch, boolean evictable, String snapshotKind, String owner,
     long evictionDecisionId, Progress current, Progress recent, Progress baseline, Optional<Ownership> ownership,
-    long epochBase) {
+    long epochBase, Optional<KafkaSuspension> kafkaSuspension, Optional<String> kafkaMetadata) {
   private static final long SAMPLE_INTERVAL_MILLIS = 5_000;
 
   /** A checkpoint, with the end of the log and the time at which it was committed. */
@@ -71,13 +73,13 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
 
   ConsumerRecord withOwnership(Ownership newOwnership) {
     return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, evictionDecisionId, current, recent,
-        baseline, Optional.of(newOwnership), epochBase);
+        baseline, Optional.of(newOwnership), epochBase, kafkaSuspension, kafkaMetadata);
   }
 
   ConsumerRecord withOptions(Command.ConsumerOptions options) {
     return new ConsumerRecord(name, epoch, options.evictable(), options.snapshotKind(),
         options.owner().isEmpty() ? owner : options.owner(), evictionDecisionId, current, recent, baseline, ownership,
-        epochBase);
+        epochBase, kafkaSuspension, kafkaMetadata);
   }
 
   long getCheckpointOffset() {
@@ -90,25 +92,37 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
 
   ConsumerRecord withEpoch(Epoch newEpoch) {
     return new ConsumerRecord(name, newEpoch.getValue(), evictable, snapshotKind, owner, evictionDecisionId, current,
-        recent,
-        baseline, ownership, newEpoch.base());
+        recent, baseline, ownership, newEpoch.base(), kafkaSuspension, kafkaMetadata);
   }
 
   ConsumerRecord withEviction(long decisionId) {
     return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, decisionId, current, recent, baseline,
-        ownership, epochBase);
+        ownership, epochBase, kafkaSuspension, Optional.empty());
   }
 
   ConsumerRecord withProgress(Progress next) {
     boolean isSampleDue = next.timeMillis() - recent.timeMillis() >= SAMPLE_INTERVAL_MILLIS;
     return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, evictionDecisionId, next,
-        isSampleDue ? next : recent, isSampleDue ? recent : baseline, ownership, epochBase);
+        isSampleDue ? next : recent, isSampleDue ? recent : baseline, ownership, epochBase, kafkaSuspension,
+        Optional.empty());
   }
 
   ConsumerRecord withRewind(Progress start, Epoch newEpoch) {
     return new ConsumerRecord(name, newEpoch.getValue(), evictable, snapshotKind, owner, evictionDecisionId, start,
-        start, start,
-        ownership, newEpoch.base());
+        start, start, ownership, newEpoch.base(), kafkaSuspension, Optional.empty());
+  }
+
+  ConsumerRecord withKafkaState(Optional<KafkaSuspension> suspension, Optional<String> metadata) {
+    return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, evictionDecisionId, current, recent,
+        baseline, ownership, epochBase, suspension, metadata);
+  }
+
+  /** Returns whether Kafka commits are suspended, and no reader that is exempt from that holds the consumer. */
+  boolean awaitsResume() {
+    Ownership.Holder holder = getOwnership().holder();
+    boolean hasExemptReader = getOwnership().epochUse().equals(EpochUse.EXCLUSIVE)
+        && (holder == Ownership.Holder.INSTANCE || holder == Ownership.Holder.READER);
+    return kafkaSuspension.isPresent() && isRegistered() && !hasExemptReader;
   }
 
   ConsumerInfo toInfo(LogExtent extent, long originTimeMillis) {
@@ -119,6 +133,6 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
     long offset = getCheckpointOffset();
     return new ConsumerInfo(name, isRegistered() ? ConsumerInfo.State.REGISTERED : ConsumerInfo.State.EVICTED, offset,
         epoch, evictable, snapshotKind, owner, extent.getEndOffset() - offset, extent.estimateBytesFrom(offset),
-        lagMillis, evictionDecisionId);
+        lagMillis, evictionDecisionId, kafkaSuspension, awaitsResume());
   }
 }

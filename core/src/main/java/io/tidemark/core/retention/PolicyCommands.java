@@ -137,6 +137,9 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
       data.updateOwnerships(ownership -> ownership.withHolder(Ownership.Holder.UNKNOWN));
       command.restore().ifPresent(this::recordRestore);
     }
+    if (data.formatVersion < FormatVersion.V3 && command.formatVersion() >= FormatVersion.V3) {
+      new KafkaCommits(data, entry).suspendAfterUpgrade();
+    }
     data.formatVersion = Math.max(data.formatVersion, command.formatVersion());
     return Response.DONE;
   }

@@ -6,6 +6,7 @@ import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.KafkaSuspension;
 import io.tidemark.protocol.model.RetentionExplanation;
 import io.tidemark.protocol.model.RetentionExplanation.Holder;
 import io.tidemark.protocol.model.RetentionExplanation.Trend;
@@ -77,7 +78,24 @@ public final class RetentionExplainer {
         Math.min(data.getSafeLimit(), extent.getEndOffset()), extent.getEndOffset(), appendBytesPerSecond,
         data.refusal.isPresent(), millisUntilCut, millisUntilEviction, millisUntilRefusal,
         limits.stream().map(this::describeHolder).toList(),
-        describeNextAction(limits, retainBytes, limitAfterEvictions));
+        describeNextAction(limits, retainBytes, limitAfterEvictions) + describeSuspensions(limits));
+  }
+
+  /** Returns a sentence on the lowest consumer that awaits its resumption, or the empty string. */
+  private String describeSuspensions(List<FloorLimit> limits) {
+    List<ConsumerRecord> consumers =
+        limits.stream().flatMap(limit -> findConsumer(limit).stream()).filter(ConsumerRecord::awaitsResume).toList();
+    return consumers.stream().findFirst()
+        .map(first -> " The " + first.kafkaSuspension().orElseThrow().formatDescription(data.getLogName(), first.name())
+            + (consumers.size() > 1 ? "; 'tidemark consumer list' shows " + (consumers.size() - 1) + " more." : "."))
+        .orElse("");
+  }
+
+  private List<String> listCommands(FloorLimit limit) {
+    return Stream.concat(
+        findConsumer(limit).filter(ConsumerRecord::awaitsResume)
+            .map(consumer -> KafkaSuspension.formatResumeCommand(data.getLogName(), consumer.name())).stream(),
+        limit.listReleaseCommands(data.getLogName()).stream()).toList();
   }
 
   /** Returns whether {@code limit} is an evictable consumer, or a snapshot that only such consumers need. */
@@ -103,7 +121,7 @@ public final class RetentionExplainer {
     return new Holder(limit.type(), limit.name(), data.findOwner(limit), limit.exists(), limit.offset(),
         extent.estimateBytesFrom(limit.offset()), estimateLagMillis(limit.offset()),
         findConsumer(limit).map(this::classifyTrend).orElse(Trend.UNKNOWN),
-        limit.listReleaseCommands(data.getLogName()));
+        listCommands(limit));
   }
 
   private Trend classifyTrend(ConsumerRecord consumer) {

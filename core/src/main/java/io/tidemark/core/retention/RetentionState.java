@@ -87,15 +87,18 @@ public final class RetentionState {
     ConsumerCommands consumers = new ConsumerCommands(data, entry, actor);
     SnapshotCommands snapshots = new SnapshotCommands(data, entry, actor);
     PolicyCommands policy = new PolicyCommands(data, entry, actor);
+    KafkaCommits kafka = new KafkaCommits(data, entry);
     return applyChange(entry, () -> switch (command) {
-      case Command.RegisterConsumer register -> consumers.registerConsumer(register);
+      case Command.RegisterConsumer register ->
+          kafka.applyCommand(register, () -> consumers.registerConsumer(register));
       case Command.OpenConsumer open -> consumers.openConsumer(open);
-      case Command.Checkpoint checkpoint ->
-          consumers.moveCheckpoint(checkpoint.withOffset(data.resolveOffset(checkpoint.offset())));
-      case Command.RewindConsumer rewind -> consumers.rewindConsumer(rewind);
+      case Command.Checkpoint checkpoint -> kafka.applyCommand(checkpoint,
+          () -> consumers.moveCheckpoint(checkpoint.withOffset(data.resolveOffset(checkpoint.offset()))));
+      case Command.RewindConsumer rewind -> kafka.applyCommand(rewind, () -> consumers.rewindConsumer(rewind));
+      case Command.ResumeConsumer resume -> consumers.resumeConsumer(resume);
       case Command.RecordRead read -> consumers.recordRead(read);
-      case Command.ReopenConsumer reopen ->
-          consumers.reopenConsumer(reopen.withOffset(data.resolveOffset(reopen.offset())));
+      case Command.ReopenConsumer reopen -> kafka.applyCommand(reopen,
+          () -> consumers.reopenConsumer(reopen.withOffset(data.resolveOffset(reopen.offset()))));
       case Command.EvictConsumer evict -> consumers.evictConsumer(evict);
       case Command.UnregisterConsumer unregister -> consumers.unregisterConsumer(unregister);
       case Command.BeginSnapshot begin -> snapshots.beginSnapshot(begin);
@@ -138,6 +141,7 @@ public final class RetentionState {
       // The low half of a history id is a hash.
       data.epochBase += Integer.toUnsignedLong((int) historyId);
       data.updateOwnerships(ownership -> ownership.withPossibleRestore(entry.firstOffset()));
+      new KafkaCommits(data, entry).suspendAfterRestore();
       data.unregisteredNames.forEach(name -> data.restoredEndOffsetsByName.putIfAbsent(name, entry.firstOffset()));
     } else {
       unrecordedRestore = Optional.of(new LeaderCommand.PossibleRestore(entry.index(), entry.firstOffset()));
@@ -264,7 +268,8 @@ public final class RetentionState {
         consumer.filter(ConsumerRecord::mayHaveReplacedReader).isPresent(),
         consumer.map(data::computeReadEpoch).orElse(0L),
         consumer.flatMap(found -> found.getOwnership().restoredEndOffset()),
-        consumer.flatMap(ConsumerRecord::findKeptEndOffset), getFirstOffset());
+        consumer.flatMap(ConsumerRecord::findKeptEndOffset), getFirstOffset(),
+        consumer.flatMap(ConsumerRecord::kafkaMetadata));
   }
 
   /**
@@ -328,7 +333,9 @@ public final class RetentionState {
     }
     // At an equal offset, applying it can change only the consumer's immutable record.
     try {
-      new ConsumerCommands(data, createHeaderAfter(tail), actor).moveCheckpoint(checkpoint);
+      EntryHeader entry = createHeaderAfter(tail);
+      new KafkaCommits(data, entry).applyCommand(checkpoint,
+          () -> new ConsumerCommands(data, entry, actor).moveCheckpoint(checkpoint));
       return consumer.equals(data.consumers.get(checkpoint.name()));
     } catch (RefusedException e) {
       return false;

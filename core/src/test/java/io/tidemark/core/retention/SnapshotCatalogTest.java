@@ -25,7 +25,7 @@ class SnapshotCatalogTest {
       public ConsumerRecord get(int index) {
         visitCount.incrementAndGet();
         return new ConsumerRecord("consumer-" + index, 100, true, "", "", 0, checkpoint, checkpoint, checkpoint,
-            Optional.empty(), 0);
+            Optional.empty(), 0, Optional.empty(), Optional.empty());
       }
 
       @Override

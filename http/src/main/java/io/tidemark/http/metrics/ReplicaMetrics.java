@@ -96,6 +96,8 @@ final class ReplicaMetrics {
             consumer -> consumer.item().lagBytes())
         .addGauge("tidemark_consumer_lag_seconds", "The age of the record at the checkpoint; 0 at the end.",
             consumer -> consumer.item().lagMillis() / 1e3)
+        .addFlag("tidemark_consumer_awaiting_resume", "1 while refused Kafka commits may stall the consumer.",
+            consumer -> consumer.item().awaitsResume())
         .addFlag("tidemark_consumer_evicted", "1 until an evicted consumer is registered again or unregistered.",
             consumer -> consumer.item().state() == ConsumerInfo.State.EVICTED);
     new GaugeFamilies<>(

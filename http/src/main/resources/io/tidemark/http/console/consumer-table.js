@@ -14,6 +14,11 @@ export function createTrendBadge(trend) {
   return trend && trend !== 'unknown' && createBadge(formatEnum(trend), TREND_SEVERITIES[trend]);
 }
 
+function createStateBadge(consumer, trend) {
+  if (consumer.state === 'evicted') return createBadge('evicted', 'critical');
+  return consumer.awaits_resume ? createBadge('awaits resume', 'warning') : createTrendBadge(trend);
+}
+
 export function renderConsumers(consumers, holders, filterText) {
   if (consumers.length === 0) return createNote('No consumer is registered, so none holds the floor.');
   const trends = new Map(holders.filter((holder) => holder.type !== 'snapshot').map((holder) => [holder.name, holder.trend]));
@@ -23,7 +28,7 @@ export function renderConsumers(consumers, holders, filterText) {
     .sort((first, second) => getRank(second) - getRank(first) || first.name.localeCompare(second.name));
   const rows = matches.slice(0, MAX_ROW_COUNT).map((consumer) => [
     createClippedText(consumer.name),
-    consumer.state === 'evicted' ? createBadge('evicted', 'critical') : createTrendBadge(trends.get(consumer.name)),
+    createStateBadge(consumer, trends.get(consumer.name)),
     formatInteger(consumer.checkpoint_offset), formatSize(consumer.lag_bytes), formatDuration(consumer.lag_millis),
     consumer.evictable ? 'evictable' : 'protected', createClippedText(consumer.owner)]);
   return [createHtml('div', { class: 'scroll', tabindex: 0 },

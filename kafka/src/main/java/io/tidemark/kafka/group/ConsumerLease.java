@@ -10,7 +10,9 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.KafkaCommit;
 import io.tidemark.transport.EventLoop;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -110,15 +112,22 @@ final class ConsumerLease {
     return enqueue(() -> epoch >= 0 ? CompletableFuture.completedFuture(Response.DONE) : takeEpoch(caller, true));
   }
 
-  /** Moves the checkpoint in either direction, and registers the consumer at its first commit. */
-  CompletableFuture<Response> commitOffset(Caller caller, long offset) {
+  /** Registers a new group at the start of the log, so that it holds the floor before its members read. */
+  CompletableFuture<Response> registerGroup(Caller caller) {
+    return enqueue(() -> isUnregistered()
+        ? storeOffset(caller, location.firstOffset(), "")
+        : CompletableFuture.completedFuture(Response.DONE));
+  }
+
+  /** Moves the checkpoint in either direction, and registers the consumer if it does not exist. */
+  CompletableFuture<Response> commitOffset(Caller caller, long offset, String metadata) {
     if (!isShared) {
       hasRewound |= offset < knownOffset;
       knownOffset = offset;
     }
     return enqueue(() -> epoch == NOT_OPENED
-        ? Futures.chainResponse(takeEpoch(caller, false), Response.class, _ -> storeOffset(caller, offset))
-        : storeOffset(caller, offset));
+        ? Futures.chainResponse(takeEpoch(caller, false), Response.class, _ -> storeOffset(caller, offset, metadata))
+        : storeOffset(caller, offset, metadata));
   }
 
   /** Completes with {@link ErrorCode#CONSUMER_FENCED} if the consumer changed other than through this lease. */
@@ -176,25 +185,27 @@ final class ConsumerLease {
     });
   }
 
-  private CompletableFuture<Response> storeOffset(Caller caller, long offset) {
+  private CompletableFuture<Response> storeOffset(Caller caller, long offset, String metadata) {
+    Optional<KafkaCommit> commit =
+        Optional.of(new KafkaCommit(isShared ? KafkaCommit.Sender.READER : KafkaCommit.Sender.MEMBER, metadata));
     if (epoch == UNREGISTERED || observedOffset >= 0 && canReopen(caller)) {
       // Members have started at offset 0. If a cut has passed it since, they may have missed records.
       Command command = epoch == UNREGISTERED
-          ? new Command.RegisterConsumer(name, isShared ? offset : 0, false, "", caller.getActor())
-          : new Command.ReopenConsumer(name, epoch, Math.min(offset, observedOffset), isShared);
+          ? new Command.RegisterConsumer(name, isShared ? offset : 0, false, "", caller.getActor(), commit)
+          : new Command.ReopenConsumer(name, epoch, Math.min(offset, observedOffset), isShared, commit);
       return Futures.chainResponse(commitCommand(caller, command), Response.ConsumerResult.class, result -> {
         if (result.consumer().checkpointOffset() != offset) {
-          return storeOffset(caller, offset);
+          return storeOffset(caller, offset, metadata);
         }
         if (command instanceof Command.RegisterConsumer && canReopen(caller)) {
           // A registration records no holder, and an operator's checkpoint fences only a holder.
           observedOffset = offset;
-          return storeOffset(caller, offset);
+          return storeOffset(caller, offset, metadata);
         }
         return CompletableFuture.completedFuture(result);
       });
     }
-    return commitCommand(caller, new Command.Checkpoint(name, epoch, offset)).thenCompose(response -> {
+    return commitCommand(caller, new Command.Checkpoint(name, epoch, offset, 0, 0, commit)).thenCompose(response -> {
       if (!(response instanceof Failure failure) || failure.code() != ErrorCode.INVALID_ARGUMENT) {
         return CompletableFuture.completedFuture(response);
       }
@@ -204,7 +215,7 @@ final class ConsumerLease {
       }
       // The offset is below the checkpoint. Format 1 has no command that moves it back under an epoch.
       return commitCommand(caller, canReopen(caller)
-          ? new Command.ReopenConsumer(name, epoch, offset, isShared)
+          ? new Command.ReopenConsumer(name, epoch, offset, isShared, commit)
           : new Command.RewindConsumer(name, offset));
     });
   }

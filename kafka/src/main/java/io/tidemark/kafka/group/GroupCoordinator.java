@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,8 @@ public final class GroupCoordinator {
   private static final long MAX_RETAINED_BYTES = 64 << 20;
   private static final Set<ErrorCode> FENCING_CODES = Set.of(ErrorCode.CONSUMER_FENCED, ErrorCode.CONSUMER_EVICTED,
       ErrorCode.CONSUMER_EXISTS, ErrorCode.UNKNOWN_CONSUMER, ErrorCode.UNKNOWN_LOG);
+  /** kafka-console-consumer generates such an id for one run, and commits nothing under it. */
+  private static final Pattern CONSOLE_GROUP_ID = Pattern.compile("console-consumer-[0-9]+");
 
   private final Cluster cluster;
   private final Refusals refusals;
@@ -87,6 +90,9 @@ public final class GroupCoordinator {
       group.openJoins.add(subscriber);
       int resetCount = group.resetCount;
       return Futures.mapAll(request.topics(), topic -> openLease(caller, header, request.groupId(), group, topic))
+          .thenComposeAsync(errors -> error == KafkaError.NONE && errors.stream().allMatch(KafkaError.NONE::equals)
+              ? registerGroup(caller, header, request, group)
+              : CompletableFuture.completedFuture(errors), eventLoop)
           .thenComposeAsync(errors -> {
             group.openJoins.remove(subscriber);
             KafkaError result = errors.stream().filter(found -> found != KafkaError.NONE).findFirst()
@@ -133,13 +139,14 @@ public final class GroupCoordinator {
         group -> CompletableFuture.completedFuture(group.removeMember(key.memberId(), key.instanceId())));
   }
 
-  CompletableFuture<KafkaError> commitOffset(Caller caller, Request header, MemberKey key, Partition<Long> offset,
+  CompletableFuture<KafkaError> commitOffset(Caller caller, Request header, MemberKey key,
+      Partition<CommittedOffset> offset,
       ObservedEpochs observedEpochs, LateCommitGuard guard) {
     return attemptCommit(caller, header, key, offset, observedEpochs, guard, false);
   }
 
   private CompletableFuture<KafkaError> attemptCommit(Caller caller, Request header, MemberKey key,
-      Partition<Long> offset, ObservedEpochs observedEpochs, LateCommitGuard guard, boolean wasDeferred) {
+      Partition<CommittedOffset> offset, ObservedEpochs observedEpochs, LateCommitGuard guard, boolean wasDeferred) {
     Supplier<CompletableFuture<KafkaError>> deferCommit = () -> {
       var timer = new CompletableFuture<Void>();
       eventLoop.execute(() -> eventLoop.schedule(LateCommitGuard.DEFERRAL_NANOS, () -> timer.complete(null)));
@@ -151,12 +158,13 @@ public final class GroupCoordinator {
           if (!(resolved instanceof Response.LogLocation location)) {
             return CompletableFuture.completedFuture(translateCommit(header, key, resolved));
           }
-          if (offset.value() < 0) {
-            return CompletableFuture.completedFuture(translateCommit(header, key,
-                Failure.of(ErrorCode.INVALID_ARGUMENT, "offset " + offset.value() + " is negative")));
+          Failure invalidInput = offset.value().checkLimits();
+          if (invalidInput != null) {
+            return CompletableFuture.completedFuture(translateCommit(header, key, invalidInput));
           }
+          String metadata = offset.value().metadata();
           var attempt = new LateCommitGuard.Attempt(new LateCommitGuard.Key(location.logId(), key.groupId()),
-              offset.value(), eventLoop.getNanoTime(), wasDeferred);
+              location.resolveOffset(offset.value().offset()), eventLoop.getNanoTime(), wasDeferred);
           Function<Response, KafkaError> finishCommit = response -> {
             if (!(response instanceof Failure)) {
               guard.recordCommit(attempt);
@@ -169,8 +177,8 @@ public final class GroupCoordinator {
               : !group.readsLog(location.name()) && group.checkCommit(key) == KafkaError.NONE) {
             var offsets = new NonMemberOffsets(caller, location, key.groupId(), observedEpochs);
             return (key.generation() < 0 && observedEpochs.isTool(header)
-                ? offsets.commitForTool(guard, attempt)
-                : offsets.commitForReader(eventLoop, header.getClientId(), guard, attempt))
+                ? offsets.commitForTool(guard, attempt, metadata)
+                : offsets.commitForReader(eventLoop, guard, attempt, metadata))
                 .thenCompose(response -> LateCommitGuard.DEFER.equals(response) && !wasDeferred
                     ? deferCommit.get()
                     : CompletableFuture.completedFuture(finishCommit.apply(response)));
@@ -187,7 +195,7 @@ public final class GroupCoordinator {
                 ? deferCommit.get()
                 : CompletableFuture.completedFuture(KafkaError.COORDINATOR_LOAD_IN_PROGRESS);
           }
-          return lease.commitOffset(caller, offset.value()).thenApplyAsync(response -> {
+          return lease.commitOffset(caller, attempt.offset(), metadata).thenApplyAsync(response -> {
             KafkaError result = finishCommit.apply(response);
             if (result == KafkaError.NONE) {
               observedEpochs.recordEpoch(location, key.groupId(), lease.getEpoch());
@@ -260,14 +268,35 @@ public final class GroupCoordinator {
         resolveConsumer(caller, groupId, new Partition<>(topic, 0, groupId)),
         Response.LogLocation.class, location -> CompletableFuture.completedFuture(location)
             .thenComposeAsync(_ -> openConsumer(caller, groupId, group, location), eventLoop))
-        .thenApply(response -> {
-          caller.checkLocation(topic, response);
-          KafkaError error = KafkaError.fromGroupResponse(response);
-          if (error == KafkaError.POLICY_VIOLATION) {
-            refusals.recordRefusal(KafkaRefusal.JOIN, header, groupId, ((Failure) response).message());
-          }
-          return error == KafkaError.UNKNOWN_TOPIC_OR_PARTITION ? KafkaError.NONE : error;
-        });
+        .thenApply(response -> translateJoin(header, groupId, caller.checkLocation(topic, response)));
+  }
+
+  /**
+   * Registers the group with each log of the subscription that lacks it. A full log may refuse that. The group still
+   * joins, since it may hold the floor of another log, and its first commit fails if a cut has preceded it.
+   */
+  private CompletableFuture<List<KafkaError>> registerGroup(Caller caller, Request header, JoinRequest request,
+      Group group) {
+    if (CONSOLE_GROUP_ID.matcher(request.groupId()).matches()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    Set<String> topics = Set.copyOf(request.topics());
+    List<ConsumerLease> leases = group.leases.values().stream()
+        .filter(lease -> lease.isUnregistered() && topics.contains(lease.getLocation().name())).toList();
+    return Futures.mapAll(leases, lease -> lease.registerGroup(caller).thenApplyAsync(
+        response -> resetIfFenced(group, lease, caller.checkLocation(lease.getLocation().name(), response))
+            || response instanceof Failure failure && failure.code() == ErrorCode.DISK_FULL
+                ? KafkaError.NONE
+                : translateJoin(header, request.groupId(), response),
+        eventLoop));
+  }
+
+  private KafkaError translateJoin(Request header, String groupId, Response response) {
+    KafkaError error = KafkaError.fromGroupResponse(response);
+    if (error == KafkaError.POLICY_VIOLATION) {
+      refusals.recordRefusal(KafkaRefusal.JOIN, header, groupId, ((Failure) response).message());
+    }
+    return error == KafkaError.UNKNOWN_TOPIC_OR_PARTITION ? KafkaError.NONE : error;
   }
 
   /** If the members have missed a registration, they are removed. The join notices that reset, and is repeated. */

@@ -17,7 +17,7 @@ public final class ObservedEpochs {
   private record Key(String logName, String groupId) {}
 
   /** {@code maxOffset} is the highest offset that the connection may commit. */
-  private record Observation(long logId, OptionalLong epoch, long maxOffset, boolean confirmsHistory) {}
+  private record Observation(long logId, OptionalLong epoch, long maxOffset) {}
 
   private final SequencedMap<Key, Observation> observations = new LinkedHashMap<>();
   private volatile boolean hasDescribedGroups;
@@ -32,22 +32,20 @@ public final class ObservedEpochs {
     return hasDescribedGroups || request.hasAdminClientId();
   }
 
-  /** Records the epoch of a client that has read the checkpoint, or has committed as a member. */
+  /** Records the epoch of a client that has read the checkpoint, or has committed. */
   synchronized void recordEpoch(Response.LogLocation log, String groupId, long epoch) {
-    putObservation(log, groupId, new Observation(log.logId(), OptionalLong.of(epoch), Long.MAX_VALUE, true));
+    putObservation(log, groupId, new Observation(log.logId(), OptionalLong.of(epoch), Long.MAX_VALUE));
   }
 
-  /** Records the commit of a non-member. {@code epoch} is empty if the commit's outcome is unknown. */
-  synchronized void recordCommit(Response.LogLocation log, String groupId, OptionalLong epoch,
-      boolean confirmsHistory) {
-    putObservation(log, groupId,
-        new Observation(log.logId(), epoch, Long.MAX_VALUE, confirmsHistory || hasConfirmedHistory(log, groupId)));
+  /** Makes the next commit count as the first of its connection. */
+  synchronized void forgetEpoch(Response.LogLocation log, String groupId) {
+    putObservation(log, groupId, new Observation(log.logId(), OptionalLong.empty(), Long.MAX_VALUE));
   }
 
   /** Records that {@code offset} was beyond the end. If that was the first commit, the client read another history. */
   synchronized void recordOffsetBeyondEnd(Response.LogLocation log, String groupId, long offset) {
     if (!hasEpoch(log, groupId)) {
-      putObservation(log, groupId, new Observation(log.logId(), OptionalLong.empty(), offset - 1, false));
+      putObservation(log, groupId, new Observation(log.logId(), OptionalLong.empty(), offset - 1));
     }
   }
 
@@ -55,9 +53,9 @@ public final class ObservedEpochs {
     return findEpoch(log, groupId).isPresent();
   }
 
-  /** Returns whether the consumer was moved or opened since the connection observed it, or awaits its next reader. */
+  /** Returns whether the consumer was moved or opened since the connection observed it. */
   synchronized boolean isStale(Response.LogLocation log, String groupId, Response.StartPoint start) {
-    return start.epochUse().awaitsReader() || findEpoch(log, groupId).stream()
+    return findEpoch(log, groupId).stream()
         .anyMatch(epoch -> epoch != ConsumerLease.getEpoch(start) && epoch != start.epochUse().previousEpoch());
   }
 
@@ -65,12 +63,6 @@ public final class ObservedEpochs {
   synchronized boolean mayBeDiscarded(Response.LogLocation log, String groupId, long offset) {
     Observation observation = observations.get(new Key(log.name(), groupId));
     return observation != null && (observation.logId() != log.logId() || offset > observation.maxOffset());
-  }
-
-  /** A restore closes every connection, so a position that this one has confirmed is in the current history. */
-  synchronized boolean hasConfirmedHistory(Response.LogLocation log, String groupId) {
-    Observation observation = observations.get(new Key(log.name(), groupId));
-    return observation != null && observation.confirmsHistory();
   }
 
   private OptionalLong findEpoch(Response.LogLocation log, String groupId) {

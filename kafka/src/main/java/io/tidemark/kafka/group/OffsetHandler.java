@@ -24,14 +24,16 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
 
   public CompletableFuture<Reply> handleOffsetCommit(Request request) {
     MemberKey key = MemberKey.parse(request, 7);
-    if (request.getVersion() <= 4) {
+    if (request.getVersion() >= 2 && request.getVersion() <= 4) {
       request.skipBytes(Long.BYTES); // Retention time: a checkpoint never expires.
     }
-    List<Partition<Long>> offsets = request.readPartitions(() -> {
+    List<Partition<CommittedOffset>> offsets = request.readPartitions(() -> {
       long offset = request.readLong();
       request.skipSince(6, Integer.BYTES); // Leader epoch.
-      request.readNullableString(); // Metadata: OffsetFetch uses that field for the snapshot.
-      return offset;
+      if (request.getVersion() == 1) {
+        request.skipBytes(Long.BYTES); // Commit time.
+      }
+      return new CommittedOffset(offset, request.readString());
     });
     return Futures
         .mapPartitions(offsets, offset -> coordinator.commitOffset(caller, request, key, offset, observedEpochs, guard))
@@ -61,7 +63,7 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
     String groupId = partition.value();
     boolean isTool = observedEpochs.isTool(request);
     Supplier<CompletableFuture<Response>> readCheckpoint = () -> caller.callLog(partition,
-        log -> new NonMemberOffsets(caller, log, groupId, observedEpochs).readCheckpoint(isTool));
+        log -> new NonMemberOffsets(caller, log, groupId, observedEpochs).readCheckpoint());
     boolean hasCachedLocation = caller.findKnownLog(partition) != null;
     // UNKNOWN_LOG removes the cached location, so the second call resolves the name, which a new log may have.
     return readCheckpoint.get()
@@ -97,7 +99,8 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
           + logName + "' is evicted; restore " + (metadata.isEmpty() ? "its state" : metadata) + " and register it");
     }
     return new Committed(isRefused ? KafkaError.POLICY_VIOLATION : KafkaError.NONE,
-        start.consumer().map(ConsumerInfo::checkpointOffset).orElse(start.firstOffset()), metadata);
+        start.consumer().map(ConsumerInfo::checkpointOffset).orElse(start.firstOffset()),
+        start.kafkaMetadata().orElse(metadata));
   }
 
   /** Clients report the error of the whole response, and may ignore that of a partition. */

@@ -13,7 +13,7 @@ public enum ApiKey {
   FETCH(1, 4, 11),
   LIST_OFFSETS(2, 1, 5),
   METADATA(3, 0, 8),
-  OFFSET_COMMIT(8, 2, 7),
+  OFFSET_COMMIT(8, 1, 7),
   OFFSET_FETCH(9, 0, 5),
   FIND_COORDINATOR(10, 0, 2),
   JOIN_GROUP(11, 0, 5),

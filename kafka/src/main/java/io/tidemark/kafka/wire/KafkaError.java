@@ -1,5 +1,6 @@
 package io.tidemark.kafka.wire;
 
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ public enum KafkaError {
   NOT_LEADER_OR_FOLLOWER(6),
   REQUEST_TIMED_OUT(7),
   MESSAGE_TOO_LARGE(10),
+  OFFSET_METADATA_TOO_LARGE(12),
   COORDINATOR_LOAD_IN_PROGRESS(14),
   COORDINATOR_NOT_AVAILABLE(15),
   NOT_COORDINATOR(16),
@@ -73,6 +75,9 @@ public enum KafkaError {
 
   /** Translates a native response for a request about a group. */
   public static KafkaError fromGroupResponse(Response response) {
+    if (response instanceof Failure failure && failure.code() == ErrorCode.RECORD_TOO_LARGE) {
+      return OFFSET_METADATA_TOO_LARGE;
+    }
     KafkaError error = fromResponse(response, COORDINATOR_LOAD_IN_PROGRESS, POLICY_VIOLATION);
     return error == TOPIC_AUTHORIZATION_FAILED ? GROUP_AUTHORIZATION_FAILED : error;
   }

@@ -3,6 +3,8 @@ package io.tidemark.protocol.message;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.EpochUse;
+import io.tidemark.protocol.model.KafkaCommit;
+import io.tidemark.protocol.model.KafkaSuspension;
 import java.util.Map;
 import java.util.Optional;
 
@@ -13,6 +15,13 @@ public sealed interface Command {
 
   /** Changes consumers, snapshots, settings or the floor. */
   sealed interface RetentionCommand extends Command {}
+
+  /** Sets a consumer's checkpoint, possibly for a Kafka client. */
+  sealed interface CheckpointCommand extends RetentionCommand {
+    String name();
+
+    Optional<KafkaCommit> kafkaCommit();
+  }
 
   /**
    * Answered with {@link Response.SessionOpened}.
@@ -39,9 +48,12 @@ public sealed interface Command {
    * @param owner whom to contact about the consumer, or empty
    */
   @WireTag(10)
-  record RegisterConsumer(String name, long fromOffset, boolean evictable, String snapshotKind, String owner)
-      implements
-        RetentionCommand {}
+  record RegisterConsumer(String name, long fromOffset, boolean evictable, String snapshotKind, String owner,
+      Optional<KafkaCommit> kafkaCommit) implements CheckpointCommand {
+    public RegisterConsumer(String name, long fromOffset, boolean evictable, String snapshotKind, String owner) {
+      this(name, fromOffset, evictable, snapshotKind, owner, Optional.empty());
+    }
+  }
 
   /**
    * Takes a new epoch, which fences the previous instance. Answered with {@link Response.ConsumerResult}.
@@ -75,11 +87,14 @@ public sealed interface Command {
    * @param historyId 0, or the id with which the records below {@code offset} were read
    */
   @WireTag(12)
-  record Checkpoint(String name, long epoch, long offset, long readEpoch, long historyId)
-      implements
-        RetentionCommand {
+  record Checkpoint(String name, long epoch, long offset, long readEpoch, long historyId,
+      Optional<KafkaCommit> kafkaCommit) implements CheckpointCommand {
     public static final long ANY_EPOCH = -1;
     public static final long UNKNOWN_EPOCH = -1;
+
+    public Checkpoint(String name, long epoch, long offset, long readEpoch, long historyId) {
+      this(name, epoch, offset, readEpoch, historyId, Optional.empty());
+    }
 
     /** Creates the checkpoint of an open instance, or of an operator. */
     public Checkpoint(String name, long epoch, long offset) {
@@ -87,7 +102,7 @@ public sealed interface Command {
     }
 
     public Checkpoint withOffset(long newOffset) {
-      return new Checkpoint(name, epoch, newOffset, readEpoch, historyId);
+      return new Checkpoint(name, epoch, newOffset, readEpoch, historyId, kafkaCommit);
     }
   }
 
@@ -101,7 +116,18 @@ public sealed interface Command {
 
   /** Moves a checkpoint back and fences the current instance. Answered with {@link Response.ConsumerResult}. */
   @WireTag(13)
-  record RewindConsumer(String name, long offset) implements RetentionCommand {}
+  record RewindConsumer(String name, long offset, Optional<KafkaCommit> kafkaCommit) implements CheckpointCommand {
+    public RewindConsumer(String name, long offset) {
+      this(name, offset, Optional.empty());
+    }
+  }
+
+  /**
+   * Ends the {@link KafkaSuspension} with {@code suspensionId}, and is refused if the consumer has another. Needs
+   * format 3. Answered with {@link Response.ConsumerResult}.
+   */
+  @WireTag(147)
+  record ResumeConsumer(String name, long suspensionId) implements RetentionCommand {}
 
   /**
    * Takes a new epoch and moves the checkpoint to {@code offset}, if {@code epoch} is still the consumer's. Moving it
@@ -110,9 +136,14 @@ public sealed interface Command {
    * @param isShared see {@link EpochUse}
    */
   @WireTag(45)
-  record ReopenConsumer(String name, long epoch, long offset, boolean isShared) implements RetentionCommand {
+  record ReopenConsumer(String name, long epoch, long offset, boolean isShared,
+      Optional<KafkaCommit> kafkaCommit) implements CheckpointCommand {
+    public ReopenConsumer(String name, long epoch, long offset, boolean isShared) {
+      this(name, epoch, offset, isShared, Optional.empty());
+    }
+
     public ReopenConsumer withOffset(long newOffset) {
-      return new ReopenConsumer(name, epoch, newOffset, isShared);
+      return new ReopenConsumer(name, epoch, newOffset, isShared, kafkaCommit);
     }
   }
 

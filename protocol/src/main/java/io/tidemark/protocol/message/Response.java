@@ -5,6 +5,7 @@ import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.EpochUse;
 import io.tidemark.protocol.model.FetchRange;
+import io.tidemark.protocol.model.KafkaCommit;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
@@ -212,16 +213,18 @@ public sealed interface Response extends Message
    *        the consumer since
    * @param keptEndOffset the same, unless a takeover has also replaced the consumer's reader
    * @param firstOffset the offset at which the log was created
+   * @param kafkaMetadata {@link KafkaCommit#metadata}, if a Kafka client has set the checkpoint
    */
   @WireTag(96)
   record StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
       EpochUse epochUse, boolean needsRecordedRead, long readEpoch,
-      Optional<Long> restoredEndOffset, Optional<Long> keptEndOffset, long firstOffset) implements Response {
+      Optional<Long> restoredEndOffset, Optional<Long> keptEndOffset, long firstOffset,
+      Optional<String> kafkaMetadata) implements Response {
     /** Names no kept records. */
     public StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
         EpochUse epochUse, boolean needsRecordedRead, long readEpoch, Optional<Long> restoredEndOffset) {
       this(consumer, floorOffset, snapshot, epochUse, needsRecordedRead, readEpoch, restoredEndOffset,
-          Optional.empty(), 0);
+          Optional.empty(), 0, Optional.empty());
     }
 
     /** Returns whether the log has deleted any of its records. */

@@ -10,5 +10,6 @@ package io.tidemark.protocol.model;
 public record EpochUse(boolean awaitsReader, boolean isShared, long previousEpoch) {
   /** The epoch belongs to whoever registered or opened the consumer. */
   public static final EpochUse EXCLUSIVE = new EpochUse(false, false, 0);
+  public static final EpochUse SHARED = new EpochUse(false, true, 0);
   public static final EpochUse AWAITING_READER = new EpochUse(true, false, 0);
 }

@@ -7,7 +7,7 @@ import java.util.Optional;
  * What holds a log's floor and what will happen next. A time is absent if the threshold is not being approached.
  *
  * @param holders the consumers and snapshots that limit the floor, lowest offset first
- * @param nextAction one sentence on what the log does next
+ * @param nextAction what the log does next, and which consumer awaits its resumption
  */
 public record RetentionExplanation(long budgetBytes, long usedBytes, long retainBytes, long evictionBytes,
     long refusalBytes, long floorOffset, long safeLimitOffset, long endOffset, long appendBytesPerSecond,

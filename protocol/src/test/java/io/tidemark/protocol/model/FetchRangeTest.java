@@ -1,7 +1,6 @@
 package io.tidemark.protocol.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,14 +30,6 @@ class FetchRangeTest {
     assertThat(isReached(150, FIRST, new FetchRange(110, 110, 115))).as("after a discarded response").isTrue();
     assertThat(isReached(150, FIRST, new FetchRange(110, 110, 115), new FetchRange(115, 115, 150))).isFalse();
     assertThat(isReached(160, FIRST, new FetchRange(160, 160, 160))).isFalse();
-  }
-
-  /** A known issue: the node that served the offsets from 100 to 150 has restarted before the reader's commit. */
-  @Test
-  void expectedToFailFollowsAReaderWhoseEarlierRangeIsLost() {
-    boolean isAccepted = isReached(200, new FetchRange(150, 150, 200));
-
-    assertThatThrownBy(() -> assertThat(isAccepted).isTrue()).isInstanceOf(AssertionError.class);
   }
 
   private static boolean isReached(long offset, FetchRange... ranges) {

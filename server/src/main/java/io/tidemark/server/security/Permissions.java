@@ -31,6 +31,7 @@ public final class Permissions {
       case Command.OpenConsumer open -> Permission.ofCheckpoint(logName, open.name());
       case Command.Checkpoint checkpoint -> Permission.ofCheckpoint(logName, checkpoint.name());
       case Command.RewindConsumer rewind -> Permission.ofCheckpoint(logName, rewind.name());
+      case Command.ResumeConsumer resume -> Permission.ofCheckpoint(logName, resume.name());
       case Command.RecordRead read -> Permission.ofCheckpoint(logName, read.name());
       case Command.ReopenConsumer reopen -> Permission.ofCheckpoint(logName, reopen.name());
       case Command.UnregisterConsumer unregister ->

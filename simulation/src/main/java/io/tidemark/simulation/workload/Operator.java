@@ -4,11 +4,16 @@ import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.KafkaCommit;
+import io.tidemark.protocol.model.KafkaSuspension;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -27,6 +32,7 @@ final class Operator extends Actor {
     addAction(1, () -> commitCommand(new Command.EvictConsumer(drawConsumerName(), "simulation")));
     addAction(1, () -> commitCommand(new Command.UnregisterConsumer(drawConsumerName())));
     addAction(1, this::changeSettings);
+    addAction(2, this::commitOrResumeKafkaReader);
     addAction(2, () -> client.getAsyncClient().callLeader(context.log(),
         new LogRequest.TransferLeadership(context.log().logId(),
             random.nextInt(context.cluster().getNodes().size() + 1)),
@@ -59,6 +65,21 @@ final class Operator extends Actor {
     return commitCommand(new Command.UpdateSettings(random.drawElement(List.of(
         Map.of("segment-bytes", random.nextInt(4, 33) + "KiB"), Map.of("snapshot-policy", "position"),
         Map.of("snapshot-policy", "required"), Map.of("snapshot-kinds", random.nextBoolean() ? drawKind() : "")))));
+  }
+
+  private CompletableFuture<?> commitOrResumeKafkaReader() {
+    String name = drawConsumerName();
+    return client.queryLog(context.log(), new Query.FindStart(name)).thenCompose(response -> {
+      if (!(response instanceof Response.StartPoint start) || start.consumer().isEmpty()) {
+        return CompletableFuture.completedFuture(response);
+      }
+      ConsumerInfo consumer = start.consumer().get();
+      long suspensionId = consumer.kafkaSuspension().map(KafkaSuspension::id).orElse(0L);
+      return commitCommand(suspensionId != 0 && random.nextBoolean()
+          ? new Command.ResumeConsumer(name, suspensionId)
+          : new Command.Checkpoint(name, consumer.epoch(), consumer.checkpointOffset(), 0, 0,
+              Optional.of(new KafkaCommit(KafkaCommit.Sender.READER, Long.toString(suspensionId)))));
+    });
   }
 
   private Query drawQuery() {

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.KafkaCommit;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +42,22 @@ class RestoredConsumerTest extends RestoreScenario {
 
     assertThat(findStart(log).readEpoch()).isEqualTo(readEpoch);
     assertThat(findStart(log).needsRecordedRead()).isFalse();
+  }
+
+  @Test
+  void refusesAKafkaReadersCommitUntilResumed() {
+    Response.LogLocation log = startWithConsumer();
+    var command = new Command.Checkpoint("ledger", findStart(log).consumer().orElseThrow().epoch(), 2, 0, 0,
+        Optional.of(new KafkaCommit(KafkaCommit.Sender.READER, "0")));
+    backUpNodes(FOUNDER_IDS);
+    appendValue(log, "discarded");
+    restoreBackups();
+    appendValue(log, "replacement");
+
+    assertThatThrownBy(() -> commit(log, command)).hasMessageContaining("tidemark consumer resume payments ledger");
+    long suspensionId = findStart(log).consumer().orElseThrow().kafkaSuspension().orElseThrow().id();
+    commit(log, new Command.ResumeConsumer("ledger", suspensionId));
+    assertThat(commit(log, command)).isEqualTo(Response.DONE);
   }
 
   private Response.LogLocation startWithConsumer() {
