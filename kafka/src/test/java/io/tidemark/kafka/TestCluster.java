@@ -147,7 +147,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   void changeAccess(AccessChange change) {
-    Response response = processes.get(1).getNode().getClient().callNode(configs.get(1).getOwnNode(),
+    Response response = processes.get(1).getNode().getClient().callAnyNode(
         new AccessRequest.ChangeAccess(ThreadLocalRandom.current().nextLong() | 1, change), TIMEOUT).join();
     assertThat(response).isNotInstanceOf(Failure.class);
   }

@@ -61,6 +61,11 @@ final class ClientConnection implements ConnectionListener {
       return;
     }
     Responder sender = (response, responsePayload) -> connection.send(requestId, response, responsePayload);
+    Optional<Failure> refusal = RequiredFields.checkRequest(message, replicas.getNodeDirectory().getClusterFormat());
+    if (refusal.isPresent()) {
+      sender.respond(refusal.get());
+      return;
+    }
     Responder responder = isLimitedByCount(message) ? openRequests.admitRequest(sender) : sender;
     if (responder == null) {
       sender.respond(Failure.of(ErrorCode.OVERLOADED, "the node has too many unanswered requests; retry later"));

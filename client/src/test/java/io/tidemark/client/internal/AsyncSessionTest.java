@@ -287,7 +287,7 @@ class AsyncSessionTest {
     Request request = cluster.takeRequest(0);
     request.answer(Response.DONE);
 
-    assertThat(((LogRequest.Control) request.message()).command()).isEqualTo(new Command.CloseSession(3));
+    assertThat(((LogRequest.Control) request.message()).command()).isEqualTo(new Command.CloseSession(3, 0));
     assertThat(closed).isCompletedWithValue(Response.DONE);
   }
 

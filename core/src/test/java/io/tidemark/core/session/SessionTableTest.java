@@ -50,7 +50,7 @@ class SessionTableTest {
       long sessionId = openSession("pod-" + index, 0).sessionId();
       table.recordBatch(sessionId, 0, index == 0 ? 7 : LogRequest.NO_NUMBER, index);
       table.applyCommand(new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0), 0,
-          new Command.CloseSession(sessionId), 1024, FormatVersion.CURRENT);
+          new Command.CloseSession(sessionId, 0), 1024, FormatVersion.CURRENT);
     }
 
     assertThat(openSession("new-service", 0).lastNumber()).isEqualTo(LogRequest.NO_NUMBER);
@@ -60,7 +60,7 @@ class SessionTableTest {
   @Test
   void decodedTableAgreesWithItsOriginalAfterANameWithAReplacedSessionWasRemoved() {
     long replacedId = openSession("unused", 0).sessionId();
-    applyCommand(new Command.CloseSession(openSession("unused", 0).sessionId()));
+    applyCommand(new Command.CloseSession(openSession("unused", 0).sessionId(), 0));
     for (int index = 0; index < SessionTable.MAX_NAMED_SESSIONS; index++) {
       openSession("pod-" + index, 0);
     }
@@ -166,7 +166,7 @@ class SessionTableTest {
     for (int index = 0; index < SessionTable.MAX_NAMED_SESSIONS; index++) {
       long sessionId = openSession("pod-" + index, 0).sessionId();
       table.recordBatch(sessionId, 0, 0, index);
-      applyCommand(new Command.CloseSession(sessionId));
+      applyCommand(new Command.CloseSession(sessionId, 0));
     }
 
     Response response = applyCommand(new Command.OpenSession("new-service"));

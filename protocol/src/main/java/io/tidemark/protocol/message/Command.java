@@ -33,12 +33,7 @@ public sealed interface Command {
 
   /** Fences a session. Answered with {@link Response.Done}. */
   @WireTag(2)
-  record CloseSession(long sessionId, long sessionToken) implements SessionCommand {
-    /** Names the session by its id alone. */
-    public CloseSession(long sessionId) {
-      this(sessionId, 0);
-    }
-  }
+  record CloseSession(long sessionId, long sessionToken) implements SessionCommand {}
 
   /**
    * Registers a new or evicted consumer. Answered with {@link Response.ConsumerResult}.

@@ -68,12 +68,7 @@ public sealed interface NodeRequest extends Message {
 
   /** Answered with {@link Response.Done}, also if the log is already deleted. {@code firstIndex} is the log's own. */
   @WireTag(6)
-  record DeleteLog(long logId, String actor, long token, long firstIndex) implements NodeRequest {
-    /** Creates a request without {@code token} and {@code firstIndex}. */
-    public DeleteLog(long logId, String actor) {
-      this(logId, actor, 0, 0);
-    }
-  }
+  record DeleteLog(long logId, String actor, long token, long firstIndex) implements NodeRequest {}
 
   /**
    * Answered with {@link Response.NodeDescription}, whose size does not depend on the cluster's.

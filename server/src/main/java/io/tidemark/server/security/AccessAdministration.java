@@ -13,6 +13,7 @@ import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.Right;
 import io.tidemark.protocol.model.TokenInfo;
+import io.tidemark.server.RequiredFields;
 import io.tidemark.server.replica.Responder;
 import java.time.Duration;
 import java.util.Comparator;
@@ -52,7 +53,8 @@ final class AccessAdministration {
 
   private CompletableFuture<Response> commitChange(Identity identity, AccessRequest.ChangeAccess request) {
     long firstIndex = metadata.getClusterFormat() < FormatVersion.V2 ? 0 : request.firstIndex();
-    Optional<Response> answer = policy.findAnswer(request.token(), firstIndex);
+    Optional<Response> answer = policy.findAnswer(request.token(), firstIndex)
+        .or(() -> RequiredFields.checkRequest(request, metadata.getClusterFormat()));
     if (answer.isPresent()) {
       return CompletableFuture.completedFuture(answer.get());
     }

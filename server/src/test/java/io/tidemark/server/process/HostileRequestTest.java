@@ -112,7 +112,7 @@ class HostileRequestTest {
       batch.addRecord(0, null, createValue(0), List.of());
 
       Message response = callNode(socket, new LogRequest.Append(LogDescriptor.METADATA_LOG_ID, sessionId, 0,
-          LogRequest.NO_NUMBER, LogRequest.NO_NUMBER), batch.finishBatch());
+          LogRequest.NO_NUMBER, LogRequest.NO_NUMBER, 1, 0, List.of(), false), batch.finishBatch());
 
       assertThat(response).isInstanceOfSatisfying(Failure.class,
           failure -> assertThat(failure.code()).isEqualTo(ErrorCode.MALFORMED_REQUEST));

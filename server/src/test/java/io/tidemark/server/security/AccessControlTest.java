@@ -283,7 +283,7 @@ class AccessControlTest {
   private static List<Message> listRequests(Right right) {
     return switch (right) {
       case APPEND -> List.of(new LogRequest.Append(logId, 1, 0, -1, -1), new LogRequest.Produce(logId),
-          createControl(new Command.OpenSession("name")), createControl(new Command.CloseSession(1)));
+          createControl(new Command.OpenSession("name")), createControl(new Command.CloseSession(1, 1)));
       case READ ->
           List.of(new LogRequest.Subscribe(logId, 0, true, "", 1), new LogRequest.ReadSnapshotChunk(logId, 1, 0, 1));
       case CHECKPOINT -> List.of(createControl(new Command.RegisterConsumer("reader", 0, false, "", "")),
@@ -295,7 +295,7 @@ class AccessControlTest {
           new LogRequest.FinishSnapshot(logId, 1, SHA_256));
       case ADMIN -> List.of(createControl(new Command.Trim(1)), createControl(new Command.UpdateSettings(Map.of())),
           createControl(new Command.EvictConsumer("reader", "why")), new LogRequest.TrustDisk(logId, "actor", "why"),
-          new LogRequest.TransferLeadership(logId, 0), new NodeRequest.DeleteLog(logId, "actor"),
+          new LogRequest.TransferLeadership(logId, 0), new NodeRequest.DeleteLog(logId, "actor", 1, 0),
           new NodeRequest.CreateLog("new", Map.of(), 1, "actor"),
           new NodeRequest.SetNodeState(1, NodeState.values()[0], "actor"),
           new NodeRequest.ChangeReplicas(logId, List.of(), List.of(), List.of(), "actor"),

@@ -101,7 +101,7 @@ class StaleRightsTest implements MetadataPort, Connection {
   static List<Message> listChanges() {
     return List.of(TRIM, new LogRequest.Control(7, 1, "", new Command.UpdateSettings(Map.of())),
         new LogRequest.Control(7, 1, "", new Command.EvictConsumer("reader", "why")),
-        new LogRequest.TrustDisk(7, "", "why"), new NodeRequest.DeleteLog(7, ""),
+        new LogRequest.TrustDisk(7, "", "why"), new NodeRequest.DeleteLog(7, "", 1, 0),
         new NodeRequest.SetNodeState(1, NodeState.DRAINED, ""),
         new AccessRequest.ChangeAccess(99, new AccessChange.AddToken("admin", "0".repeat(64), 0)));
   }
@@ -120,7 +120,8 @@ class StaleRightsTest implements MetadataPort, Connection {
     beforeAppend = () -> commitChange(REVOCATION);
     String hash = "0".repeat(64);
 
-    assertFailure(sendRequest(HOLDER, new AccessRequest.ChangeAccess(99, new AccessChange.AddToken("admin", hash, 0))),
+    assertFailure(
+        sendRequest(HOLDER, new AccessRequest.ChangeAccess(99, new AccessChange.AddToken("admin", hash, 0), 1)),
         ErrorCode.UNAUTHENTICATED);
     assertThat(store.getPolicy().findToken(Tokens.getTokenId(hash))).isEmpty();
   }
@@ -154,7 +155,7 @@ class StaleRightsTest implements MetadataPort, Connection {
     hasMajority = false;
 
     assertThat(sendRequest(HOLDER, TRIM)).isInstanceOf(LogRequest.Control.class);
-    assertFailure(sendRequest(HOLDER, new NodeRequest.DeleteLog(7, "")), ErrorCode.REPLICA_UNAVAILABLE);
+    assertFailure(sendRequest(HOLDER, new NodeRequest.DeleteLog(7, "", 1, 0)), ErrorCode.REPLICA_UNAVAILABLE);
   }
 
   @Test

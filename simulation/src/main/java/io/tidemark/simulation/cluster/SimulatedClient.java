@@ -10,6 +10,7 @@ import io.tidemark.client.internal.SnapshotUpload;
 import io.tidemark.client.internal.SubscriptionListener;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
@@ -61,6 +62,22 @@ public final class SimulatedClient {
 
   public CompletableFuture<Response> commitCommand(Response.LogLocation log, Command command) {
     return asyncClient.commitCommand(log, command, getTimeout());
+  }
+
+  /** Sends a request once. A transfer or a trust without its term or deadline gets that of the node's replica. */
+  public CompletableFuture<Response> sendRequest(SimulatedNode node, LogRequest request, Duration timeout) {
+    if (request instanceof LogRequest.TrustDisk trust && trust.deadlineNanos() == 0) {
+      return sendRequest(node, new LogRequest.DescribeReplica(trust.logId()), timeout)
+          .thenCompose(response -> response instanceof Response.ReplicaReport report
+              ? sendRequest(node, trust.withDeadline(report, timeout), timeout)
+              : CompletableFuture.completedFuture(response));
+    }
+    return asyncClient.callNode(node.getInfo(),
+        request instanceof LogRequest.TransferLeadership transfer && transfer.term() == 0
+            ? new LogRequest.TransferLeadership(transfer.logId(), transfer.nodeId(),
+                node.findStatus(transfer.logId()).orElseThrow().term(), transfer.balancing())
+            : request,
+        timeout);
   }
 
   public CompletableFuture<Response> queryLog(Response.LogLocation log, Query query) {

@@ -377,7 +377,7 @@ class BudgetDivisionTest extends ControllerScenario {
     assertThat(reductions).isEmpty();
 
     Response.LogLocation log = logs.getFirst();
-    logs.stream().skip(1).forEach(other -> callAnyNode(new NodeRequest.DeleteLog(other.logId(), "operator")));
+    logs.stream().skip(1).forEach(other -> callAnyNode(new NodeRequest.DeleteLog(other.logId(), "operator", 1, 0)));
     commitCommand(log, new Command.RegisterConsumer("indexer", 0, true, "", ""));
     appendBytes(log, 18 << 20);
     assertThat(commitCommand(log, new Command.OpenConsumer("indexer"))).isNotInstanceOf(Failure.class);

@@ -59,7 +59,7 @@ abstract class ControllerScenario {
 
   void replaceController() {
     SimulatedNode previous = cluster.awaitLeader(METADATA_LOG_ID);
-    cluster.awaitResult(cluster.getClient().getAsyncClient().callNode(previous.getInfo(),
+    cluster.awaitResult(cluster.getClient().sendRequest(previous,
         new LogRequest.TransferLeadership(METADATA_LOG_ID, 0), TIMEOUT));
     waitUntil("another node runs the controller", () -> cluster.awaitLeader(METADATA_LOG_ID) != previous);
   }

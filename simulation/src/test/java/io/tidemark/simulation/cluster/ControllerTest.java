@@ -194,7 +194,7 @@ class ControllerTest extends ControllerScenario {
     Response.LogLocation log = cluster.createLog("orders", SETTINGS);
     SimulatedNode deposed = cluster.awaitLeader(METADATA_LOG_ID);
     int successorId = deposed.getNodeId() % 5 + 1;
-    cluster.awaitResult(cluster.getClient().getAsyncClient().callNode(deposed.getInfo(),
+    cluster.awaitResult(cluster.getClient().sendRequest(deposed,
         new LogRequest.TransferLeadership(METADATA_LOG_ID, successorId), TIMEOUT));
 
     // All this happens before the next tick of the deposed controller.

@@ -110,7 +110,7 @@ class DiscardedBlobsTest extends RestoreScenario {
     cluster.pollUntil("node 5 leads", () -> {
       int leaderId = cluster.getNode(5).findStatus(log.logId()).orElseThrow().leaderId();
       if (leaderId != 5 && leaderId != 0) {
-        awaitResult(cluster.client.getAsyncClient().callNode(cluster.getNode(leaderId).getInfo(),
+        awaitResult(cluster.client.sendRequest(cluster.getNode(leaderId),
             new LogRequest.TransferLeadership(log.logId(), 5), TIMEOUT));
       }
       return leaderId == 5;

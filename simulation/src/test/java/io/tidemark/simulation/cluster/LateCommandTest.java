@@ -82,24 +82,26 @@ class LateCommandTest extends ControllerScenario {
             list -> assertThat(list.consumers().getFirst().checkpointOffset()).isZero());
   }
 
-  /** A known issue: a client of 0.1.0 sends no first index, so its forgotten command looks new. */
   @Test
-  void expectedToFailForgottenCheckpointOfTheFirstReleaseUndoesNoRewind() {
+  void refusesTheUncheckedChangesOfTheFirstRelease() {
     Response.LogLocation log = cluster.createLog("orders", Map.of());
+    long logId = log.logId();
     appendBytes(log, 1);
     commitCommand(log, new Command.RegisterConsumer("audit", 0, false, "", ""));
-    Message checkpoint =
-        new LogRequest.Control(log.logId(), 77, "operator",
-            new Command.Checkpoint("audit", Command.Checkpoint.ANY_EPOCH, 1));
-    assertThat(deliverLate(cluster.awaitLeader(log.logId()), checkpoint)).isEqualTo(Response.DONE);
-    commitCommand(log, new Command.RewindConsumer("audit", 0));
-    runConcurrently(600, _ -> cluster.getClient().commitCommand(log, new Command.UpdateSettings(Map.of())));
+    List<Message> changes = List.of(
+        new LogRequest.Control(logId, 77, "operator", new Command.Checkpoint("audit", Command.Checkpoint.ANY_EPOCH, 1)),
+        new LogRequest.Control(logId, 0, "operator", new Command.CloseSession(3, 0)),
+        new LogRequest.Append(logId, 3, 1, LogRequest.NO_NUMBER, LogRequest.NO_NUMBER),
+        new LogRequest.TransferLeadership(logId, 0), new LogRequest.TrustDisk(logId, "operator", "reason"),
+        new NodeRequest.CreateLog("other", Map.of(), 77, "operator"), new NodeRequest.DeleteLog(logId, "", 0, 0),
+        new NodeRequest.SetNodeState(1, NodeState.DRAINED, "operator"),
+        new NodeRequest.ChangeReplicas(logId, List.of(1), List.of(), List.of(), "operator"),
+        new AccessRequest.ChangeAccess(77, new AccessChange.AddToken("admin", "0".repeat(64), 0)));
 
-    deliverLate(cluster.awaitLeader(log.logId()), checkpoint);
-
-    long checkpointOffset =
-        cluster.getCommittedLog(log.logId()).getRetention().findConsumer("audit").orElseThrow().checkpointOffset();
-    assertThatThrownBy(() -> assertThat(checkpointOffset).isZero()).isInstanceOf(AssertionError.class);
+    assertThat(changes).allSatisfy(change -> assertThat(deliverLate(cluster.awaitLeader(logId), change))
+        .isInstanceOfSatisfying(Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNSUPPORTED_VERSION)));
+    assertThat(cluster.getCommittedLog(logId).getRetention().consumers().getFirst().checkpointOffset()).isZero();
   }
 
   @Test
@@ -107,8 +109,9 @@ class LateCommandTest extends ControllerScenario {
     Response.LogLocation log = cluster.createLog("orders", Map.of());
     long sessionId = ((Response.SessionOpened) commitCommand(log, new Command.OpenSession("outbox"))).sessionId();
     Message opening = getLastRequest(LogRequest.Control.class);
+    long sessionToken = ((LogRequest.Control) getLastRequest(LogRequest.Control.class)).token();
     CheckedSession successor = cluster.awaitResult(cluster.getClient().openSession(log, "outbox"));
-    commitCommand(log, new Command.CloseSession(sessionId));
+    commitCommand(log, new Command.CloseSession(sessionId, sessionToken));
 
     deliverLate(cluster.awaitLeader(log.logId()), opening);
 
@@ -238,7 +241,7 @@ class LateCommandTest extends ControllerScenario {
     SimulatedNode leader = cluster.awaitLeader(log.logId());
     cluster.getNodes().forEach(SimulatedNode::stallDisk);
     cluster.getClient().getAsyncClient().callNode(leader.getInfo(),
-        new LogRequest.Control(log.logId(), 1, "alice", new Command.MarkDeleted()), TIMEOUT);
+        new LogRequest.Control(log.logId(), 1, "alice", new Command.MarkDeleted(), 1), TIMEOUT);
     cluster.runFor(Duration.ofMillis(50));
     CompletableFuture<Long> append = session.append("after the deletion");
     cluster.runFor(Duration.ofMillis(50));
@@ -263,7 +266,7 @@ class LateCommandTest extends ControllerScenario {
     cluster.getNetwork().addRule(
         frame -> frame.message() instanceof Response.Records && cluster.getCommittedLog(log.logId()).isDeleted());
 
-    assertThat(deliverLate(cluster.getNode(1), new NodeRequest.DeleteLog(log.logId(), "operator")))
+    assertThat(deliverLate(cluster.getNode(1), new NodeRequest.DeleteLog(log.logId(), "operator", 1, 0)))
         .isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.code())
             .as("the one retriable code that leaves the outcome open").isEqualTo(ErrorCode.NOT_LEADER));
   }

@@ -70,7 +70,7 @@ abstract class RestoreScenario {
   }
 
   void trustDisks(Response.LogLocation log, List<Integer> nodeIds) {
-    nodeIds.forEach(nodeId -> awaitResult(cluster.client.getAsyncClient().callNode(cluster.getNode(nodeId).getInfo(),
+    nodeIds.forEach(nodeId -> awaitResult(cluster.client.sendRequest(cluster.getNode(nodeId),
         new LogRequest.TrustDisk(log.logId(), "alice", "all nodes were restored"), TIMEOUT)));
   }
 
@@ -92,7 +92,7 @@ abstract class RestoreScenario {
   }
 
   CompletableFuture<Response> deleteLog(Response.LogLocation log) {
-    return cluster.client.getAsyncClient().callAnyNode(new NodeRequest.DeleteLog(log.logId(), ""), TIMEOUT);
+    return cluster.client.getAsyncClient().callAnyNode(new NodeRequest.DeleteLog(log.logId(), "", 1, 0), TIMEOUT);
   }
 
   Response.LogLocation resolveLog(String name) {

@@ -106,7 +106,7 @@ class SimulatedClusterTest {
     node.kill();
     node.flipBit(descriptor, 0);
     cluster.awaitResult(cluster.getClient().getAsyncClient()
-        .callAnyNode(new NodeRequest.DeleteLog(log.logId(), "operator"), Duration.ofSeconds(30)));
+        .callAnyNode(new NodeRequest.DeleteLog(log.logId(), "operator", 1, 0), Duration.ofSeconds(30)));
     node.start();
     cluster.runFor(Duration.ofSeconds(5));
 

@@ -62,7 +62,7 @@ class SmallDiskTest {
       long startNanos = cluster.getScheduler().getNowNanos();
       Response.LogLocation log = cluster.createLog("log-" + index, Map.of("max-bytes", Long.toString(usableBytes)));
       cluster.awaitResult(cluster.getClient().getAsyncClient()
-          .callAnyNode(new NodeRequest.DeleteLog(log.logId(), "tester"), Duration.ofSeconds(5)));
+          .callAnyNode(new NodeRequest.DeleteLog(log.logId(), "tester", 1, 0), Duration.ofSeconds(5)));
       assertThat(Duration.ofNanos(cluster.getScheduler().getNowNanos() - startNanos)).isLessThan(Duration.ofSeconds(5));
     }
   }

@@ -62,7 +62,7 @@ class DeduplicationTest extends Scenario {
   void answersRepeatedOpeningWithTheNumbersOfItsName() {
     var session = cluster.awaitResult(cluster.getClient().getAsyncClient().openSession(log, "import", ofSeconds(5)));
     cluster.awaitResult(session.append(0, 0, null, new byte[1], List.of()));
-    var opening = new LogRequest.Control(logId, 77, "tester", new Command.OpenSession("import"));
+    var opening = new LogRequest.Control(logId, 77, "tester", new Command.OpenSession("import"), 1);
 
     Response first = callNode(nodeA, opening);
 

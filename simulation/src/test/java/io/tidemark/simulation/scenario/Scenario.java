@@ -20,6 +20,7 @@ import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.invariant.CommittedLog;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +41,8 @@ abstract class Scenario {
   static final Duration NORMAL_LATENCY = ofMillis(30);
   static final int SEGMENT_BYTES = 16 << 10;
 
+  private final Map<Long, Long> tokensBySessionId = new HashMap<>();
+  private long lastToken;
   final SimulatedCluster cluster;
   final SimulatedClient client;
   final Response.LogLocation log;
@@ -167,7 +170,7 @@ abstract class Scenario {
 
   /** Sends a request once, without the client's retries and redirection. */
   final CompletableFuture<Response> sendRequest(SimulatedNode node, LogRequest request) {
-    return client.getAsyncClient().callNode(node.getInfo(), request, TIMEOUT);
+    return client.sendRequest(node, request, TIMEOUT);
   }
 
   final Response callNode(SimulatedNode node, LogRequest request) {
@@ -175,7 +178,8 @@ abstract class Scenario {
   }
 
   final CompletableFuture<Response> sendCommand(SimulatedNode node, Command command) {
-    return sendRequest(node, new LogRequest.Control(logId, 0, "operator", command));
+    return sendRequest(node,
+        new LogRequest.Control(logId, ++lastToken, "operator", command, getCommittedLog().getCommitIndex() + 1));
   }
 
   final Response commitCommand(Command command) {
@@ -188,7 +192,9 @@ abstract class Scenario {
 
   /** Opens a session for {@link #sendBatch}. */
   final long openSession() {
-    return ((Response.SessionOpened) commitCommand(new Command.OpenSession(""))).sessionId();
+    var opened = (Response.SessionOpened) commitCommand(new Command.OpenSession(""));
+    tokensBySessionId.put(opened.sessionId(), opened.sessionToken());
+    return opened.sessionId();
   }
 
   /** Sends a batch of one record once. Equal arguments give equal batches, as in a retry. */
@@ -197,7 +203,8 @@ abstract class Scenario {
     builder.addRecord(0, null, new byte[valueBytes], List.of());
     CompletableFuture<Response> result = new CompletableFuture<>();
     client.getAsyncClient().callNode(node.getInfo(),
-        new LogRequest.Append(logId, sessionId, sequence, LogRequest.NO_NUMBER, LogRequest.NO_NUMBER),
+        new LogRequest.Append(logId, sessionId, sequence, LogRequest.NO_NUMBER, LogRequest.NO_NUMBER,
+            tokensBySessionId.get(sessionId), 0, List.of(), false),
         List.of(builder.finishBatch()), TIMEOUT, (response, _) -> result.complete(response));
     return result;
   }
