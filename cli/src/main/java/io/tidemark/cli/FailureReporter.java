@@ -9,6 +9,7 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine.ExitCode;
@@ -39,8 +40,13 @@ final class FailureReporter {
       case CompletionException wrapper when wrapper.getCause() != null -> {
         return reportFailure(wrapper.getCause());
       }
+      // The client's wrapper names the file, which only a FileSystemException does itself.
       case UncheckedIOException wrapper when wrapper.getCause() != null -> {
-        return reportFailure(wrapper.getCause());
+        IOException cause = wrapper.getCause();
+        if (cause instanceof FileSystemException) {
+          return reportFailure(cause);
+        }
+        printFailure("IO_ERROR", message.replace(cause.toString(), String.valueOf(cause.getMessage())));
       }
       case IllegalArgumentException _ -> {
         printFailure(ErrorCode.INVALID_ARGUMENT.name(), message);

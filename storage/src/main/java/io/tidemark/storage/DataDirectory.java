@@ -135,7 +135,7 @@ public final class DataDirectory implements Closeable {
 
   /** Returns whether the file system has too little free space for a replica to continue. */
   public boolean isDiskFull() throws IOException {
-    return getFreeBytes() < MIN_FREE_BYTES;
+    return !context.fileSystem().hasRoom(logsPath, MIN_FREE_BYTES);
   }
 
   public long getFreeBytes() throws IOException {

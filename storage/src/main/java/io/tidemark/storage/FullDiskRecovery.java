@@ -34,8 +34,8 @@ record FullDiskRecovery(FileSystem fileSystem, LogDirectory directory) {
   }
 
   private boolean isDiskFull(long checkpointIndex) throws IOException {
-    return fileSystem.getFreeBytes(directory.getPath()) < DataDirectory.MIN_FREE_BYTES
-        + directory.getCheckpointBytes(checkpointIndex);
+    return !fileSystem.hasRoom(directory.getPath(),
+        DataDirectory.MIN_FREE_BYTES + directory.getCheckpointBytes(checkpointIndex));
   }
 
   private void omitCheckpoints(long checkpointIndex) throws IOException {

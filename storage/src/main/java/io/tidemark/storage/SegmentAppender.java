@@ -50,13 +50,13 @@ final class SegmentAppender implements Closeable {
     index.addEntry(entry.header());
   }
 
-  /** Extends the file to {@code sizeBytes}, durably after {@link #flush}. Returns false if the disk has no room. */
+  /** Extends the file to {@code sizeBytes}, durably after {@link #flush}. Returns whether the space is reserved. */
   boolean tryAllocate(long sizeBytes) throws IOException {
     long oldSizeBytes = file.getSize();
     try {
-      file.allocate(sizeBytes);
-      flushRequired = true;
-      return true;
+      boolean isAllocated = file.allocate(sizeBytes);
+      flushRequired |= isAllocated;
+      return isAllocated;
     } catch (DiskFullException _) {
       // The file system may have allocated a part.
       file.truncate(oldSizeBytes);

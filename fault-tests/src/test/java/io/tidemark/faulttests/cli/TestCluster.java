@@ -135,7 +135,7 @@ final class TestCluster implements AutoCloseable {
     Files.delete(rootDirectory);
   }
 
-  private ProcessBuilder buildProcess(String words, Object... arguments) {
+  ProcessBuilder buildProcess(String words, Object... arguments) {
     List<String> command = new ArrayList<>(List.of(LAUNCHER.toString()));
     command.addAll(List.of(words.split(" ")));
     Stream.of(arguments).map(Object::toString).forEach(command::add);

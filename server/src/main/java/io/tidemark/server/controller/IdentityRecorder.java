@@ -96,7 +96,7 @@ final class IdentityRecorder {
   }
 
   private static void requireValid(ControllerRequest.AdoptLog request) {
-    Names.requireValidName("log name", request.name());
+    Names.requireValidLogName("log name", request.name());
     request.members().forEach(node -> Names.requireValidName("rack", node.rack()));
     List<Integer> voters = request.membership().voters();
     List<Integer> memberIds = request.membership().listMembers();

@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** Answers where logs are, from this node's catalog. Runs on the metadata log's event loop. */
 final class LogLookup {
   private static final Duration BARRIER_TIMEOUT = Duration.ofMillis(500);
-  /** For this long after a barrier, a known log is located without another, so lookups do not load the controller. */
-  private static final long BARRIER_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-
   private static final long FAILURE_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final ReplicaManager replicas;
@@ -30,10 +27,11 @@ final class LogLookup {
   private final Catalog catalog;
   private final EventLoop eventLoop;
   private final List<LogDescriptor> storedLogs;
-  /** Completes with whether it has confirmed the catalog. */
-  private @Nullable CompletableFuture<Boolean> barrier;
+  /** The latest barrier that lookups share. Completes with whether it has confirmed the catalog. */
+  private CompletableFuture<Boolean> barrier = CompletableFuture.completedFuture(false);
+  /** Shared by the lookups that have arrived while {@code barrier} is running. */
+  private @Nullable CompletableFuture<Boolean> nextBarrier;
   private boolean lastBarrierFailed;
-  private long barrierNanos;
   private long failureNanos;
 
   /** {@code storedLogs} are the replicas that the node found on its disk, which its stored catalog may lack. */
@@ -60,17 +58,14 @@ final class LogLookup {
           .thenApply(_ -> findLog(name).<Response>map(this::locateLog).orElseGet(() -> describeUnknownLog(name, true)));
     }
     boolean isKnown = findLog(name).isPresent();
-    return (isKnown ? awaitRecentBarrier() : startBarrier()).thenCompose(isConfirmed -> {
+    return (isKnown ? awaitSharedBarrier() : startBarrier()).thenApply(isConfirmed -> {
       Optional<LogEntry> log = findLog(name);
-      if (log.isPresent()) {
-        // A stored replica may be newer than the stored catalog.
-        long version = Math.max(catalog.getNextOffset(), getCreationVersion(log.get())) + 1;
-        return CompletableFuture
-            .completedFuture(locateLog(log.get()).withUnconfirmedVersion(isConfirmed ? 0 : version));
+      if (log.isEmpty()) {
+        return describeUnknownLog(name, isConfirmed);
       }
-      // A shared barrier may have begun before the log was created again.
-      return isKnown ? resolveLog(name, false)
-          : CompletableFuture.completedFuture(describeUnknownLog(name, isConfirmed));
+      // A stored replica may be newer than the stored catalog.
+      long version = Math.max(catalog.getNextOffset(), getCreationVersion(log.get())) + 1;
+      return locateLog(log.get()).withUnconfirmedVersion(isConfirmed ? 0 : version);
     });
   }
 
@@ -121,16 +116,28 @@ final class LogLookup {
             .withUnconfirmedVersion(catalog.getNextOffset() + 1);
   }
 
-  /** During an outage of the metadata log, no lookup waits for a barrier that is likely to fail too. */
-  private CompletableFuture<Boolean> awaitRecentBarrier() {
-    long now = eventLoop.getNanoTime();
-    if (barrier == null || now - barrierNanos >= BARRIER_INTERVAL_NANOS) {
-      barrierNanos = now;
-      barrier = startBarrier();
-    }
-    return lastBarrierFailed && now - failureNanos < FAILURE_MEMORY_NANOS
+  /**
+   * Only a barrier that starts after a lookup can confirm it. One runs at a time, which bounds the controller's load.
+   * During an outage of the metadata log, no lookup waits for a barrier that is likely to fail too.
+   */
+  private CompletableFuture<Boolean> awaitSharedBarrier() {
+    CompletableFuture<Boolean> result = nextBarrier != null ? nextBarrier : queueBarrier();
+    return lastBarrierFailed && eventLoop.getNanoTime() - failureNanos < FAILURE_MEMORY_NANOS
         ? CompletableFuture.completedFuture(false)
-        : barrier;
+        : result;
+  }
+
+  private CompletableFuture<Boolean> queueBarrier() {
+    if (barrier.isDone()) {
+      barrier = startBarrier();
+      return barrier;
+    }
+    CompletableFuture<Boolean> queued = barrier.thenCompose(wasConfirmed -> {
+      nextBarrier = null;
+      return wasConfirmed ? queueBarrier() : CompletableFuture.completedFuture(false);
+    });
+    nextBarrier = queued;
+    return queued;
   }
 
   private CompletableFuture<Boolean> startBarrier() {

@@ -5,6 +5,8 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Checks a node's own certificate against its address, as its clients will. */
 final class CertificateHosts {
@@ -28,9 +30,12 @@ final class CertificateHosts {
     }
   }
 
-  private static boolean matchesName(String pattern, String host) {
-    return pattern.equalsIgnoreCase(host)
-        || pattern.startsWith("*.")
-            && pattern.substring(1).equalsIgnoreCase(host.substring(Math.max(0, host.indexOf('.'))));
+  /** As in the JDK, an asterisk in the first of several labels matches any part of that label. */
+  static boolean matchesName(String pattern, String host) {
+    int dotIndex = Math.max(0, pattern.indexOf('.'));
+    String firstLabel = Arrays.stream(pattern.substring(0, dotIndex).split("\\*", -1)).map(Pattern::quote)
+        .collect(Collectors.joining("[^.]*"));
+    return Pattern.compile(firstLabel + Pattern.quote(pattern.substring(dotIndex)), Pattern.CASE_INSENSITIVE)
+        .matcher(host).matches();
   }
 }

@@ -130,11 +130,12 @@ final class MemoryFileSystem implements FileSystem {
     }
 
     @Override
-    public void allocate(long newSize) {
+    public boolean allocate(long newSize) {
       size = Math.max(size, Math.toIntExact(newSize));
       if (size > content.length) {
         content = Arrays.copyOf(content, Math.max(size, 2 * content.length));
       }
+      return true;
     }
 
     @Override

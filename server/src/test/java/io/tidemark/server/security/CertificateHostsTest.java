@@ -31,6 +31,14 @@ class CertificateHostsTest {
     assertThatThrownBy(() -> NodeTls.loadCredentials(config)).hasMessageContaining("does not name the node's host");
   }
 
+  @ParameterizedTest
+  @CsvSource({"*.example.test,log1.example.test,true", "log*.example.test,LOG1.example.test,true",
+      "*-a*.example.test,log-a.example.test,true", "log*.example.test,db1.example.test,false",
+      "*.example.test,a.b.example.test,false", "log1.*.test,log1.example.test,false", "*,log1,false"})
+  void matchesWildcardsOnlyWithinTheFirstLabel(String pattern, String host, boolean expected) {
+    assertThat(CertificateHosts.matchesName(pattern, host)).isEqualTo(expected);
+  }
+
   private NodeConfig createConfig(String host, String address) throws IOException {
     TlsFiles files =
         CertificateAuthority.create(directory.resolve("tls"), "test").issueNodeCertificate(1, List.of(host),

@@ -43,6 +43,8 @@ public final class SimulatedFileSystem implements FileSystem {
   private final Set<Inode> lockedFiles = new HashSet<>();
   private DirectoryInode root = new DirectoryInode();
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
+  private boolean capacityIsQuota;
+  private boolean allocationDisabled;
   private long processNumber;
   private long operationCount;
   private long crashOperationCount = NEVER;
@@ -103,6 +105,17 @@ public final class SimulatedFileSystem implements FileSystem {
   /** Sets the size of the disk. At or below {@link #getUsedBytes}, every operation that needs space fails. */
   public void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+  }
+
+  /** Like {@link #setCapacityBytes}, for a user's disk quota, which {@link #getFreeBytes} does not show. */
+  void setQuotaBytes(long quotaBytes) {
+    capacityBytes = quotaBytes;
+    capacityIsQuota = true;
+  }
+
+  /** Behaves from now on like a file system without fallocate. */
+  void disableAllocation() {
+    allocationDisabled = true;
   }
 
   public long getUsedBytes() {
@@ -260,6 +273,15 @@ public final class SimulatedFileSystem implements FileSystem {
 
   @Override
   public long getFreeBytes(Path directory) {
+    return capacityIsQuota ? DEFAULT_CAPACITY_BYTES : getWritableBytes();
+  }
+
+  @Override
+  public boolean hasRoom(Path directory, long sizeBytes) {
+    return getWritableBytes() >= sizeBytes;
+  }
+
+  private long getWritableBytes() {
     return capacityBytes == DEFAULT_CAPACITY_BYTES ? capacityBytes : Math.max(0, capacityBytes - getUsedBytes());
   }
 
@@ -421,9 +443,13 @@ public final class SimulatedFileSystem implements FileSystem {
     }
 
     @Override
-    public void allocate(long size) throws IOException {
+    public boolean allocate(long size) throws IOException {
+      if (allocationDisabled) {
+        return false;
+      }
       startChange(size);
       inode.setSize(Math.max(inode.getSize(), Math.toIntExact(size)));
+      return true;
     }
 
     @Override

@@ -27,11 +27,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores, formatted disks and changed addresses, which are beyond the invariants of a single history. */
 class IdentityTest extends RestoreScenario {
-  @Test
-  void adoptsLogThatRestoredCatalogLacks() {
+  @ParameterizedTest
+  @ValueSource(strings = {"payments", "_schemas"})
+  void adoptsLogThatRestoredCatalogLacks(String logName) {
     startCluster(5, 10);
     backUpNodes(FOUNDER_IDS);
-    Response.LogLocation log = createLog("payments");
+    Response.LogLocation log = createLog(logName);
     moveLog(log, JOINED_IDS);
     appendValue(log, "payment");
 
@@ -42,7 +43,7 @@ class IdentityTest extends RestoreScenario {
     cluster.runFor(Duration.ofSeconds(5));
 
     assertThat(JOINED_IDS).allMatch(nodeId -> cluster.getNode(nodeId).storesReplica(log.logId()));
-    assertThat(readValues(resolveLog("payments"))).containsExactly("payment");
+    assertThat(readValues(resolveLog(logName))).containsExactly("payment");
   }
 
   @Test

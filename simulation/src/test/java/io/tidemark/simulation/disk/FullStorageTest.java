@@ -38,6 +38,30 @@ class FullStorageTest {
   }
 
   @Test
+  void recoversAllEntriesOnAFileSystemWithoutFallocate() throws IOException {
+    StorageFixture fixture = StorageFixture.createWithSharedFlush(1);
+    fixture.disk.disableAllocation();
+    List<Entry> entries = fixture.appendSegments(LogTail.START, 1, 100, PAYLOAD_BYTES);
+    fixture.disk.setCapacityBytes(0);
+
+    fixture.restartProcess();
+
+    assertThat(fixture.readRange(1, 100)).isEqualTo(describeEntries(entries));
+  }
+
+  @Test
+  void omitsCheckpointsWhenTheQuotaIsUsedUp() throws IOException {
+    StorageFixture fixture = new StorageFixture(1);
+    appendSegments(fixture, 9);
+    long usedBytes = fixture.disk.getUsedBytes();
+    fixture.disk.setQuotaBytes(usedBytes);
+
+    fixture.restartHost();
+
+    assertThat(fixture.disk.getUsedBytes()).isLessThan(usedBytes - 4 * STATE_BYTES);
+  }
+
+  @Test
   void deletesSegmentsAlthoughCheckpointOfNewStartDoesNotFit() throws IOException {
     StorageFixture fixture = new StorageFixture(1);
     LogTail start = appendSegments(fixture, 3);

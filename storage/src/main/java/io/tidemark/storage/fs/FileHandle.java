@@ -52,6 +52,9 @@ public interface FileHandle extends Closeable {
   /** Shortens the file to {@code size}, which is at most its current size. */
   void truncate(long size) throws IOException;
 
-  /** Extends a shorter file to {@code size} with reserved space that reads as zeros. May do nothing if unsupported. */
-  void allocate(long size) throws IOException;
+  /**
+   * Extends a shorter file to {@code size} with reserved space that reads as zeros. Returns false, and does nothing, if
+   * the file system cannot reserve space.
+   */
+  boolean allocate(long size) throws IOException;
 }

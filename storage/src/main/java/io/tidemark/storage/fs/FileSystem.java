@@ -76,4 +76,9 @@ public interface FileSystem {
 
   /** Returns the free space that this user may allocate on the file system of {@code directory}. */
   long getFreeBytes(Path directory) throws IOException;
+
+  /** Returns whether {@code sizeBytes} more can be stored in {@code directory}. */
+  default boolean hasRoom(Path directory, long sizeBytes) throws IOException {
+    return getFreeBytes(directory) >= sizeBytes;
+  }
 }

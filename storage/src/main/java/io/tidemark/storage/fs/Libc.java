@@ -42,6 +42,8 @@ enum Libc {
 
   private static final Charset PATH_CHARSET = Charset.forName(System.getProperty("sun.jnu.encoding"));
 
+  private static volatile boolean quotaExceeded;
+
   private final MemorySegment address = Downcall.findFunction(name().toLowerCase(Locale.ROOT));
 
   /** Calls the function, again after EINTR, and returns its result or the negated errno. */
@@ -75,12 +77,24 @@ enum Libc {
     return arena.allocateFrom(JAVA_BYTE, (path + "\0").getBytes(PATH_CHARSET)).address();
   }
 
+  /** Returns whether any call of this process has failed because of a disk quota. */
+  static boolean hasExceededQuota() {
+    return quotaExceeded;
+  }
+
+  private static void recordExceededQuota() {
+    quotaExceeded = true;
+  }
+
   /** Returns a result of {@link #call} that is not an errno. */
   long checkResult(long result, Path path) throws IOException {
     if (result >= 0) {
       return result;
     }
     int errno = (int) -result;
+    if (errno == EDQUOT) {
+      recordExceededQuota();
+    }
     String reason = name().toLowerCase(Locale.ROOT) + " failed: " + Downcall.describeErrno(errno);
     throw switch (errno) {
       case ENOENT -> new NoSuchFileException(path.toString(), null, reason);

@@ -13,6 +13,7 @@ final class RealFileHandle implements FileHandle {
   static final int O_RDWR = 2;
   static final int O_CREAT = 0x40;
   static final int O_DIRECT = System.getProperty("os.arch").equals("aarch64") ? 0x10000 : 0x4000;
+  static final int O_TMPFILE = System.getProperty("os.arch").equals("aarch64") ? 0x404000 : 0x410000;
 
   private static final int O_CLOEXEC = 0x80000;
   private static final int OWNER_READ_WRITE_GROUP_READ = 0b110_100_000;
@@ -66,11 +67,9 @@ final class RealFileHandle implements FileHandle {
   }
 
   @Override
-  public void allocate(long size) throws IOException {
+  public boolean allocate(long size) throws IOException {
     long result = Libc.FALLOCATE.call(descriptor, 0, 0, size);
-    if (result != -Libc.EOPNOTSUPP) {
-      Libc.FALLOCATE.checkResult(result, path);
-    }
+    return result != -Libc.EOPNOTSUPP && Libc.FALLOCATE.checkResult(result, path) == 0;
   }
 
   @Override
@@ -88,6 +87,11 @@ final class RealFileHandle implements FileHandle {
     if (result != -Libc.EINVAL) {
       Libc.FSYNC.checkResult(result, path);
     }
+  }
+
+  /** Allocates {@code size} bytes, and returns whether a disk quota has prevented that. */
+  boolean exceedsQuota(long size) {
+    return Libc.FALLOCATE.call(descriptor, 0, 0, size) == -Libc.EDQUOT;
   }
 
   boolean tryLock() throws IOException {

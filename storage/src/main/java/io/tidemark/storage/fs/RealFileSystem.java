@@ -152,6 +152,24 @@ public final class RealFileSystem implements FileSystem {
     return directory.toFile().getUsableSpace();
   }
 
+  /**
+   * statvfs omits the quotas of users and groups, so a trial allocation tests them. It briefly takes space from other
+   * writes, and therefore runs only once a quota is known to exist.
+   */
+  @Override
+  public boolean hasRoom(Path directory, long sizeBytes) throws IOException {
+    return getFreeBytes(directory) >= sizeBytes && !(Libc.hasExceededQuota() && exceedsQuota(directory, sizeBytes));
+  }
+
+  private boolean exceedsQuota(Path directory, long sizeBytes) {
+    try (RealFileHandle file = openHandle(directory, RealFileHandle.O_RDWR | RealFileHandle.O_TMPFILE)) {
+      return file.exceedsQuota(sizeBytes);
+    } catch (IOException e) {
+      // Without O_TMPFILE, the quota is unknown.
+      return e instanceof DiskFullException;
+    }
+  }
+
   /** Returns the total size of the files under {@code directory}, which may change meanwhile. */
   static long measureDirectoryBytes(Path directory) throws IOException {
     var sizeCounter = new SimpleFileVisitor<Path>() {

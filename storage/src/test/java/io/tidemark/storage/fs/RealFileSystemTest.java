@@ -87,6 +87,15 @@ class RealFileSystemTest {
   }
 
   @Test
+  void findsRoomAgainAfterAQuotaErrorAndLeavesNoFile() throws IOException {
+    assertThatIOException().isThrownBy(() -> Libc.PWRITE.checkResult(-Libc.EDQUOT, directory))
+        .isInstanceOf(DiskFullException.class);
+
+    assertThat(fileSystem.hasRoom(directory, 1 << 20)).isTrue();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
   void distinguishesMissingFileAndFullDisk() {
     Path missing = directory.resolve("missing");
     assertThatIOException().isThrownBy(() -> fileSystem.openFile(missing)).isInstanceOf(NoSuchFileException.class)

@@ -72,9 +72,9 @@ final class Connector {
   private void connectChannel(Channel channel, InetSocketAddress socketAddress) {
     channel.connect(socketAddress).addListener(result -> {
       if (!result.isSuccess()) {
-        // Netty's native transport puts the name of the system call and the errno before the cause.
-        String message = String.valueOf(result.cause().getMessage());
-        reportFailure(message.contains("Connection refused") ? "Connection refused" : message);
+        // Netty surrounds the text of the errno with the name of the system call and the address.
+        reportFailure(String.valueOf(result.cause().getMessage()).replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "")
+            .replace(": " + socketAddress, ""));
       } else if (socketAddress.equals(channel.localAddress())) {
         // TCP connects a socket to itself if nothing listens and the kernel picks the target as the source port.
         reportFailure("no process listens on the port");
