@@ -84,10 +84,10 @@ class DataDirectoryTest {
   void refusesNewerFormat() throws IOException {
     DataDirectory.open(context, root, "east", 1).close();
     ByteBuf identity = Unpooled.wrappedBuffer(Files.readAllBytes(root.resolve("identity")));
-    identity.setInt(8, 3).setInt(0, Checksums.computeCrc(identity, 4, 12 + identity.getInt(12)));
+    identity.setInt(8, 4).setInt(0, Checksums.computeCrc(identity, 4, 12 + identity.getInt(12)));
     Files.write(root.resolve("identity"), identity.array());
 
-    assertRefused("east", 1, "format version 3");
+    assertRefused("east", 1, "format version 4");
   }
 
   @Test
@@ -99,7 +99,7 @@ class DataDirectoryTest {
     DataDirectory.open(context, root, "east", 1).close();
 
     ByteBuf identity = Unpooled.wrappedBuffer(Files.readAllBytes(file));
-    assertThat(List.of(identity.getInt(8), identity.getInt(4096 + 8))).containsExactly(2, 2);
+    assertThat(List.of(identity.getInt(8), identity.getInt(4096 + 8))).containsExactly(3, 3);
   }
 
   @Test
