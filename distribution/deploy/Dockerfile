@@ -4,7 +4,7 @@ FROM eclipse-temurin:25-jre
 
 RUN groupadd --gid 7400 tidemark \
     && useradd --uid 7400 --gid 7400 --no-create-home --home-dir /nonexistent tidemark \
-    && install --directory --owner tidemark --group tidemark --mode 0700 /var/lib/tidemark
+    && install --directory --owner tidemark --group tidemark --mode 0700 /var/lib/tidemark /var/lib/tidemark-markers
 
 COPY bin /opt/tidemark/bin
 COPY conf /opt/tidemark/conf
@@ -12,7 +12,7 @@ COPY lib /opt/tidemark/lib
 ENV PATH=/opt/tidemark/bin:$PATH
 
 USER 7400:7400
-VOLUME /var/lib/tidemark
+VOLUME /var/lib/tidemark /var/lib/tidemark-markers
 # Native protocol, Kafka and HTTP.
 EXPOSE 7400 7401 7402
 

@@ -8,12 +8,14 @@ import io.tidemark.server.metadata.MetadataService;
 import io.tidemark.server.metrics.NodeSampler;
 import io.tidemark.server.replica.FoundingProof;
 import io.tidemark.server.replica.LogReplica;
+import io.tidemark.server.replica.MarkerService;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.replica.ShutdownHandover;
 import io.tidemark.server.security.NodeSecurity;
 import io.tidemark.server.shard.NodeDirectory;
 import io.tidemark.server.shard.Shard;
 import io.tidemark.storage.DataDirectory;
+import io.tidemark.storage.MarkerStore;
 import io.tidemark.storage.StorageContext;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
@@ -61,12 +63,21 @@ public final class Node {
   /**
    * Prepares an empty data directory as a founding member of a new cluster. A node that starts on an empty directory
    * without this step takes itself to have lost its data, and so does a formatted one that finds the cluster founded.
+   * An only founder has no peer to ask, so it consults {@code markerStore}.
    */
-  public static void format(NodeConfig config, StorageContext storage) throws IOException {
+  public static void format(NodeConfig config, StorageContext storage, MarkerStore markerStore) throws IOException {
     try (DataDirectory directory = openDataDirectory(config, storage)) {
       if (!directory.wasEmpty()) {
         throw new IOException("data directory " + config.dataDirectory() + " is already in use by node "
             + config.nodeId() + "; a cluster is formatted once. Start the node with 'tidemark server'");
+      }
+      if (MarkerService.hasFoundedLargerCluster(config, markerStore)) {
+        LOGGER
+            .warn("the marker shows that node {} has already founded cluster {}, which other nodes have joined,"
+                + " so the node will recover from them as after the loss of its disk. To found a new cluster instead,"
+                + " empty {} and format it with another cluster-id", config.nodeId(), config.clusterId(),
+                config.dataDirectory());
+        return;
       }
       ClusterFounding.formatDirectory(config, storage, directory);
     }

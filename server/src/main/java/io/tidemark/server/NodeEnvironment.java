@@ -3,6 +3,7 @@ package io.tidemark.server;
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.log.WitnessStore;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.storage.MarkerStore;
 import io.tidemark.storage.StorageContext;
 import io.tidemark.transport.Network;
 import java.util.concurrent.Executor;
@@ -21,15 +22,15 @@ import java.util.random.RandomGenerator;
  */
 public record NodeEnvironment(Network network, StorageContext storage, LongFunction<WitnessStore> witnessStores,
     RandomGenerator random, Consumer<Throwable> onFatalError, Consumer<ReplicaEvent> onReplicaEvent,
-    WarmUpControl warmUp, Executor computeExecutor, int formatVersion, ResourceLimits limits) {
+    WarmUpControl warmUp, Executor computeExecutor, int formatVersion, ResourceLimits limits, MarkerStore markerStore) {
   /** Starts a thread for each task, so that a node keeps none for this purpose. */
   public static final Executor THREAD_PER_TASK =
       task -> Thread.ofPlatform().name("tidemark-compute").daemon().start(task);
 
-  /** Creates an environment in which replica events are only logged, without a warm-up. */
+  /** Creates an environment in which replica events are only logged, without a warm-up or a marker. */
   public NodeEnvironment(Network network, StorageContext storage, LongFunction<WitnessStore> witnessStores,
       RandomGenerator random, Consumer<Throwable> onFatalError) {
     this(network, storage, witnessStores, random, onFatalError, _ -> {}, WarmUpControl.NONE, THREAD_PER_TASK,
-        FormatVersion.CURRENT, ResourceLimits.UNLIMITED);
+        FormatVersion.CURRENT, ResourceLimits.UNLIMITED, MarkerStore.NONE);
   }
 }

@@ -182,7 +182,7 @@ public final class MappedWitnessStore implements WitnessStore {
     }
   }
 
-  private static void createPrivateDirectory(Path directory) throws IOException {
+  static void createPrivateDirectory(Path directory) throws IOException {
     Files.createDirectories(directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     checkPrivateDirectory(directory);
@@ -199,7 +199,7 @@ public final class MappedWitnessStore implements WitnessStore {
     }
   }
 
-  private static Path getClusterPath(Path witnessDirectory, String clusterId) {
+  static Path getClusterPath(Path witnessDirectory, String clusterId) {
     return witnessDirectory.resolve("cluster-" + escapeName(clusterId));
   }
 

@@ -122,6 +122,10 @@ public final class LocalNode {
         throw new IllegalArgumentException("witness-directory=" + config.witnessDirectory().get() + " is under the "
             + "cluster directory, so restoring an old copy of that would restore the witness too; choose another");
       }
+      if (config.markerDirectory().filter(path -> path.startsWith(directory.resolveSibling(""))).isPresent()) {
+        throw new IllegalArgumentException("marker-directory=" + config.markerDirectory().get() + " is under the "
+            + "cluster directory, so restoring an old copy of that would restore the marker too; choose another");
+      }
       NodeProbe.requireFreePorts(config);
       LaunchedCommand command = LaunchedCommand.launch(this, environment);
       Files.writeString(getPidFile(), command.process().pid() + "\n");

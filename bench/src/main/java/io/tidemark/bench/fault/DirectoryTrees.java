@@ -40,7 +40,7 @@ public final class DirectoryTrees {
     }
   }
 
-  static void copy(Path source, Path destination) throws IOException {
+  public static void copy(Path source, Path destination) throws IOException {
     for (Path path : listPaths(source)) {
       Files.copy(path, destination.resolve(source.relativize(path)));
     }

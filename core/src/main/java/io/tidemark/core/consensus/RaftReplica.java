@@ -143,8 +143,14 @@ public final class RaftReplica {
 
   /** After a restart or an install, the applied floor can be below the first stored offset until replay catches up. */
   public boolean canServeReads() {
-    return (guard.isActive() || context.isReadReplica()) && !guard.isRevoked() && !guard.mayBeOfOtherHistory()
+    return (guard.isActive() || (context.isReadReplica() && guard.isHistoryConfirmed())) && !guard.isRevoked()
+        && !guard.mayBeOfOtherHistory()
         && getSegments().getFirstStart().getEndOffset() <= getWatermarks().getFloor().offset();
+  }
+
+  /** Returns whether the witness has shown that the disk is not from the replica's last activation. */
+  public boolean mayBeOfOtherHistory() {
+    return guard.mayBeOfOtherHistory();
   }
 
   public boolean isWaitingForSnapshots() {
@@ -353,7 +359,7 @@ public final class RaftReplica {
     applier.applyCommittedEntries();
     guard.refresh();
     if (context.isReadReplica()) {
-      guard.refreshReadReplicaWitness();
+      guard.refreshReadReplicaWitness(getLeaderId() != 0);
     }
     snapshots.refresh(getLeaderId() != 0);
     if (leader != null) {

@@ -3,6 +3,7 @@ package io.tidemark.core.consensus;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.HardState;
+import io.tidemark.core.log.ReplicaMarker;
 import io.tidemark.core.log.Witness;
 import io.tidemark.core.log.WitnessStore;
 import io.tidemark.core.watermark.CommitPoint;
@@ -31,10 +32,12 @@ final class RestartGuard {
   private boolean active;
   /** Set once this run must end. It then sends nothing more. */
   private boolean revoked;
-  /** Whether the witness showed that the log had left this node. */
+  /** Whether the witness or marker showed that the log had left this node, or gained voters that the disk lacks. */
   private boolean removed;
   /** Whether the witness showed that the disk's entries are not from the node's last activation. */
   private boolean ofOtherActivation;
+  /** Whether a witness or a leader has shown that the entries of a read replica are of the current history. */
+  private boolean historyConfirmed;
   /** The proof that the replica has. It becomes active once its disk no longer marks it as faulty. */
   private @Nullable ReplicaEvent proof;
   /** The nonce of this run, or of the earlier one whose activation it has inherited. */
@@ -83,8 +86,8 @@ final class RestartGuard {
   }
 
   /**
-   * Returns whether the disk is from before the node's removal from the log. A catalog that lists the node does not
-   * disprove that removal, because it may have been restored too.
+   * Returns whether the disk is from before the node's removal or another voter's addition. A catalog does not
+   * disprove that change, because it may have been restored too.
    */
   boolean isRemoved() {
     return removed && !active;
@@ -203,9 +206,17 @@ final class RestartGuard {
     }
   }
 
-  /** A read replica has no activation of its own, so its witness names those of the voters. */
-  void refreshReadReplicaWitness() {
-    if (log.getHardState().activations().equals(log.getDurableHardState().activations())) {
+  boolean isHistoryConfirmed() {
+    return historyConfirmed;
+  }
+
+  /**
+   * A read replica has no activation of its own, so its witness names those of the voters. It gets that witness once it
+   * holds a committed entry of a live leader's term, and therefore only entries of that leader's log.
+   */
+  void refreshReadReplicaWitness(boolean hasLeader) {
+    historyConfirmed |= hasLeader && log.getCommittedPrefix().term() == log.getTerm();
+    if (historyConfirmed && log.getHardState().activations().equals(log.getDurableHardState().activations())) {
       writeInactiveWitness(hashActivations());
     }
   }
@@ -276,11 +287,19 @@ final class RestartGuard {
         .filter(witness -> witness.state() != Witness.State.UNPROVEN)
         .map(witness -> witness.durable().chooseNewer(state.rollback().orElse(LogPosition.START))).or(state::rollback);
     removed = witnessStore.readWitness().filter(witness -> witness.state() == Witness.State.REMOVED).isPresent();
+    Optional<ReplicaMarker> marker = witnessStore.readMarker()
+        .filter(stored -> stored.isAheadOf(state.term(), log.getTail().position()));
+    if (marker.isPresent()) {
+      rollback = Optional.of(marker.get().durable().chooseNewer(rollback.orElse(LogPosition.START)));
+      removed |= marker.get().removed()
+          || !log.getMembership().listMembers(Membership.Role.VOTER).containsAll(marker.get().voters());
+    }
     long lastNonce = witnessStore.readWitness()
         .filter(witness -> log.getTail().getIndex() > 0 && !(state.lost() && witness.state() == Witness.State.ACTIVE))
         .map(Witness::activationNonce).orElse(0L);
     ofOtherActivation =
         lastNonce != 0 && lastNonce != state.getActivation(config.nodeId()).nonce() && lastNonce != hashActivations();
+    historyConfirmed = log.getTail().getIndex() == 0 || lastNonce == hashActivations();
     witnessStore.writeWitness(createInactiveWitness(rollback, lastNonce));
     if (!rollback.equals(state.rollback())) {
       log.saveHardState(state.withRollback(rollback));
@@ -300,7 +319,7 @@ final class RestartGuard {
       return "the replica started without its state; it copies the log from its peers before it counts toward quorums";
     }
     return (log.getHardState().isRolledBack()
-        ? "the witness shows that the disk was restored or damaged"
+        ? "the witness or marker shows that the disk was restored or damaged"
         : "no witness of this boot matches the disk") + "; the replica counts toward quorums once a leader confirms it";
   }
 
@@ -395,6 +414,10 @@ final class RestartGuard {
     if (!witness.equals(writtenWitness)) {
       witnessStore.writeWitness(witness);
       writtenWitness = witness;
+      if (witness.state() == Witness.State.ACTIVE) {
+        witnessStore.writeMarker(new ReplicaMarker(witness.durable(), witness.commit(),
+            log.getMemberships().getCommitted().voters(), false));
+      }
     }
   }
 }

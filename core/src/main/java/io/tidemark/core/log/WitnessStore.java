@@ -11,6 +11,14 @@ public interface WitnessStore {
 
   void clearWitness();
 
+  /** Returns a marker that was written during this or an earlier boot, not necessarily the last one. */
+  default Optional<ReplicaMarker> readMarker() {
+    return Optional.empty();
+  }
+
+  /** Stores {@code marker} in the background, or never. */
+  default void writeMarker(ReplicaMarker marker) {}
+
   /** Clears the witness of a deleted replica and releases its memory. The store is not used afterwards. */
   default void deleteWitness() {
     clearWitness();

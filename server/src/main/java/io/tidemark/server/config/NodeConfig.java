@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * @param kafkaListenAddress present if the node serves the Kafka protocol
  * @param peerAddresses by node id, the addresses that this node dials instead of the advertised ones
  * @param witnessDirectory where the witness files are; if absent, in the host's default directory
+ * @param markerDirectory where the marker file is; if absent, in the host's default directory
  * @param diskCapacityBytes the space that the node's logs may use, or 0 to take it from the file system
  * @param leaderStallTimeout how long a leader's disk may stall before it transfers leadership
  * @param tailCacheBytes memory for recent entries, which tail readers and followers share
@@ -33,7 +34,8 @@ import java.util.stream.Stream;
  */
 public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<NodeInfo> nodes, List<Address> seeds,
     Address listenAddress, Optional<Address> kafkaListenAddress,
-    Map<Integer, Address> peerAddresses, Path dataDirectory, Optional<Path> witnessDirectory, long diskCapacityBytes,
+    Map<Integer, Address> peerAddresses, Path dataDirectory, Optional<Path> witnessDirectory,
+    Optional<Path> markerDirectory, long diskCapacityBytes,
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
     long tailCacheBytes, long maxUnflushedBytes, long catchUpBytesPerSecond,
     long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,

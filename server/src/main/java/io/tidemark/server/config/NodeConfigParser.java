@@ -52,8 +52,8 @@ final class NodeConfigParser {
             text -> parseBindAddress(text, ownNode.kafkaAddress(), NodeSetting.KAFKA_ADDRESS)),
         parseValue(NodeSetting.PEER_ADDRESSES, SettingValues::parsePeerAddresses),
         parseValue(NodeSetting.DATA_DIRECTORY, this::parsePath),
-        parseValue(NodeSetting.WITNESS_DIRECTORY,
-            text -> text.isEmpty() ? Optional.<Path>empty() : Optional.of(parsePath(text))),
+        parseValue(NodeSetting.WITNESS_DIRECTORY, this::parseOptionalPath),
+        parseValue(NodeSetting.MARKER_DIRECTORY, this::parseOptionalPath),
         parseValue(NodeSetting.DISK_CAPACITY,
             text -> Units.parseSize(text) == 0 ? 0 : SettingValues.parseSize(text, MIN_DISK_CAPACITY_BYTES)),
         parseValue(NodeSetting.EVENT_LOOPS, text -> SettingValues.parseInteger(text, MAX_EVENT_LOOPS)),
@@ -135,12 +135,8 @@ final class NodeConfigParser {
 
   private static void checkConsistency(NodeConfig config) {
     config.httpListenAddress().ifPresent(config::checkListenAddress);
-    Optional<Path> witnessDirectory = config.witnessDirectory();
-    if (witnessDirectory.isPresent() && witnessDirectory.get().startsWith(config.dataDirectory())) {
-      throw new IllegalArgumentException("witness-directory=" + witnessDirectory.get() + " is under data-directory="
-          + config.dataDirectory() + ", so restoring an old copy of the data would restore its witness too; "
-          + "choose a directory that is never backed up or restored");
-    }
+    config.witnessDirectory().ifPresent(directory -> checkOutsideDataDirectory("witness", directory, config));
+    config.markerDirectory().ifPresent(directory -> checkOutsideDataDirectory("marker", directory, config));
     if (config.electionTimeout().compareTo(config.heartbeatInterval().multipliedBy(2)) < 0) {
       throw new IllegalArgumentException("election-timeout=" + config.electionTimeout().toMillis()
           + "ms must be at least twice heartbeat-interval=" + config.heartbeatInterval().toMillis() + "ms");
@@ -151,6 +147,14 @@ final class NodeConfigParser {
     if (addresses.stream().distinct().count() < addresses.size()) {
       throw new IllegalArgumentException(
           "the native, HTTP and Kafka listeners have the addresses " + addresses + "; give each its own port");
+    }
+  }
+
+  private static void checkOutsideDataDirectory(String fileKind, Path directory, NodeConfig config) {
+    if (directory.startsWith(config.dataDirectory())) {
+      throw new IllegalArgumentException(fileKind + "-directory=" + directory + " is under data-directory="
+          + config.dataDirectory() + ", so restoring an old copy of the data would restore its " + fileKind + " too; "
+          + "choose a directory that is never backed up or restored");
     }
   }
 
@@ -165,6 +169,10 @@ final class NodeConfigParser {
       throw new IllegalArgumentException(
           "invalid " + setting.getKey() + "=" + Names.quote(text) + ": " + e.getMessage(), e);
     }
+  }
+
+  private Optional<Path> parseOptionalPath(String text) {
+    return text.isEmpty() ? Optional.empty() : Optional.of(parsePath(text));
   }
 
   private Path parsePath(String text) {

@@ -24,6 +24,7 @@ public enum NodeSetting {
   HTTP_LISTEN_ADDRESS(""),
   DATA_DIRECTORY(null),
   WITNESS_DIRECTORY(""),
+  MARKER_DIRECTORY(""),
   DISK_CAPACITY("0"),
   EVENT_LOOPS(Integer.toString(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8))),
   HEARTBEAT_INTERVAL("50ms"),

@@ -10,6 +10,7 @@ import io.tidemark.server.ResourceLimits;
 import io.tidemark.server.WarmUpControl;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.security.NodeTls;
+import io.tidemark.storage.FileMarkerStore;
 import io.tidemark.storage.MappedWitnessStore;
 import io.tidemark.transport.Credentials;
 import io.tidemark.transport.Network;
@@ -53,7 +54,8 @@ public final class NodeProcess implements AutoCloseable {
   /** Prepares the empty data directory of a founding node; see {@link Node#format}. */
   public static void format(NodeConfig config) throws IOException {
     try (var pools = new StoragePools("tidemark-format", failure -> haltProcess(config, failure))) {
-      Node.format(config, pools.createContext(config, UnpooledByteBufAllocator.DEFAULT, createRandom()));
+      Node.format(config, pools.createContext(config, UnpooledByteBufAllocator.DEFAULT, createRandom()),
+          createMarkerStore(config));
     }
   }
 
@@ -74,7 +76,7 @@ public final class NodeProcess implements AutoCloseable {
           pools.createContext(config, network.getAllocator(), createRandom()),
           logId -> MappedWitnessStore.open(getWitnessDirectory(config), config.clusterId(), config.nodeId(), logId),
           createRandom(), onFatalError, _ -> {}, warmUp, NodeEnvironment.THREAD_PER_TASK, FormatVersion.CURRENT,
-          readResourceLimits());
+          readResourceLimits(), createMarkerStore(config));
       var process = new NodeProcess(config.nodeId(), Node.start(config, environment), network, pools);
       pools.startPacedDeletion();
       Runtime.getRuntime().addShutdownHook(process.shutdownHook);
@@ -86,9 +88,10 @@ public final class NodeProcess implements AutoCloseable {
     }
   }
 
-  /** Deletes this host's witnesses of a cluster whose nodes are all stopped. */
+  /** Deletes this host's witnesses and markers of a cluster whose nodes are all stopped. */
   public static void deleteWitnesses(NodeConfig config) throws IOException {
     MappedWitnessStore.deleteCluster(getWitnessDirectory(config), config.clusterId());
+    createMarkerStore(config).deleteCluster();
   }
 
   public Node getNode() {
@@ -155,6 +158,10 @@ public final class NodeProcess implements AutoCloseable {
 
   private static Path getWitnessDirectory(NodeConfig config) {
     return config.witnessDirectory().orElseGet(MappedWitnessStore::getDefaultDirectory);
+  }
+
+  private static FileMarkerStore createMarkerStore(NodeConfig config) {
+    return new FileMarkerStore(config.markerDirectory(), config.clusterId(), config.nodeId());
   }
 
   private static RandomGenerator createRandom() {

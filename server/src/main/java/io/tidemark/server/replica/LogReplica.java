@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.ReplicaMarker;
 import io.tidemark.core.log.Witness;
 import io.tidemark.core.log.WitnessStore;
 import io.tidemark.core.replica.Proposal;
@@ -59,6 +60,7 @@ public final class LogReplica {
   private final FullDiskStatus fullDisk;
   private final DiscardedFiles discardedFiles;
   private final BootNonce bootNonce;
+  private final MarkerService markers;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
   private volatile LogDescriptor descriptor;
@@ -71,7 +73,8 @@ public final class LogReplica {
   private volatile int leaderId;
 
   LogReplica(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory, Shard shard,
-      LogDescriptor descriptor, NodeSpace.Account spaceAccount, BootNonce bootNonce) {
+      LogDescriptor descriptor, NodeSpace.Account spaceAccount, BootNonce bootNonce, MarkerService markers) {
+    this.markers = markers;
     this.bootNonce = bootNonce;
     this.config = config;
     this.environment = environment;
@@ -307,8 +310,9 @@ public final class LogReplica {
   private boolean writeTombstone(Membership removal) {
     try {
       // A restored disk has no tombstone, and former voters must not elect a leader of the outdated membership.
-      environment.witnessStores().apply(descriptor.logId())
-          .writeWitness(Witness.createRollback(new LogPosition(removal.index(), removal.term(), 0), 0, true));
+      var position = new LogPosition(removal.index(), removal.term(), 0);
+      environment.witnessStores().apply(descriptor.logId()).writeWitness(Witness.createRollback(position, 0, true));
+      markers.putMarker(descriptor.logId(), ReplicaMarker.createRemoval(position), true);
       dataDirectory.retireReplica(descriptor.logId(), removal);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -363,7 +367,7 @@ public final class LogReplica {
     }
     failureReason = "";
     run = new ReplicaRun(this, new ReplicaRun.Setup(config, environment, shard, descriptor, store),
-        witnessStore, founding);
+        markers.attachMarker(descriptor.logId(), witnessStore), founding);
     events.setRepairService(run.getRepairService());
     fullDisk.watchRun(run);
     discardedFiles.watchRun(run);

@@ -40,6 +40,7 @@ public final class ReplicaManager {
   private final LoopLayout layout;
   private final NodeSpace space;
   private final BootNonce bootNonce;
+  private final MarkerService markers;
   private final Map<Long, LogReplica> replicas = new ConcurrentHashMap<>();
   private final Map<Shard, Map<Long, LogReplica>> replicasByShard = new HashMap<>();
   private final Map<Long, String> logNames = new ConcurrentHashMap<>();
@@ -57,6 +58,7 @@ public final class ReplicaManager {
     space =
         new NodeSpace(config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes());
     bootNonce = new BootNonce(environment);
+    markers = new MarkerService(config, environment.markerStore(), shards.getFirst());
     shards.forEach(shard -> replicasByShard.put(shard, new ConcurrentHashMap<>()));
   }
 
@@ -139,7 +141,7 @@ public final class ReplicaManager {
     if (!stopped && !replicas.containsKey(descriptor.logId()) && (deletion == null || deletion.isDone())
         && !dataDirectory.isRetired(descriptor)) {
       LogReplica replica = new LogReplica(config, environment, dataDirectory, getShard(descriptor.logId()), descriptor,
-          space.openAccount(dataDirectory.getInitialBytes(descriptor.logId())), bootNonce);
+          space.openAccount(dataDirectory.getInitialBytes(descriptor.logId())), bootNonce, markers);
       logNames.put(descriptor.logId(), descriptor.name());
       replicas.put(descriptor.logId(), replica);
       Objects.requireNonNull(replicasByShard.get(getShard(descriptor.logId()))).put(descriptor.logId(), replica);
@@ -147,8 +149,9 @@ public final class ReplicaManager {
     }
   }
 
-  /** Deletes the witness of a log that has no running replica. Blocks. */
+  /** Deletes the witness and the marker of a log that has no running replica. Blocks. */
   public void deleteWitness(long logId) {
+    markers.deleteMarker(logId);
     environment.witnessStores().apply(logId).deleteWitness();
   }
 
@@ -224,7 +227,8 @@ public final class ReplicaManager {
 
   public synchronized CompletableFuture<Void> stopAll() {
     stopped = true;
-    return CompletableFuture.allOf(replicas.values().stream().map(LogReplica::stop).toArray(CompletableFuture[]::new));
+    return CompletableFuture.allOf(replicas.values().stream().map(LogReplica::stop).toArray(CompletableFuture[]::new))
+        .thenCompose(_ -> markers.close());
   }
 
   /** Damaged files may exist without a replica. */

@@ -6,6 +6,7 @@ import io.tidemark.core.log.EmptyWitnessStore;
 import io.tidemark.server.Node;
 import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.storage.MarkerStore;
 import io.tidemark.storage.StorageContext;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
@@ -72,7 +73,7 @@ final class WarmUpCluster implements AutoCloseable {
     var storage = new StorageContext(new MemoryFileSystem(DISK_CAPACITY_BYTES), eventLoop, eventLoop, eventLoop,
         network.getAllocator(), random.split());
     try {
-      Node.format(config, storage);
+      Node.format(config, storage, MarkerStore.NONE);
       return Node.start(config,
           new NodeEnvironment(network, storage, _ -> new EmptyWitnessStore(), random,
               fatalError::completeExceptionally));

@@ -56,6 +56,7 @@ public final class SimulatedNode implements NodeDisk {
   private final SimulatedClock clock;
   private final DiskTiming diskTiming;
   private final Map<Long, WitnessStore> witnessStores = new HashMap<>();
+  private final SimulatedMarkerStore markerStore = new SimulatedMarkerStore();
   private final List<DiskExecutor> diskExecutors = new ArrayList<>();
   private final Map<Long, LogReplica> checkedReplicas = new HashMap<>();
   private @Nullable SimulatedProcess process;
@@ -89,13 +90,22 @@ public final class SimulatedNode implements NodeDisk {
     clock = world.createClock();
     diskTiming = new DiskTiming(world.scheduler(), world.parameters().maxDiskLatencyNanos);
     world.network().assignAddress(hostId, config.listenAddress());
+    if (config.seeds().isEmpty()) {
+      formatDisk();
+    }
+  }
+
+  /** Formats the empty disk of the stopped node. */
+  public void formatDisk() {
     try {
-      if (config.seeds().isEmpty()) {
-        Node.format(config, createStorage(new SimulatedProcess(world.scheduler(), clock, Runnable::run)));
-      }
+      Node.format(config, createStorage(new SimulatedProcess(world.scheduler(), clock, Runnable::run)), markerStore);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  public SimulatedMarkerStore getMarkerStore() {
+    return markerStore;
   }
 
   public int getNodeId() {
@@ -210,6 +220,7 @@ public final class SimulatedNode implements NodeDisk {
     traceAction("starts");
     SimulatedProcess started = new SimulatedProcess(world.scheduler(), clock, this::runTask);
     process = started;
+    markerStore.attachProcess(started);
     eventLoops = IntStream.range(0, config.eventLoopCount())
         .mapToObj(_ -> new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos)).toList();
     sockets = world.network().attachProcess(hostId, started, eventLoops);
@@ -217,7 +228,7 @@ public final class SimulatedNode implements NodeDisk {
         logId -> witnessStores.computeIfAbsent(logId, _ -> new MemoryWitnessStore()), random.createChild(),
         error -> fatalError = Objects.requireNonNullElse(fatalError, error), world.coverage()::recordEvent,
         WarmUpControl.NONE, new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos), formatVersion,
-        resourceLimits);
+        resourceLimits, markerStore);
     runTask(() -> {
       try {
         node = Node.start(config, environment);
@@ -388,20 +399,13 @@ public final class SimulatedNode implements NodeDisk {
       if (completion.isDone() && eventLoops.stream().allMatch(SimulatedEventLoop::isIdle)
           && diskExecutors.stream().allMatch(DiskExecutor::isIdle)) {
         completion.join();
-        checkNoLeak(stopped);
+        world.checkNoBufferLeak(hostName, stopped);
+        world.checkNoFileLeak(hostName, fileSystem);
         kill();
       } else {
         awaitStop(stopped, completion);
       }
     });
-  }
-
-  private void checkNoLeak(SimulatedProcess stopped) {
-    world.checkNoBufferLeak(hostName, stopped);
-    if (fileSystem.getOpenHandleCount() != 0) {
-      throw new InvariantViolation("NoLeak",
-          hostName + " has " + fileSystem.getOpenHandleCount() + " open files after it stopped", null);
-    }
   }
 
   private StorageContext createStorage(SimulatedProcess owner) {
@@ -416,7 +420,7 @@ public final class SimulatedNode implements NodeDisk {
   private void runTask(Runnable task) {
     world.runTask(hostName, task);
     Throwable error = fatalError;
-    if (error != null && !fileSystem.hasCrashed() && !isInjected(error)) {
+    if (error != null && !fileSystem.hasCrashed() && !World.isInjected(error)) {
       throw new InvariantViolation("NoUnexpectedError", hostName + " stopped with " + error, error);
     }
     world.checker().checkNode(getNodeId(), this::findCheckedReplica);
@@ -469,10 +473,6 @@ public final class SimulatedNode implements NodeDisk {
   private void recordDamagedPath(Path path) {
     unrecoveredFiles.put(path, Optional.ofNullable(process));
     damageNanosByPath.put(path, world.scheduler().getNowNanos());
-  }
-
-  private static boolean isInjected(Throwable error) {
-    return error instanceof IOException && String.valueOf(error.getMessage()).endsWith("simulated flush failure");
   }
 
   private void endProcess(boolean powerLoss) {

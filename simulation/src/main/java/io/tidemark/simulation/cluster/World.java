@@ -1,5 +1,6 @@
 package io.tidemark.simulation.cluster;
 
+import io.tidemark.simulation.disk.SimulatedFileSystem;
 import io.tidemark.simulation.invariant.Coverage;
 import io.tidemark.simulation.invariant.InvariantChecker;
 import io.tidemark.simulation.invariant.InvariantViolation;
@@ -11,6 +12,7 @@ import io.tidemark.simulation.runtime.SimulatedProcess;
 import io.tidemark.simulation.runtime.Trace;
 import io.tidemark.simulation.runtime.TraceLoggerProvider;
 import io.tidemark.simulation.runtime.TrackingAllocator;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -57,5 +59,16 @@ record World(ClusterBuilder parameters, Scheduler scheduler, Trace trace, Simula
           + " unreleased buffers after it stopped; -Dtidemark.simulation.allocationSites=true shows their origin",
           allocator.findAllocationSite().orElse(null));
     }
+  }
+
+  void checkNoFileLeak(String hostName, SimulatedFileSystem fileSystem) {
+    if (fileSystem.getOpenHandleCount() != 0) {
+      throw new InvariantViolation("NoLeak",
+          hostName + " has " + fileSystem.getOpenHandleCount() + " open files after it stopped", null);
+    }
+  }
+
+  static boolean isInjected(Throwable error) {
+    return error instanceof IOException && String.valueOf(error.getMessage()).endsWith("simulated flush failure");
   }
 }

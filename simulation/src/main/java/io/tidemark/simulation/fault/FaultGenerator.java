@@ -5,6 +5,7 @@ import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedCluster;
+import io.tidemark.simulation.cluster.SimulatedMarkerStore;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
 import io.tidemark.simulation.invariant.RarePath;
@@ -167,6 +168,7 @@ public final class FaultGenerator {
       case DISK_FULL -> selectGroup(target).forEach(this::fillDisk);
       case ERASED_DISK -> replaceDisk(target, damage::eraseDisk);
       case ROLLED_BACK_DISK -> replaceDisk(target, damage::rollBackDisk);
+      case MARKER_FAULT -> selectGroup(target).forEach(this::failMarkerStore);
       case BIT_FLIP -> damage.selectNode(target).ifPresent(damage::flipBit);
       case READ_ERROR -> damage.selectNode(target).ifPresent(damage::failReads);
       case DAMAGED_FILE -> replaceDisk(target, damage::damageFile);
@@ -201,6 +203,19 @@ public final class FaultGenerator {
       stopNode(node, random.nextBoolean() ? node::kill : node::losePower);
       replacement.accept(node);
     });
+  }
+
+  private void failMarkerStore(SimulatedNode node) {
+    SimulatedMarkerStore store = node.getMarkerStore();
+    SimulatedMarkerStore.Condition condition = random.drawElement(List.of(SimulatedMarkerStore.Condition.values()));
+    boolean isErased = random.drawChance(0.25);
+    cluster.getTrace().writeLine(
+        () -> "FAULT node " + node.getNodeId() + " has a " + condition + " marker store, isErased=" + isErased);
+    // healNodes does not end the condition, because recovery must not depend on this file system.
+    store.setCondition(condition);
+    if (isErased) {
+      store.eraseMarker();
+    }
   }
 
   private void fillDisk(SimulatedNode node) {

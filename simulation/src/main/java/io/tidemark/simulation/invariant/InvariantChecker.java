@@ -37,7 +37,7 @@ public final class InvariantChecker {
   public InvariantChecker(Scheduler scheduler, List<? extends NodeDisk> disks, Coverage coverage) {
     this.scheduler = scheduler;
     invariants = List.of(new OneLeaderPerTerm(), new OrderedWatermarks(disks), new CommitIsDurable(disks),
-        new MembershipIsSafe(disks), new RecoveryKeepsDurable(disks),
+        new MembershipIsSafe(disks), new RecoveryKeepsDurable(disks), new IntactDiskIsNotRolledBack(disks),
         new AcknowledgedIsCommitted(), new ReadsAreCommitted(), new ReadsAreCurrent(), sessions, new FloorIsSafe(),
         new BelowFloorNamesSnapshot(), new DecisionsAreRecorded(), new EvictionsAreJustified(), new NoInternalErrors(),
         new CoverageRecorder(coverage));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.NodeRequest;
@@ -250,7 +251,7 @@ class IdentityTest extends RestoreScenario {
     cluster.getNode(1).start();
     cluster.runFor(Duration.ofSeconds(10));
 
-    // A formatted single founder is a new cluster, with which the others exchange nothing.
+    // On a new host, a formatted single founder is a new cluster, with which the others exchange nothing.
     assertThat(cluster.getNode(1).isActive(log.logId())).isEqualTo(!isFormatted);
     assertThat(List.of(2, 3, 4, 5)).allMatch(nodeId -> cluster.getNode(nodeId).isActive(log.logId()));
   }
@@ -271,22 +272,27 @@ class IdentityTest extends RestoreScenario {
     assertThat(readValues(resolveLog("payments"))).containsExactly("payment");
   }
 
-  /** A known issue: the founder cannot learn that it is no longer the only voter. */
-  @Test
-  void expectedToFailIsolatedRestoredFounderDeniesNoExistingLog() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isolatedRestoredFounderDeniesNoExistingLog(boolean reboots) {
     startCluster(1, 1);
     backUpNodes(List.of(1));
     IntStream.range(0, 4).forEach(_ -> cluster.addNode());
     cluster.runFor(Duration.ofSeconds(20));
     createLog("payments");
     cluster.isolateNode(1);
-    restoreBackups();
+    if (reboots) {
+      cluster.getNode(1).losePower();
+    }
+    restoreWithoutReboot();
 
     CompletableFuture<?> lookup = cluster.createClient(1).getAsyncClient().resolveLog("payments", TIMEOUT);
     cluster.runUntil("the end of the lookup", lookup::isDone);
     ErrorCode code = Failures.unwrapFailure(lookup.exceptionNow()).code();
 
-    assertThatThrownBy(() -> assertThat(code).isNotEqualTo(ErrorCode.UNKNOWN_LOG)).isInstanceOf(AssertionError.class);
+    assertThat(code).isNotEqualTo(ErrorCode.UNKNOWN_LOG);
+    cluster.restoreAllLinks();
+    cluster.runUntil("the rejoin of the founder", () -> cluster.getNode(1).isActive(LogDescriptor.METADATA_LOG_ID));
   }
 
   /** A known issue: an offset that is stored without its history cannot be checked. */

@@ -38,7 +38,13 @@ abstract class RestoreScenario {
     nodeIds.forEach(nodeId -> backups.put(nodeId, cluster.getNode(nodeId).getFileSystem().copyImage()));
   }
 
+  /** Restores whole hosts, so that neither a witness nor a marker shows the restore. */
   void restoreBackups() {
+    backups.keySet().forEach(nodeId -> cluster.getNode(nodeId).getMarkerStore().eraseMarker());
+    restoreDisksAndReboot();
+  }
+
+  void restoreDisksAndReboot() {
     backups.keySet().forEach(nodeId -> cluster.getNode(nodeId).losePower());
     restoreWithoutReboot();
   }

@@ -212,16 +212,23 @@ class RestoreTest extends RestoreScenario {
     assertThat(readValues(log, 2)).containsExactly("kept", "current");
   }
 
-  /** A known issue: only a leader can tell a read replica that its disk is of another history. */
-  @Test
-  void expectedToFailIsolatedReadReplicaServesNoRecordOfDiscardedHistory() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isolatedReadReplicaServesNoRecordOfDiscardedHistory(boolean restartsAgain) {
     Response.LogLocation log = startWithDiskOfDiscardedHistory(6, Duration.ZERO, false, () -> cluster.isolateNode(6));
+    if (restartsAgain) {
+      cluster.getNode(6).kill();
+      cluster.getNode(6).start();
+    }
+    var localRead = new SubscriptionSpec(0, false, true, 6, "", TIMEOUT);
 
-    List<String> values =
-        awaitResult(cluster.client.readRecords(log, new SubscriptionSpec(0, false, true, 6, "", TIMEOUT))).stream()
-            .map(record -> new String(record.value(), StandardCharsets.UTF_8)).toList();
+    assertThatThrownBy(() -> awaitResult(cluster.client.readRecords(log, localRead)))
+        .hasMessageContaining("waiting for a leader");
 
-    assertThatThrownBy(() -> assertThat(values).doesNotContain("discard")).isInstanceOf(AssertionError.class);
+    cluster.restoreAllLinks();
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(awaitResult(cluster.client.readRecords(log, localRead)))
+        .map(record -> new String(record.value(), StandardCharsets.UTF_8)).containsExactly("kept", "current");
   }
 
   @ParameterizedTest

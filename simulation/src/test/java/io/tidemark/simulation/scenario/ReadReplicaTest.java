@@ -112,7 +112,7 @@ class ReadReplicaTest extends MoveScenario {
     });
   }
 
-  /** No state checkpoint follows the promotion, so the rebooted voter writes the witness of a read replica again. */
+  /** No state checkpoint follows the promotion, so the rebooted voter starts as a read replica again. */
   @ParameterizedTest
   @ValueSource(ints = {7, 8, 9, 10, 11, 12, 13})
   void acceptsOwnDiskWhenKilledDuringVoteAfterPromotion(int operationCount) {
@@ -138,7 +138,7 @@ class ReadReplicaTest extends MoveScenario {
     readReplica.start();
     runUntil("the start", () -> readReplica.findReplica(logId).isPresent());
 
-    assertThat(readReplica.findReplica(logId).orElseThrow().getRaft().canServeReads()).isTrue();
+    assertThat(readReplica.findReplica(logId).orElseThrow().getRaft().mayBeOfOtherHistory()).isFalse();
   }
 
   @Test
