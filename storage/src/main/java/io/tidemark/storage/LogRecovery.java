@@ -38,6 +38,7 @@ final class LogRecovery {
   private final TreeSet<Long> checkpointIndexes;
   private final TreeMap<Long, Long> termStarts = new TreeMap<>();
   private final List<Membership> memberships = new ArrayList<>();
+  private long committedTerm;
 
   LogRecovery(StorageContext context, Path replicaPath, long generation, StateCheckpoint initialCheckpoint)
       throws IOException {
@@ -72,7 +73,8 @@ final class LogRecovery {
     List<LogTail> starts = Stream.concat(
         directory.getSegments(0, checkpointTail.getIndex()).stream().map(Segment::getStart), Stream.of(checkpointTail))
         .filter(start -> !directory.isCheckpointOmitted(start.getIndex())).toList();
-    return Optional.of(new RecoveredLog(hardState, starts, checkpoint.get(), termStarts, memberships, tail));
+    return Optional
+        .of(new RecoveredLog(hardState, starts, checkpoint.get(), termStarts, memberships, committedTerm, tail));
   }
 
   /** Without a marker, the log starts at its lowest file. That is a guess, so only the next deletion writes one. */
@@ -192,6 +194,9 @@ final class LogRecovery {
           zeroBlockPosition = findTrailingZeroBlock(segment, entry);
           if (entry.header().type() == EntryType.MEMBERSHIP) {
             memberships.add(Membership.CODEC.decode(entry.slicePayload()));
+          }
+          if (entry.header().type().provesCommittedTerm()) {
+            committedTerm = entry.header().term();
           }
           if (termStarts.isEmpty() || entry.header().term() != entry.header().previousTerm()) {
             termStarts.put(entry.getIndex(), entry.header().term());

@@ -2,7 +2,9 @@ package io.tidemark.core.consensus;
 
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.Activation;
+import io.tidemark.protocol.model.HistoryStart;
 import io.tidemark.protocol.model.Membership;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -46,14 +48,17 @@ final class ActivationTable {
   }
 
   /**
-   * Returns whether the sender of {@code envelope} is active by an entry that this log has skipped: the log has reached
-   * a later term, whose first entry would have named that activation. This evidence depends on no clock.
+   * Returns whether the leader's activation precedes one of {@code starts}, the histories of this log, although the
+   * table has a later one for that node. Every voter stores the activations of an election that starts a history, so
+   * that leader can only have been elected in another history. An activation that the table lacks is no evidence:
+   * release 0.1.0 stores none, and the table is pruned.
    */
-  boolean isOfSkippedHistory(int senderId, PeerMessage.Consensus envelope) {
-    return envelope.senderActive() && envelope.trustDecision().isEmpty() && !isRecorded(senderId, envelope)
-        && !log.getHardState().lost() && envelope.senderActivation().map(Activation::term)
-            .filter(term -> RecoveryTerms.isOfLaterHistory(term, 0) && term < log.getTail().position().term())
-            .isPresent();
+  boolean isOfSkippedHistory(int leaderId, PeerMessage.Consensus envelope, List<HistoryStart> starts) {
+    Activation known = log.getHardState().getActivation(leaderId);
+    Activation claimed = envelope.senderActivation().orElse(known);
+    return claimed.nonce() != known.nonce() && !log.getHardState().lost()
+        && RecoveryTerms.isOfLaterHistory(claimed.term(), 0)
+        && starts.stream().anyMatch(start -> claimed.term() < start.term() && start.term() <= known.term());
   }
 
   /** Stores those of {@code activations} that are newer than the known ones. */

@@ -9,8 +9,10 @@ import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.log.StateCheckpoint;
 import io.tidemark.core.watermark.VisiblePoint;
 import io.tidemark.core.watermark.Watermarks;
+import io.tidemark.protocol.model.HistoryStart;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /** Applies committed entries, which moves the visible point and the floor, and deletes segments below the floor. */
 final class Applier {
@@ -47,6 +49,11 @@ final class Applier {
   /** Allows deletions below a floor ahead of the applied one. As after an install, no reads are served until then. */
   void learnFloor(long offset) {
     leaderFloorOffset = Math.max(leaderFloorOffset, offset);
+  }
+
+  /** Returns the last histories that the applied and the unapplied entries start, oldest first. */
+  List<HistoryStart> listHistoryStarts() {
+    return log.getTerms().listHistoryStarts(stateMachine.getHistoryStarts());
   }
 
   void applyCommittedEntries() {

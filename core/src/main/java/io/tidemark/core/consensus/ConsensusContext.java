@@ -40,10 +40,10 @@ record ConsensusContext(ConsensusConfig config, ReplicaHost host, ReplicaLog log
     return log.getMemberships().getCommitted().getRole(config.nodeId()) == Membership.Role.READ_REPLICA;
   }
 
-  /** Returns whether this is a recovering voter, and the sender of {@code envelope} is active in another history. */
-  boolean isPeerOfOtherHistory(int senderId, PeerMessage.Consensus envelope) {
-    return !guard.isActive() && getRole() == Membership.Role.VOTER
-        && activations.isOfSkippedHistory(senderId, envelope);
+  /** Returns whether this is a recovering voter, and the sender of {@code envelope} is active without being trusted. */
+  boolean isRecoveringBesideProvenPeer(PeerMessage.Consensus envelope) {
+    return !guard.isActive() && getRole() == Membership.Role.VOTER && envelope.senderActive()
+        && envelope.trustDecision().isEmpty();
   }
 
   void appendEntry(Entry entry) {

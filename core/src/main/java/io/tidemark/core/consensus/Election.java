@@ -3,7 +3,6 @@ package io.tidemark.core.consensus;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.Activation;
-import io.tidemark.protocol.model.HistoryStart;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
 import java.util.List;
@@ -13,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -195,9 +193,10 @@ final class Election {
       // Two candidates that both completed their rounds would split the vote, which costs an election timeout.
       phase = Phase.IDLE;
     }
+    VoterHistories.LogSummary summary = summarizeLog();
     context.outbox().send(senderId, new ConsensusMessage.PreVoteReply(envelope.senderNonce(), request.round(), granted,
         context.guard().isVoteLost(), history.getToken(), log.getHardState().rollback(), context.guard().isRemoved(),
-        listHistoryStarts()));
+        summary.starts(), summary.committedTerm(), summary.lastTerm()));
     if (phase == Phase.PRE_VOTE && !preVoteBallot.hasGrant(senderId) && preVoteBallot.getVoters().contains(senderId)
         && !isAtLeastAsCurrent(request.lastIndex(), request.lastTerm())) {
       // The sender is reachable, has no leader and cannot get this vote, so it need not wait for the next round.
@@ -212,14 +211,14 @@ final class Election {
     } else {
       activeVoters.remove(senderId);
     }
-    if (context.isPeerOfOtherHistory(senderId, envelope)) {
+    voterHistories.recordLog(senderId, VoterHistories.LogSummary.of(reply));
+    voterHistories.recordLog(config.nodeId(), summarizeLog());
+    if (context.isRecoveringBesideProvenPeer(envelope) && voterHistories.hasDiverged(senderId)) {
       otherHistoryVoters.add(senderId);
     } else {
       otherHistoryVoters.remove(senderId);
     }
     voteTokensByVoter.put(senderId, reply.voteToken());
-    voterHistories.recordStarts(senderId, reply.historyStarts());
-    voterHistories.recordStarts(config.nodeId(), listHistoryStarts());
     if (phase == Phase.PRE_VOTE && reply.candidateNonce() == config.nonce() && reply.round() == round
         && reply.granted()) {
       addGrant(preVoteBallot, senderId, envelope, reply.lost(), reply.rollback(), reply.removed());
@@ -372,9 +371,9 @@ final class Election {
         context.guard().isRemoved(), Optional.of(log.getHardState().getActivation(candidateId)));
   }
 
-  private List<HistoryStart> listHistoryStarts() {
-    return Stream.concat(stateMachine.getHistoryStarts().stream(), log.getTerms().listHistoryStarts().stream())
-        .distinct().toList();
+  private VoterHistories.LogSummary summarizeLog() {
+    return new VoterHistories.LogSummary(log.getTerms().listHistoryStarts(stateMachine.getHistoryStarts()),
+        log.getCommittedTerm(), log.getTail().position().term());
   }
 
   private List<Integer> listPeers() {

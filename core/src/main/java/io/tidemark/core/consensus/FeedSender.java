@@ -93,7 +93,8 @@ final class FeedSender {
       paused |= checkpoint.isEmpty();
       if (!closed && checkpoint.isPresent()) {
         context.outbox().send(nodeId,
-            new ConsensusMessage.FeedCheckpoint(StateCheckpoint.CODEC.encode(checkpoint.get())));
+            new ConsensusMessage.FeedCheckpoint(StateCheckpoint.CODEC.encode(checkpoint.get()),
+                context.activations().getActivations()));
         sentIndex = Math.max(sentIndex, checkpoint.get().tail().getIndex());
       }
       context.host().requestDrain();

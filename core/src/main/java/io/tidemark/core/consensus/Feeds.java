@@ -28,8 +28,10 @@ final class Feeds {
     switch (message) {
       case ConsensusMessage.FeedRequest request -> onRequest(senderId, request);
       case ConsensusMessage.FeedEntries feed when isReceiving(isLeader) -> receiver.onEntries(senderId, feed, entries);
-      case ConsensusMessage.FeedCheckpoint feed when isReceiving(isLeader) ->
-          receiver.onCheckpoint(senderId, StateCheckpoint.CODEC.decode(feed.checkpoint()));
+      case ConsensusMessage.FeedCheckpoint feed when isReceiving(isLeader) -> {
+        context.guard().mergeActivations(feed.activations());
+        receiver.onCheckpoint(senderId, StateCheckpoint.CODEC.decode(feed.checkpoint()));
+      }
       default -> {
         // This replica has stopped being a read replica.
       }

@@ -81,7 +81,9 @@ final class Follower {
    * entry. The replica is then copied anew. That leader holds every committed entry.
    */
   boolean detectUnverifiableDisk(PeerMessage.Consensus envelope, ConsensusMessage.FromLeader message) {
-    if (!(context.guard().mayBeOfOtherHistory() || context.isPeerOfOtherHistory(leaderId, envelope))
+    boolean isLeaderOfOtherHistory = context.isRecoveringBesideProvenPeer(envelope)
+        && context.activations().isOfSkippedHistory(leaderId, envelope, applier.listHistoryStarts());
+    if (!(context.guard().mayBeOfOtherHistory() || isLeaderOfOtherHistory)
         || listPositions(message).stream().findFirst().filter(commit -> commit.term() == term).isEmpty()) {
       return false;
     }

@@ -54,6 +54,8 @@ final class ReplicaLog {
   private LogTail tail;
   /** The prefix of this log that is known to be committed: the commit point, limited to matching entries held. */
   private LogPosition committedPrefix;
+  /** See {@link RecoveredLog#committedTerm}. No truncation removes the first entry of this term. */
+  private long committedTerm;
   private HardState hardState;
   private HardState durableHardState;
   private boolean flushRequired;
@@ -68,6 +70,7 @@ final class ReplicaLog {
     memory = new MemoryShare(host.getReplicationMemory());
     tail = recovered.tail();
     committedPrefix = recovered.checkpoint().tail().position();
+    committedTerm = recovered.committedTerm();
     hardState = recovered.hardState();
     durableHardState = hardState;
     watermarks = new Watermarks(recovered.checkpoint().tail(), new DurablePoint(tail.position()));
@@ -113,6 +116,11 @@ final class ReplicaLog {
 
   LogPosition getCommittedPrefix() {
     return committedPrefix;
+  }
+
+  /** Returns the highest term of an entry that is known to be committed, also after a reboot. */
+  long getCommittedTerm() {
+    return Math.max(committedTerm, committedPrefix.term());
   }
 
   HardState getHardState() {
@@ -166,6 +174,9 @@ final class ReplicaLog {
     checkInvariant(entry.header().follows(tail), "%s does not follow %s", entry.header(), tail);
     tail = entry.header().getTailAfter();
     terms.addEntry(entry.getIndex(), entry.header().term());
+    if (entry.header().type().provesCommittedTerm()) {
+      committedTerm = entry.header().term();
+    }
     memberships.onEntryAppended(entry);
     cache.addEntry(entry, host.getUptimeNanos());
     storage.appendEntry(entry);

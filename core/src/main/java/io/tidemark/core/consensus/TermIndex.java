@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The term of each entry from a base index on, stored as runs. */
 final class TermIndex {
@@ -38,11 +39,13 @@ final class TermIndex {
     return termsByFirstIndex.lastKey();
   }
 
-  /** Returns the histories that start after the base, oldest first. */
-  List<HistoryStart> listHistoryStarts() {
+  /** Returns {@code appliedStarts}, followed by the other histories that start after the base, oldest first. */
+  List<HistoryStart> listHistoryStarts(List<HistoryStart> appliedStarts) {
     List<Long> terms = List.copyOf(termsByFirstIndex.values());
-    return IntStream.range(1, terms.size()).mapToObj(index -> new HistoryStart(terms.get(index - 1), terms.get(index)))
-        .filter(start -> RecoveryTerms.isOfLaterHistory(start.term(), start.previousTerm())).toList();
+    Stream<HistoryStart> loggedStarts = IntStream.range(1, terms.size())
+        .mapToObj(index -> new HistoryStart(terms.get(index - 1), terms.get(index)))
+        .filter(start -> RecoveryTerms.isOfLaterHistory(start.term(), start.previousTerm()));
+    return Stream.concat(appliedStarts.stream(), loggedStarts).distinct().toList();
   }
 
   /** Returns the highest index up to {@code maxIndex} whose term is not known to exceed {@code maxTerm}. */

@@ -16,5 +16,13 @@ public enum EntryType {
   /** A retention command that the leader issued itself. */
   LEADER_COMMAND,
   /** A {@link Membership}, which takes effect when it is appended. */
-  MEMBERSHIP
+  MEMBERSHIP;
+
+  /**
+   * Returns whether a leader appends this type only after the first entry of its term has committed. The exception is
+   * the command that records a trusted disk, which is outside the fault model.
+   */
+  public boolean provesCommittedTerm() {
+    return this != TERM_START && this != REJOIN;
+  }
 }

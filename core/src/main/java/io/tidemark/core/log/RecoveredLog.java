@@ -12,6 +12,8 @@ import java.util.NavigableMap;
  * @param checkpoint the newest intact state checkpoint; every entry after it has been verified
  * @param termStarts the term of the first entry after the checkpoint and of each later entry with a new term, by index
  * @param memberships the membership entries after the checkpoint, in order
+ * @param committedTerm the term of the last entry after the checkpoint whose type
+ *        {@linkplain EntryType#provesCommittedTerm proves a commit}, or 0
  */
 public record RecoveredLog(HardState hardState, List<LogTail> segmentStarts, StateCheckpoint checkpoint,
-    NavigableMap<Long, Long> termStarts, List<Membership> memberships, LogTail tail) {}
+    NavigableMap<Long, Long> termStarts, List<Membership> memberships, long committedTerm, LogTail tail) {}

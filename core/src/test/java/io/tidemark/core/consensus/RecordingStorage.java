@@ -29,7 +29,7 @@ final class RecordingStorage implements LogStorage {
       NavigableMap<Long, Long> termStarts = new TreeMap<>();
       entries.stream().map(Entry::header).filter(header -> header.term() != header.previousTerm())
           .forEach(header -> termStarts.put(header.index(), header.term()));
-      return new RecoveredLog(hardState, List.of(checkpoint.tail()), checkpoint, termStarts, List.of(),
+      return new RecoveredLog(hardState, List.of(checkpoint.tail()), checkpoint, termStarts, List.of(), 0,
           entries.isEmpty() ? checkpoint.tail() : entries.getLast().header().getTailAfter());
     }
   }

@@ -152,7 +152,7 @@ abstract class ReplicaFixture {
   }
 
   final ConsensusMessage createPreVoteGrant(boolean isLost) {
-    return new ConsensusMessage.PreVoteReply(nonce, 1, true, isLost, 0, Optional.empty(), false, List.of());
+    return new ConsensusMessage.PreVoteReply(nonce, 1, true, isLost, 0, Optional.empty(), false, List.of(), 0, 0);
   }
 
   final ConsensusMessage createVote() {

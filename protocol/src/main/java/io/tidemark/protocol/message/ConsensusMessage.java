@@ -32,11 +32,14 @@ public sealed interface ConsensusMessage {
    * The fields that are not described here are as in {@link Vote}.
    *
    * @param voteToken changes whenever the sender votes
-   * @param historyStarts the last histories in the sender's log
+   * @param historyStarts the last histories in the sender's log, committed or not
+   * @param committedTerm the highest term of an entry that the sender knows to be committed
+   * @param lastTerm the term of the sender's last entry; 0, like {@code committedTerm}, before format 3
    */
   @WireTag(2)
   record PreVoteReply(long candidateNonce, long round, boolean granted, boolean lost, long voteToken,
-      Optional<LogPosition> rollback, boolean removed, List<HistoryStart> historyStarts) implements ConsensusMessage {}
+      Optional<LogPosition> rollback, boolean removed, List<HistoryStart> historyStarts, long committedTerm,
+      long lastTerm) implements ConsensusMessage {}
 
   /**
    * Only the replica with {@code voterNonce} may answer.
@@ -141,7 +144,7 @@ public sealed interface ConsensusMessage {
   @WireTag(73)
   record FeedEntries(long streamId, long previousIndex) implements Feed {}
 
-  /** An encoded state checkpoint, in place of entries that the sender has deleted. */
+  /** Like {@link InstallCheckpoint}, in place of entries that the sender has deleted. */
   @WireTag(74)
-  record FeedCheckpoint(byte[] checkpoint) implements Feed {}
+  record FeedCheckpoint(byte[] checkpoint, Map<Integer, Activation> activations) implements Feed {}
 }

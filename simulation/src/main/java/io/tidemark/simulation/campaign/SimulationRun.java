@@ -1,5 +1,6 @@
 package io.tidemark.simulation.campaign;
 
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.cluster.ClusterBuilder;
 import io.tidemark.simulation.cluster.SimulatedCluster;
@@ -26,6 +27,9 @@ public final class SimulationRun {
   /** Exceeds 32 bits. */
   private static final long LARGE_FIRST_OFFSET = 10_000_000_000L;
 
+  /** Every fifth seed starts with format 1 or 2, and runs this much longer for its rolling upgrade. */
+  private static final Duration UPGRADE_DURATION = Duration.ofSeconds(2);
+
   private SimulationRun() {}
 
   /** Runs a seed. Unless {@code traceOutput} is null, it gets a line for every frame, fault and log message. */
@@ -34,6 +38,8 @@ public final class SimulationRun {
     FaultParameters faultParameters = FaultParameters.draw(random);
     ClusterBuilder builder =
         drawCluster(faultParameters, random).nodeSetting("coalescing", seed % 4 == 0 ? "always" : "auto");
+    int initialFormat = seed % 5 != 0 ? FormatVersion.CURRENT : seed % 10 == 0 ? FormatVersion.V1 : FormatVersion.V2;
+    builder.formatVersion(initialFormat);
     boolean isManaged = random.drawChance(MANAGED_PROBABILITY);
     SimulatedCluster cluster =
         (isManaged ? drawControllerSettings(builder, random) : builder).trace(traceOutput).start();
@@ -55,6 +61,10 @@ public final class SimulationRun {
         workload.startLateSender(new SeededRandom(~seed));
       }
       FaultGenerator faults = new FaultGenerator(cluster, log.logId(), faultParameters, random.createChild());
+      if (initialFormat < FormatVersion.CURRENT) {
+        faults.startRollingUpgrade(initialFormat);
+        cluster.runFor(UPGRADE_DURATION);
+      }
       cluster.runFor(
           Duration.ofNanos(random.drawChance(isManaged ? 0.3 : 0.03) ? random.drawNanos(6000, 20_000)
               : random.drawNanos(1000, 5000)));

@@ -1,0 +1,84 @@
+package io.tidemark.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.simulation.cluster.SimulatedCluster;
+import io.tidemark.simulation.cluster.SimulatedNode;
+import io.tidemark.simulation.fault.ReleaseUpgrade;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Power losses, stalls and upgrades leave traces that the checks for restored disks must not act on. */
+class HealthyDiskTest extends Scenario {
+  HealthyDiskTest() {
+    super(SimulatedCluster.builder().formatVersion(FormatVersion.V1));
+    producer.appendRecord();
+    cluster.awaitConvergence(logId);
+  }
+
+  @Test
+  void keepsReplicaThatRebootsAfterUpgradeWithPowerLoss() {
+    ReleaseUpgrade.upgradeNode(nodeA, FormatVersion.V1);
+    electAfterPowerLoss(nodeD);
+    cluster.awaitConvergence(logId);
+    removeFaults();
+    transferLeadership(nodeA);
+    cluster.awaitConvergence(logId);
+    ReleaseUpgrade.upgradeNode(nodeB, FormatVersion.V1);
+
+    nodeB.losePower();
+    startNode(nodeB);
+
+    runUntil("the activation", () -> {
+      nodeB.findReplica(logId).ifPresent(replica -> assertThat(replica.getRaft().isLost()).as("lost").isFalse());
+      return nodeB.isActive(logId);
+    });
+  }
+
+  @Test
+  void electsLeaderDespiteUncommittedHistoryStarts() {
+    leaveUncommittedHistoryStarts();
+
+    losePowerAndRestartAll();
+
+    assertThat(producer.appendRecord()).isOne();
+  }
+
+  @Test
+  void blamesNoRestoreWhileVoterIsDown() {
+    leaveUncommittedHistoryStarts();
+    List<SimulatedNode> started = List.of(nodeA, nodeB, nodeC, nodeD);
+
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    filter.removeAllRules();
+    started.forEach(this::startNode);
+    cluster.runFor(OBSERVATION_TIME.multipliedBy(3));
+
+    assertThat(started).map(node -> getStatus(node).waitingFor())
+        .allSatisfy(reason -> assertThat(reason).isNotEmpty().doesNotContain("another history"));
+  }
+
+  /** Only node A stores the first entry of a range of terms, and only node B that of the next term. */
+  private void leaveUncommittedHistoryStarts() {
+    electAfterPowerLoss(nodeA);
+    long firstTerm = getRaft(nodeA).getTerm();
+    List<SimulatedNode> stalled = List.of(nodeC, nodeD, nodeE);
+    stalled.forEach(SimulatedNode::stallDisk);
+    runUntil("a second campaign", () -> stalled.stream().allMatch(node -> getRaft(node).getTerm() > firstTerm));
+    filter.holdMessages(ConsensusMessage.AppendEntries.class, _ -> true);
+    stalled.forEach(SimulatedNode::resumeDisk);
+    runUntil("the second election of node A", () -> isLeader(nodeA));
+    filter.isolateNodes(nodeA);
+    filter.allowCampaignsOnlyBy(nodeB);
+    runUntil("the election of node B", () -> isLeader(nodeB));
+    cluster.runFor(NORMAL_LATENCY);
+  }
+
+  private void electAfterPowerLoss(SimulatedNode candidate) {
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    electLeader(candidate);
+  }
+}
