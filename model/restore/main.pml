@@ -17,6 +17,8 @@
 #define LEADER_COMPLETENESS 2
 #define FORMER_VOTERS_ELECT_NOBODY 3
 #define MEMBERSHIP_IS_LOGGED 4
+#define HEALTHY_DISKS_ELECT_LEADER 5
+#define HEALTHY_DISK_IS_KEPT 6
 #define REACH_FULL_RESTORE 100
 
 #include "../property.pml"
@@ -32,6 +34,9 @@ typedef Disk {
   short values;
   byte term;
   byte descriptor_rank; /* The position of the membership with which the replica was started, or 0. */
+#ifdef UPGRADES
+  byte activation_term; /* The term of the peers' activations in the hard state. */
+#endif
   bit lost
 }
 
@@ -45,7 +50,8 @@ byte leader = NO_LEADER;
 byte highest_term; /* Stands for the wall clock: no restore lowers it, unless CLOCK_SET_BACK is defined. */
 #ifdef CLOCK_SET_BACK
 byte used_terms; /* Stands for the random part, which keeps the terms of two histories apart. */
-byte activation_rank; /* The position of the entry that last activated all voters. */
+byte activation_term; /* The term of the entry that last activated all voters. */
+byte unproven_terms; /* The terms that have only their first entry, which does not show that it is committed. */
 byte history_terms; /* The terms that start a history, which a real term shows by its range. */
 byte full_restore_count;
 #endif
@@ -53,23 +59,49 @@ byte full_restore_count;
 /* History variables and bounds, which no rule reads. */
 short acknowledged;
 byte faulty_voters, entry_count, backup_count, fault_count;
+bit has_replaced_disk; /* Set only if a property depends on it. */
 
 hidden int voter, position, new_term, vote_count, intact_count, rollback_count, kept_length, descriptor_rank;
-hidden int skipped_terms, missing_terms, holder_count, shared_count;
+hidden int skipped_terms, missing_terms, holder_count, shared_count, diverged_voters, proven_terms;
 
 #define holds_rank(id, rank) (get_digit(disks[id].terms, (rank) % 8) == (rank) / 8)
 #define is_active(id) has_bit(active_voters, id)
+
+#define get_term_bit(id, position) get_bit(get_digit(disks[id].terms, position))
+#define get_terms(id) \
+  (get_term_bit(id, 1) | get_term_bit(id, 2) | get_term_bit(id, 3) | get_term_bit(id, 4) | get_term_bit(id, 5))
+#define get_history_terms(id) (history_terms & get_terms(id))
+
+/* Whether a recovering voter takes the leader for one of another history, and is copied anew. */
+#ifdef DISCARD_FOR_UNKNOWN_ACTIVATION
+#define must_discard(id) (disks[id].activation_term != activation_term && activation_term < get_rank(id) / 8)
+#else
+#define must_discard(id) (((get_history_terms(id) & (get_bit(disks[id].activation_term + 1) - 1)) >> (activation_term + 1)) != 0)
+#endif
+
+inline record_replaced_disk() {
+#if defined(UNCOMMITTED_STARTS) || defined(UPGRADES)
+  has_replaced_disk = true;
+#endif
+  skip
+}
 
 inline copy_disk(destination, source) {
   destination.terms = source.terms;
   destination.values = source.values;
   destination.term = source.term;
   destination.descriptor_rank = source.descriptor_rank;
+#ifdef UPGRADES
+  destination.activation_term = source.activation_term;
+#endif
   destination.lost = source.lost
 }
 
 /* Keeps the entries up to the last whose index and term equal the leader's, and copies the rest. */
 inline replicate_log(id) {
+#ifdef UPGRADES
+  check_property(HEALTHY_DISK_IS_KEPT, has_replaced_disk || is_active(id) || !must_discard(id));
+#endif
   kept_length = 0;
   for (position : 1 .. get_length(disks[id].terms)) {
     kept_length = (get_digit(disks[id].terms, position) == get_digit(disks[leader].terms, position) -> position : kept_length)
@@ -87,11 +119,15 @@ inline replicate_log(id) {
   faulty_voters = faulty_voters & ~get_bit(id)
 }
 
-inline commit_entry(receivers) {
+inline append_entry() {
   entry_count++;
   position = 3 * get_length(disks[leader].terms);
   disks[leader].terms = disks[leader].terms | (disks[leader].term << position);
-  disks[leader].values = disks[leader].values | (entry_count << position);
+  disks[leader].values = disks[leader].values | (entry_count << position)
+}
+
+inline commit_entry(receivers) {
+  append_entry();
   disks[leader].lost = false;
   acknowledged = disks[leader].values;
   for (voter : 0 .. VOTERS - 1) {
@@ -114,28 +150,36 @@ inline commit_entry(receivers) {
 #define is_vote_lost(id) (disks[id].lost || has_moved)
 #endif
 
-#if defined(CLOCK_SET_BACK) && !defined(IGNORE_UNKNOWN_ACTIVATIONS)
-#define must_yield(id, ids) (!is_active(id) && count_bits((ids) & active_voters) >= 2 && !holds_rank(id, activation_rank))
+#if defined(CLOCK_SET_BACK) && !defined(IGNORE_ACTIVE_HISTORY)
+#define must_yield(id, ids) (!is_active(id) && count_bits((ids) & active_voters & diverged_voters) >= 2)
 #else
 #define must_yield(id, ids) false
 #endif
 
-#define get_term_bit(id, position) get_bit(get_digit(disks[id].terms, position))
-#define get_history_terms(id) (history_terms & \
-  (get_term_bit(id, 1) | get_term_bit(id, 2) | get_term_bit(id, 3) | get_term_bit(id, 4) | get_term_bit(id, 5)))
-
 #define holds_any_history(id, terms) ((get_history_terms(id) & (terms)) != 0)
 
 /*
- * If the log of `candidate` has skipped a history of a voter, counts the voters that share one with `candidate` which
- * that voter lacks, and keeps the lowest count. The code requires this where the skip is within one range of terms.
- * Between ranges it is stricter: the shared history must also be the later one.
+ * If the log of `candidate` has skipped a history that a voter knows to be committed, counts the voters that share one with
+ * `candidate` which that voter lacks, and keeps the lowest count. The code requires this where the skip is within one range
+ * of terms. Between ranges it is stricter: the shared history must also be the later one.
  */
 inline count_shared_histories(candidate) {
   shared_count = VOTERS;
-#if defined(CLOCK_SET_BACK) && !defined(IGNORE_SKIPPED_HISTORIES)
+#ifdef CLOCK_SET_BACK
+  diverged_voters = 0;
   for (voter : 0 .. VOTERS - 1) {
     skipped_terms = get_history_terms(voter) & ~get_history_terms(candidate) & (get_bit(get_rank(candidate) / 8) - 1);
+#ifndef COUNT_UNCOMMITTED_STARTS
+    /* Sets every bit up to the highest proven term. */
+    proven_terms = get_terms(voter) & ~unproven_terms;
+    proven_terms = proven_terms | (proven_terms >> 1);
+    proven_terms = proven_terms | (proven_terms >> 2);
+    skipped_terms = skipped_terms & (proven_terms | (proven_terms >> 4));
+#endif
+    diverged_voters = diverged_voters | ((skipped_terms != 0) << voter);
+#ifdef IGNORE_SKIPPED_HISTORIES
+    skipped_terms = 0;
+#endif
     missing_terms = get_history_terms(candidate) & ~get_history_terms(voter);
     holder_count =
       holds_any_history(0, missing_terms) + holds_any_history(1, missing_terms) + holds_any_history(2, missing_terms);
@@ -144,8 +188,24 @@ inline count_shared_histories(candidate) {
 #endif
 }
 
-/* Asks the voters in `electorate`, and commits the first entry on them if `candidate` wins. */
-inline run_election(candidate, electorate) {
+/*
+ * Stores the first entry only on the leader, which then fails. The entry can start a history despite an active majority: the
+ * campaign may have begun before their activation, or its term follows that of such a campaign.
+ */
+inline store_uncommitted_start(electorate) {
+#ifdef UNCOMMITTED_STARTS
+  append_entry();
+  history_terms = history_terms | get_bit(new_term);
+  unproven_terms = unproven_terms | get_bit(new_term);
+  for (voter : 0 .. VOTERS - 1) {
+    disks[voter].term = (has_bit(electorate, voter) -> new_term : disks[voter].term)
+  }
+#endif
+  leader = NO_LEADER
+}
+
+/* Asks the voters in `electorate`. If `candidate` wins and `commits` is set, commits the first entry on them. */
+inline run_election(candidate, electorate, commits) {
   vote_count = 0;
   intact_count = 0;
   new_term = 0;
@@ -161,6 +221,9 @@ inline run_election(candidate, electorate) {
     :: else
     fi
   }
+#ifdef UNCOMMITTED_STARTS
+  check_property(HEALTHY_DISKS_ELECT_LEADER, has_replaced_disk || vote_count < VOTERS || diverged_voters == 0);
+#endif
   if
   :: vote_count == count_bits(electorate) && !must_yield(candidate, electorate) &&
      (count_bits(electorate & active_voters) >= 2 ||
@@ -173,8 +236,10 @@ inline run_election(candidate, electorate) {
      od;
      used_terms = used_terms | get_bit(new_term);
      history_terms = history_terms | (count_bits(electorate & active_voters) >= 2 -> 0 : get_bit(new_term));
-     activation_rank = (count_bits(electorate & active_voters) >= 2 ->
-                        activation_rank : 8 * new_term + get_length(disks[candidate].terms) + 1);
+#ifdef UPGRADES
+     activation_term = (count_bits(electorate & active_voters) >= 2 || !commits -> activation_term : new_term);
+     disks[candidate].activation_term = activation_term;
+#endif
 #elif !defined(REPEAT_TERMS)
      new_term = (count_bits(electorate & active_voters) >= 2 -> new_term : highest_term + 1);
 #endif
@@ -184,7 +249,10 @@ inline run_election(candidate, electorate) {
      highest_term = get_max(highest_term, new_term);
      leader = candidate;
      disks[leader].term = new_term;
-     commit_entry(electorate)
+     if
+     :: commits -> commit_entry(electorate)
+     :: else -> store_uncommitted_start(electorate)
+     fi
   :: else
   fi
 }
@@ -211,6 +279,7 @@ inline restore_disks(ids, backup, reboots) {
     fi
   }
   has_tombstones = false;
+  record_replaced_disk();
 #ifdef CLOCK_SET_BACK
   /* The clock is ahead after the first restore of all voters, and behind after the second. */
   full_restore_count = full_restore_count + (ids == 7);
@@ -225,6 +294,7 @@ inline restore_disks(ids, backup, reboots) {
 /* A formatted voter founds the log only if no other voter knows of an earlier one. */
 inline format_disk(id) {
   stop_voters(get_bit(id), true);
+  record_replaced_disk();
   disks[id].terms = 0;
   disks[id].values = 0;
   disks[id].term = 0;
@@ -249,7 +319,14 @@ active proctype Cluster() {
        select (ids : 1 .. 7);
        select (choice : 0 .. 2);
        if
-       :: d_step { can_append && has_bit(ids, choice) -> run_election(choice, ids); skip }
+       :: d_step { can_append && has_bit(ids, choice) -> run_election(choice, ids, true); skip }
+#ifdef UNCOMMITTED_STARTS
+       :: d_step { can_append && has_bit(ids, choice) -> run_election(choice, ids, false); skip }
+#endif
+#ifdef UPGRADES
+       /* A voter that has stored no activations is upgraded, and reboots. */
+       :: d_step { can_fail && !has_moved -> stop_voters(get_bit(choice), true); disks[choice].activation_term = 0 }
+#endif
        :: d_step { can_append && has_quorum(ids) -> commit_entry(ids); skip }
        :: d_step { has_quorum(7) -> replicate_log(choice) }
        :: d_step {
