@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,8 +54,11 @@ final class FormatUpgrade {
         .findFirst().orElse(0);
     if (blockingNodeId == 0 && nodes.listMembers().stream().map(NodeEntry::getNodeId).allMatch(answers::containsKey)) {
       nodes.requireFormat(context.ownFormatVersion);
+      // The upgrade steps of each release wait for its own version's line, also if that release is skipped.
+      int firstVersion = context.catalog.getFormatVersion() + 1;
       context.appendRecord(new CatalogRecord.FormatRaised(context.ownFormatVersion))
-          .thenRun(() -> LOGGER.info("the cluster now uses format version {}", context.ownFormatVersion));
+          .thenRun(() -> IntStream.rangeClosed(firstVersion, context.ownFormatVersion)
+              .forEach(version -> LOGGER.info("the cluster now uses format version {}", version)));
       return;
     }
     if (blockingNodeId != 0 && blockingNodeId != previousNodeId) {
