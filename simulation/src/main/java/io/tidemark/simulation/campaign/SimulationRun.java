@@ -38,7 +38,7 @@ public final class SimulationRun {
     FaultParameters faultParameters = FaultParameters.draw(random);
     ClusterBuilder builder =
         drawCluster(faultParameters, random).nodeSetting("coalescing", seed % 4 == 0 ? "always" : "auto");
-    int initialFormat = seed % 5 != 0 ? FormatVersion.CURRENT : seed % 10 == 0 ? FormatVersion.V1 : FormatVersion.V2;
+    int initialFormat = seed % 5 != 1 ? FormatVersion.CURRENT : seed % 10 == 1 ? FormatVersion.V1 : FormatVersion.V2;
     builder.formatVersion(initialFormat);
     boolean isManaged = random.drawChance(MANAGED_PROBABILITY);
     SimulatedCluster cluster =

@@ -132,6 +132,11 @@ public final class SimulatedCluster {
     return Duration.ofNanos(world.parameters().maxDiskLatencyNanos);
   }
 
+  /** Returns the format version that the nodes had before any upgrade. */
+  public int getInitialFormat() {
+    return world.parameters().formatVersion;
+  }
+
   public Trace getTrace() {
     return world.trace();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.workload;
 
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.invariant.InvariantViolation;
@@ -53,7 +54,9 @@ final class LogAdministrator extends Actor {
     Long previousId = lastLogIdsByName.put(log.name(), log.logId());
     if (previousId == null || previousId != log.logId()) {
       long expectedOffset = previousId == null ? 0 : context.cluster().getCommittedLog(previousId).getCommitOffset();
-      if (log.firstOffset() != expectedOffset) {
+      // A deletion before format 3 records no end offset.
+      boolean mayStartAtZero = context.cluster().getInitialFormat() < FormatVersion.V3;
+      if (log.firstOffset() != expectedOffset && !(mayStartAtZero && log.firstOffset() == 0)) {
         throw new InvariantViolation("OffsetsAreNotReused", "log '" + log.name() + "' starts at offset "
             + log.firstOffset() + ", but the previous log of that name ended at " + expectedOffset, null);
       }
