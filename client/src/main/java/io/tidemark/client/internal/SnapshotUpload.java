@@ -172,7 +172,7 @@ public final class SnapshotUpload {
     /** Snapshot ids repeat after a restore, so {@code snapshot} may be another publisher's. */
     private void completeUpload(SnapshotInfo snapshot, String sha256) {
       if (snapshot.form() == SnapshotInfo.Form.STORED && snapshot.sha256().equals(sha256)
-          && snapshot.offset() == command.offset()
+          && snapshot.offset() == location.resolveOffset(command.offset())
           && snapshot.kind().equals(command.kind().isEmpty() ? SnapshotInfo.DEFAULT_KIND : command.kind())) {
         result.complete(snapshot);
       } else {

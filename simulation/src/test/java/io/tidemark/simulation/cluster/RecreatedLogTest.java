@@ -35,6 +35,7 @@ class RecreatedLogTest extends RestoreScenario {
     Response.LogLocation log = recreateLog(createLogWithTwoRecords());
     appendValue(log, "new");
 
+    assertThat(awaitResult(cluster.client.uploadSnapshot(log, 0, "default", new byte[1])).offset()).isEqualTo(2);
     var registered = (Response.ConsumerResult) commitCommand(log, new Command.RegisterConsumer("a", 0, false, "", ""));
     assertThat(registered.consumer().checkpointOffset()).isEqualTo(2);
     commitCommand(log, new Command.Checkpoint("a", registered.consumer().epoch(), 0));
