@@ -40,7 +40,7 @@ public final class InvariantChecker {
         new MembershipIsSafe(disks), new RecoveryKeepsDurable(disks), new IntactDiskIsNotRolledBack(disks),
         new AcknowledgedIsCommitted(), new ReadsAreCommitted(), new ReadsAreCurrent(), sessions, new FloorIsSafe(),
         new BelowFloorNamesSnapshot(), new DecisionsAreRecorded(), new EvictionsAreJustified(), new NoInternalErrors(),
-        new CoverageRecorder(coverage));
+        new SuspensionsAreEnforced(), new CoverageRecorder(coverage));
     history = new SingleHistory(invariants);
   }
 
