@@ -21,4 +21,5 @@ keeps the highest end of each name and puts it in the next descriptor. The empty
 
 The checks per Kafka connection stay, for restores and for `--first-offset 0`.
 
-**Tests.** `RecreatedLogTest`, `DiscardedHistoryTest`, the invariant `OffsetsAreNotReused`. Every recorded history now runs on a log that was created again.
+**Tests.** `RecreatedLogTest`, `DiscardedHistoryTest`, the invariant `OffsetsAreNotReused`.
+`run-faults local` runs on logs that were created again; `record` does not, because the upgrade test starts it on an older format.

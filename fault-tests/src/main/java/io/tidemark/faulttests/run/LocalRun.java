@@ -62,7 +62,7 @@ record LocalRun(Path outputDirectory, ClusterOptions options, int logCount, long
   private void runWorkload(TemporaryCluster cluster, PowerLossDisks disks, Workload workload, Recording recording,
       Map<String, Worker> extraWorkers) throws IOException, InterruptedException {
     FaultActions actions = new FaultActions(cluster.getCluster(), cluster.getFaults(), recording, progress);
-    recording.startLoad(workload, extraWorkers);
+    recording.startLoad(workload, extraWorkers, true);
     Thread.sleep(WARM_UP);
     try (ClusterMonitor monitor = new ClusterMonitor(workload, recording.getLogNames(), options.nodeCount())) {
       new RandomFaults(cluster, actions, disks, monitor).injectFaults(kinds, seed, duration);

@@ -83,7 +83,7 @@ public final class Main {
     Workload workload = new Workload(bootstrap, credentials.loadCredentials(Optional.empty()),
         "faults-" + System.currentTimeMillis(), load.getRecordsPerSecond(), load.seed, finalTimeout, false);
     try (Recording recording = new Recording(file, load.getLogCount())) {
-      recording.startLoad(workload, Map.of());
+      recording.startLoad(workload, Map.of(), false);
       System.out.println("recording " + recording.getLogNames());
       Thread.sleep(load.duration);
       recording.finishHistories();

@@ -46,16 +46,18 @@ final class Recorder {
   }
 
   /** Creates the log and its consumers, and starts the load. The cluster has to stay available until this returns. */
-  void startLoad() {
+  void startLoad(boolean recreatesLog) {
     int nodeCount;
     try (TidemarkClient client =
         workload.connectClient(ClientOptions.builder().requestTimeout(workload.finalTimeout()))) {
       nodeCount = client.getClusterAdmin().listNodes().nodes().size();
-      long firstOffset = deletePredecessor(client);
+      long firstOffset = recreatesLog ? deletePredecessor(client) : 0;
       replicas.initialize(client.getAdmin().createLog(workload.logName(), workload.getLogSettings()), nodeCount);
       history.writeEvent(new Event.Begin(history.measureInstant(), Event.FORMAT_VERSION, history.getOriginEpochMicros(),
           workload.logName(), replicas.getNodeIds(), Workload.REQUIRED_KIND));
-      history.writeEvent(new Event.Recreation(history.measureInstant(), firstOffset));
+      if (recreatesLog) {
+        history.writeEvent(new Event.Recreation(history.measureInstant(), firstOffset));
+      }
       for (String name : CHECKPOINT_GAPS_MILLIS.keySet()) {
         long start = history.getTimeMicros();
         client.getAdmin().registerConsumer(workload.logName(), ConsumerRegistration.fromOffset(name, 0));

@@ -36,13 +36,17 @@ final class Recording implements Closeable {
     return List.copyOf(logNames);
   }
 
-  /** Creates the logs and starts their load. The first log gets {@code workload} and {@code extraWorkers}. */
-  void startLoad(Workload workload, Map<String, Worker> extraWorkers) {
+  /**
+   * Creates the logs and starts their load. The first log gets {@code workload} and {@code extraWorkers}.
+   *
+   * @param recreatesLogs whether each log replaces a deleted one, which needs a cluster of format 3
+   */
+  void startLoad(Workload workload, Map<String, Worker> extraWorkers, boolean recreatesLogs) {
     for (int index = 0; index < histories.size(); index++) {
       Workload logWorkload = index == 0 ? workload : workload.deriveWorkload(index);
       logNames.add(logWorkload.logName());
       recorders.add(new Recorder(logWorkload, histories.get(index)));
-      recorders.getLast().startLoad();
+      recorders.getLast().startLoad(recreatesLogs);
     }
     recorders.getFirst().addWorkers(extraWorkers);
   }
