@@ -36,7 +36,7 @@ final class RequestDispatcher {
     produce = new ProduceHandler(caller, listener.refusals(), listener.producerIds(), software);
     listOffsets =
         new ListOffsetsHandler(caller, listener.refusals(), listener.timestampIndex(), software == ClientSoftware.JAVA);
-    fetch = new FetchHandler(listener.cluster(), caller, listener.refusals());
+    fetch = new FetchHandler(listener.cluster(), caller, listener.refusals(), software);
     membership = new MembershipHandler(listener.cluster(), listener.coordinator(), caller);
     ObservedEpochs observedEpochs = new ObservedEpochs();
     var guard = new LateCommitGuard(software == ClientSoftware.JAVA, caller.getChannel()::isClosed);

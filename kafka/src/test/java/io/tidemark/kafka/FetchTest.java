@@ -30,6 +30,7 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
@@ -194,6 +195,32 @@ class FetchTest {
       Requests.identifyAsJavaClient(javaClient);
       assertThat(findOffset(javaClient, log, 1).errorCode()).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
     }
+  }
+
+  @Test
+  void findsARecordThatItsBatchHeaderOmits() {
+    log = cluster.createLog(0);
+    MemoryRecords batch = MemoryRecords.withIdempotentRecords(Compression.gzip().build(), allocateProducerId(client),
+        (short) 0, 0, new SimpleRecord(1_500_000_000_000L, new byte[1]),
+        new SimpleRecord(1_600_000_000_000L, new byte[1]));
+    batch.batches().iterator().next().setMaxTimestamp(TimestampType.CREATE_TIME, 1_500_000_000_000L);
+    assertThat(produceBatch(client, log, batch).errorCode()).isZero();
+
+    assertThat(findOffset(client, log, 1_600_000_000_000L).offset()).isEqualTo(1);
+    assertThat(((MemoryRecords) fetchRecords(client, log, 0).records()).batches().iterator().next().isValid()).isTrue();
+  }
+
+  @Test
+  void delaysARepeatedRefusalAndThenChangesItsError() {
+    cluster.trimLog(log, 5);
+
+    long startNanos = System.nanoTime();
+    List<Errors> errors = Stream.of(4, 4, 4, 4, 5, 4)
+        .map(offset -> Errors.forCode(fetchRecords(client, log, offset).errorCode())).toList();
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofMillis(600));
+    assertThat(errors).containsExactly(Errors.POLICY_VIOLATION, Errors.POLICY_VIOLATION, Errors.POLICY_VIOLATION,
+        Errors.TOPIC_AUTHORIZATION_FAILED, Errors.NONE, Errors.POLICY_VIOLATION);
   }
 
   @Test

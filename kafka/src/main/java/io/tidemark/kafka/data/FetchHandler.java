@@ -6,6 +6,7 @@ import io.tidemark.kafka.access.Cluster;
 import io.tidemark.kafka.access.Futures;
 import io.tidemark.kafka.access.NativeChannel;
 import io.tidemark.kafka.access.Refusals;
+import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.kafka.wire.Partition;
 import io.tidemark.kafka.wire.Reply;
@@ -47,7 +48,11 @@ public final class FetchHandler {
     }
   }
 
-  private record Result(KafkaError error, long visibleOffset, int preferredReplicaId, List<ByteBuf> batches) {}
+  private record Result(KafkaError error, long visibleOffset, int preferredReplicaId, List<ByteBuf> batches) {
+    Result withError(KafkaError newError) {
+      return new Result(newError, visibleOffset, preferredReplicaId, batches);
+    }
+  }
 
   private static final class OpenFetch {
     private final FetchRequest request;
@@ -67,6 +72,7 @@ public final class FetchHandler {
   private final Caller caller;
   private final NativeChannel channel;
   private final Refusals refusals;
+  private final RepeatedRefusals repeatedRefusals;
   private final RackRouter router;
   private final FetchPositions positions;
   private final FetchRangeRecorder rangeRecorder;
@@ -75,12 +81,13 @@ public final class FetchHandler {
   private EventLoop.@Nullable Timer idleTimer;
   private boolean closed;
 
-  public FetchHandler(Cluster cluster, Caller caller, Refusals refusals) {
+  public FetchHandler(Cluster cluster, Caller caller, Refusals refusals, ClientSoftware software) {
     this.cluster = cluster;
     resources = cluster.getResources();
     this.caller = caller;
     this.refusals = refusals;
     channel = caller.getChannel();
+    repeatedRefusals = new RepeatedRefusals(software);
     router = new RackRouter(cluster, caller, this::completeIfReady);
     positions = new FetchPositions(cluster.getEventLoop()::getNanoTime);
     rangeRecorder = new FetchRangeRecorder(resources.getFetchRanges(), caller);
@@ -99,7 +106,7 @@ public final class FetchHandler {
   public void close() {
     closed = true;
     if (openFetch != null) {
-      finishFetch(openFetch, _ -> {});
+      finishFetch(openFetch, false, _ -> {});
     }
     if (idleTimer != null) {
       idleTimer.cancel();
@@ -190,15 +197,19 @@ public final class FetchHandler {
     }
     long maxBytes = Math.min(fetch.request.maxBytes(), MAX_RESPONSE_BYTES);
     long totalBytes = 0;
+    boolean repeatsRefusal = false;
     List<Partition<Result>> results = new ArrayList<>(fetch.sources.size());
     for (Source source : fetch.sources) {
       Result result = takeResult(fetch.request, source, maxBytes - totalBytes, totalBytes == 0);
       for (ByteBuf batches : result.batches()) {
         totalBytes += batches.readableBytes();
       }
-      results.add(source.partition().withValue(result));
+      Partition<FetchRequest.Range> partition = source.partition();
+      KafkaError error = repeatedRefusals.recordOutcome(partition.topic(), partition.value().offset(), result.error());
+      repeatsRefusal |= repeatedRefusals.isRepeated(partition.topic());
+      results.add(partition.withValue(result.withError(error)));
     }
-    finishFetch(fetch, output -> writeResults(output, results));
+    finishFetch(fetch, repeatsRefusal && totalBytes == 0, output -> writeResults(output, results));
   }
 
   /** An empty answer waits for the subscriptions' barriers, so that its high watermarks are current. */
@@ -266,7 +277,7 @@ public final class FetchHandler {
     return new Result(KafkaError.NONE, buffer.getVisibleOffset(), replicaId, batches);
   }
 
-  /** POLICY_VIOLATION reaches the application in every client, and leaves its position where it is. */
+  /** POLICY_VIOLATION reaches the application in most clients, and leaves its position where it is. */
   private KafkaError translateFailure(FetchRequest request, Partition<FetchRequest.Range> partition, Failure failure) {
     String topic = partition.topic();
     caller.checkLocation(topic, failure);
@@ -286,12 +297,16 @@ public final class FetchHandler {
     return error;
   }
 
-  private void finishFetch(OpenFetch fetch, Reply reply) {
+  private void finishFetch(OpenFetch fetch, boolean isDelayed, Reply reply) {
     openFetch = null;
     if (fetch.timer != null) {
       fetch.timer.cancel();
     }
-    fetch.reply.complete(reply);
+    if (isDelayed) {
+      channel.schedule(RepeatedRefusals.DELAY_NANOS, () -> fetch.reply.complete(reply));
+    } else {
+      fetch.reply.complete(reply);
+    }
   }
 
   private void closeBuffer(long logId) {

@@ -18,9 +18,9 @@ public record ProducerBatch(long producerId, int epoch, int sequence, int record
   private static final int LEADER_EPOCH_INDEX = 12;
 
   /**
-   * Validates the batch as {@link RecordBatches#validateBatch} does, except for the maximum timestamp, which kafkajs
-   * computes by sorting text. Clears the leader epoch, which lies outside the checksum and which
-   * Kafka consumers would take for the server's.
+   * Validates the batch as {@link RecordBatches#validateBatch} does, but corrects a wrong maximum timestamp, as kafkajs
+   * sends. Clears the leader epoch, which lies outside the checksum and which Kafka consumers would take for the
+   * server's.
    */
   public static ProducerBatch parseBatch(ByteBuf buffer) {
     ContentHasher hasher = new ContentHasher();
@@ -33,6 +33,10 @@ public record ProducerBatch(long producerId, int epoch, int sequence, int record
       throw new MalformedDataException("record batch has producerId=" + producerId + " and sequence=" + sequence);
     }
     buffer.setInt(index + LEADER_EPOCH_INDEX, -1);
+    if (header.maxTimestamp() != hasher.maxTimestamp) {
+      buffer.setLong(index + RecordBatches.MAX_TIMESTAMP_INDEX, hasher.maxTimestamp);
+      RecordBatches.setLengthAndChecksum(buffer, index);
+    }
     return new ProducerBatch(producerId, header.epoch(), sequence, header.recordCount(), hasher.getHash(),
         largestRecordBytes);
   }
@@ -45,9 +49,11 @@ public record ProducerBatch(long producerId, int epoch, int sequence, int record
   private static final class ContentHasher implements Consumer<RecordCursor> {
     private final CRC32C crc = new CRC32C();
     private int lengthHash;
+    private long maxTimestamp = Long.MIN_VALUE;
 
     @Override
     public void accept(RecordCursor cursor) {
+      maxTimestamp = Math.max(maxTimestamp, cursor.getTimestamp());
       lengthHash = 31 * (31 * lengthHash + cursor.getKeyLength()) + cursor.getContentBytes();
       crc.update(cursor.getBuffer().slice(cursor.getKeyIndex(), cursor.getEndIndex() - cursor.getKeyIndex()));
     }
