@@ -44,6 +44,9 @@ Disk disks[VOTERS];
 Disk backups[BACKUP_COUNT * VOTERS];
 byte active_voters = 7;
 byte rollback_ranks[VOTERS]; /* The rank of the witnessed log plus 1, until the voter is ACTIVE again. */
+#ifdef MARKERS
+byte marker_ranks[VOTERS]; /* The rank of the log at some earlier time. It survives reboots and restores. */
+#endif
 bit has_moved; /* Every voter's witness then says that it was removed. */
 bit has_tombstones;
 byte leader = NO_LEADER;
@@ -274,7 +277,12 @@ inline restore_disks(ids, backup, reboots) {
   stop_voters(ids, reboots);
   for (voter : 0 .. VOTERS - 1) {
     if
-    :: has_bit(ids, voter) -> copy_disk(disks[voter], backups[backup * VOTERS + voter])
+    :: has_bit(ids, voter) ->
+       copy_disk(disks[voter], backups[backup * VOTERS + voter]);
+#if defined(MARKERS) && !defined(IGNORE_MARKERS)
+       rollback_ranks[voter] =
+         (marker_ranks[voter] > get_rank(voter) -> get_max(rollback_ranks[voter], marker_ranks[voter] + 1) : rollback_ranks[voter])
+#endif
     :: else
     fi
   }
@@ -308,6 +316,8 @@ inline format_disk(id) {
   faulty_voters = get_bit(id)
 }
 
+#define get_marker_bit(id) ((marker_ranks[id] == get_rank(id)) << (id))
+#define current_markers (get_marker_bit(0) | get_marker_bit(1) | get_marker_bit(2))
 #define can_fail (fault_count < MAX_FAULTS && faulty_voters == 0)
 #define can_append (entry_count < MAX_ENTRIES && !has_tombstones)
 #define has_quorum(ids) (leader != NO_LEADER && has_bit(ids, leader) && count_bits((ids) & active_voters) >= 2)
@@ -352,6 +362,14 @@ active proctype Cluster() {
        :: d_step {
             can_fail && choice < backup_count && count_bits(ids) != 2 && !has_moved -> restore_disks(ids, choice, true)
           }
+#ifdef MARKERS
+       :: d_step { is_active(choice) && !has_moved -> marker_ranks[choice] = get_rank(choice) }
+       /* Stale markers must not harm the steps above. Only current ones protect a restored and rebooted majority. */
+       :: d_step {
+            can_fail && choice < backup_count && !has_moved && (ids & active_voters & current_markers) == ids ->
+            restore_disks(ids, choice, true)
+          }
+#endif
 #ifdef REBOOTED_MAJORITY
        :: d_step { can_fail && choice < backup_count && !has_moved -> restore_disks(ids, choice, true) }
 #endif

@@ -153,6 +153,11 @@ public final class RaftReplica {
     return guard.mayBeOfOtherHistory();
   }
 
+  /** Returns whether the witness or marker has shown that the voters have changed since the disk's last entry. */
+  public boolean isRemoved() {
+    return guard.isRemoved();
+  }
+
   public boolean isWaitingForSnapshots() {
     return guard.isWaitingForSnapshots() || snapshots.isFetching();
   }

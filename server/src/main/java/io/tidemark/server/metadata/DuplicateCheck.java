@@ -42,7 +42,7 @@ final class DuplicateCheck {
 
   /** Repeats the request until a process of this node answers, or the address is neither advertised nor listed. */
   private void checkAddress(NodeInfo node) {
-    shard.describeNode(node, TIMEOUT).thenAccept(answer -> {
+    shard.describeNodeDespiteQuarantine(node, TIMEOUT).thenAccept(answer -> {
       if (closed || !(node.equals(ownNode) || findListedNode().equals(Optional.of(node)))) {
         return;
       }

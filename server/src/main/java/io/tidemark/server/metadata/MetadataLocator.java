@@ -44,6 +44,7 @@ public final class MetadataLocator {
   private final NodeDirectory directory;
   private final Shard shard;
   private final PeerLocator peers;
+  private final AddressQuarantine quarantine;
   private Runnable onMoved = () -> {};
   private @Nullable Membership membership;
   private Response.LogLocation location = new Response.LogLocation(LogDescriptor.METADATA_LOG_ID, METADATA_LOG_NAME,
@@ -52,7 +53,8 @@ public final class MetadataLocator {
   private boolean verifying;
   private String lastProblem = "";
 
-  MetadataLocator(ReplicaManager replicas) {
+  MetadataLocator(ReplicaManager replicas, AddressQuarantine quarantine) {
+    this.quarantine = quarantine;
     this.replicas = replicas;
     config = replicas.getConfig();
     directory = replicas.getNodeDirectory();
@@ -156,6 +158,9 @@ public final class MetadataLocator {
       Response.LogLocation reported = description.metadataLog();
       // After a change of addresses, a seed knows better than the stored catalog.
       boolean isTrusted = isSearching && config.seeds().contains(address);
+      if (isTrusted) {
+        quarantine.confirmMember(description.node());
+      }
       if (reported.placementVersion() >= location.placementVersion()) {
         reported.replicas().stream().filter(node -> isTrusted || directory.findNode(node.nodeId()).isEmpty())
             .forEach(directory::putNode);
@@ -195,8 +200,11 @@ public final class MetadataLocator {
   }
 
   private Response.LogLocation withReplicas(Function<List<Integer>, List<NodeInfo>> nodes) {
-    return new Response.LogLocation(location.logId(), location.name(),
-        nodes.apply(location.replicas().stream().map(NodeInfo::nodeId).toList()), 0, location.readReplicaIds(),
+    // The location omits the voters whose addresses were unknown when it was accepted.
+    List<Integer> nodeIds = Stream.concat(location.replicas().stream().map(NodeInfo::nodeId),
+        getMembership().stream().flatMap(known -> known.voters().stream())).distinct().toList();
+    return new Response.LogLocation(location.logId(), location.name(), nodes.apply(nodeIds), 0,
+        location.readReplicaIds(),
         location.placementVersion());
   }
 

@@ -59,6 +59,7 @@ public final class MetadataService {
   private final int formatVersion;
   private final WarmUpControl warmUp;
   private final Consumer<Throwable> onFatalError;
+  private final AddressQuarantine quarantine;
   private final MetadataLocator locator;
   private final MetadataLog metadataLog;
   private final AccessStore accessStore;
@@ -91,7 +92,8 @@ public final class MetadataService {
     processNonce = environment.random().nextLong() | 1;
     bootNonce = replicas.getBootNonce();
     capacityBytes = config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes();
-    locator = new MetadataLocator(replicas);
+    quarantine = new AddressQuarantine(config, nodeDirectory, environment.storage());
+    locator = new MetadataLocator(replicas, quarantine);
     accessStore = new AccessStore(environment.storage(), config.dataDirectory(),
         retry -> shard.eventLoop().execute(() -> shard.eventLoop().schedule(CatalogFile.RETRY_DELAY_NANOS, retry)));
     metadataLog = new MetadataLog(shard.client(), locator, accessStore, this::applyChanges);
@@ -99,6 +101,7 @@ public final class MetadataService {
     catalogFile = new CatalogFile(environment.storage(), config.dataDirectory(), eventLoop, metadataLog);
     catalogFile.loadCatalog();
     nodeDirectory.raiseClusterFormat(catalog.getFormatVersion());
+    quarantine.start(catalog, () -> catalog.getNodes().forEach(this::updateDirectory));
     catalog.getNodes().forEach(this::updateDirectory);
     Stream.concat(storedLogs.stream().map(LogEntry::of), catalog.getLogs().stream())
         .filter(log -> log.getLogId() == LogDescriptor.METADATA_LOG_ID).forEach(locator::acceptEntry);
@@ -181,6 +184,7 @@ public final class MetadataService {
     Optional<NodeInfo> known = nodeDirectory.findNode(peer.nodeId());
     if (known.filter(node -> node.address().equals(peer.address())).isEmpty()) {
       eventLoop.execute(() -> {
+        quarantine.confirmMember(peer);
         // A current catalog lists every member, so a node that it lacks is yet to join, or was removed.
         if (known.isPresent() || !metadataLog.isCurrent()) {
           locator.checkPeerAddress(peer);

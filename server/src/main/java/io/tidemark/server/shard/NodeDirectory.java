@@ -29,6 +29,7 @@ public final class NodeDirectory {
   private final Set<Integer> downNodeIds = new ConcurrentSkipListSet<>();
   private final AtomicInteger clusterFormat = new AtomicInteger(FormatVersion.V1);
   private final Set<Integer> drainedNodeIds = new ConcurrentSkipListSet<>();
+  private volatile Map<Integer, List<NodeInfo>> quarantinedNodesById = Map.of();
 
   public NodeDirectory(NodeConfig config) {
     this.config = config;
@@ -78,10 +79,11 @@ public final class NodeDirectory {
 
   /**
    * Adds or updates a member. This node's own entry and the founders' addresses always come from the configuration, so
-   * that a cluster whose addresses have all changed can still reach the metadata log.
+   * that a cluster whose addresses have all changed can still reach the metadata log. A quarantined one is ignored.
    */
   public void putNode(NodeInfo node) {
-    if (node.nodeId() != config.nodeId() && !node.address().equals(formerAddresses.get(node.nodeId()))) {
+    if (node.nodeId() != config.nodeId() && !isQuarantined(node)
+        && !node.address().equals(formerAddresses.get(node.nodeId()))) {
       formerAddresses.remove(node.nodeId());
       nodesById.put(node.nodeId(), node.withAddress(founderAddresses.getOrDefault(node.nodeId(), node.address())));
     }
@@ -94,6 +96,16 @@ public final class NodeDirectory {
     putNode(node);
     listed.filter(address -> !address.equals(node.address()))
         .ifPresent(address -> formerAddresses.put(node.nodeId(), address));
+  }
+
+  /** Sets the addresses that may belong to the original of which this cluster is a copy. */
+  public void setQuarantinedNodes(List<NodeInfo> nodes) {
+    quarantinedNodesById = nodes.stream().collect(Collectors.groupingBy(NodeInfo::nodeId));
+  }
+
+  public boolean isQuarantined(NodeInfo node) {
+    return quarantinedNodesById.getOrDefault(node.nodeId(), List.of()).stream()
+        .anyMatch(quarantined -> quarantined.address().equals(node.address()));
   }
 
   /** Returns whether the catalog lists the node as down. */

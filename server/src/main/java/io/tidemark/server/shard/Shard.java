@@ -88,6 +88,14 @@ public final class Shard {
 
   /** Asks a node, given as it advertises itself, for its description; empty unless that very node answers. */
   public CompletableFuture<Optional<Response.NodeDescription>> describeNode(NodeInfo node, Duration timeout) {
+    return nodeDirectory.isQuarantined(node)
+        ? CompletableFuture.supplyAsync(Optional::empty, eventLoop)
+        : describeNodeDespiteQuarantine(node, timeout);
+  }
+
+  /** Like {@link #describeNode}, but also asks at an address that may belong to this cluster's original. */
+  public CompletableFuture<Optional<Response.NodeDescription>> describeNodeDespiteQuarantine(NodeInfo node,
+      Duration timeout) {
     return client.callNode(node.withAddress(config.getDialAddress(node)), new NodeRequest.DescribeNode(), timeout)
         .thenApply(response -> response instanceof Response.NodeDescription description
             && description.clusterId().equals(config.clusterId()) && description.node().nodeId() == node.nodeId()

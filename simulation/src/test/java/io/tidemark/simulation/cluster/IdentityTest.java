@@ -2,7 +2,6 @@ package io.tidemark.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.client.internal.Failures;
@@ -337,19 +336,6 @@ class IdentityTest extends RestoreScenario {
     cluster.startDuplicate(6);
 
     assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(1))).hasMessageContaining("is running as node 6");
-  }
-
-  /** A known issue: such a copy looks like the node itself at a new address. */
-  @Test
-  void expectedToFailEndsBackupThatStartsAtOtherAddressWhileOriginalIsDown() {
-    startCluster(5, 6);
-    cluster.runFor(Duration.ofSeconds(1));
-    cluster.getNode(1).kill();
-    cluster.startCopyAtOtherAddress(1);
-
-    Throwable exit = catchThrowable(() -> cluster.runFor(Duration.ofSeconds(1)));
-
-    assertThatThrownBy(() -> assertThat(exit).isNotNull()).isInstanceOf(AssertionError.class);
   }
 
   @Test

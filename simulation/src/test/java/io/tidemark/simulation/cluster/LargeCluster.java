@@ -35,6 +35,8 @@ import java.util.stream.IntStream;
  */
 final class LargeCluster {
   static final Duration TIMEOUT = Duration.ofMinutes(10);
+  /** The copies of nodes, and their client, have host ids from this one upward. */
+  static final int FIRST_COPY_HOST_ID = 2_000_000;
 
   private static final int CLIENT_HOST_ID = 1_000_000;
   private static final int FOUNDER_COUNT = 5;
@@ -98,13 +100,24 @@ final class LargeCluster {
     new SimulatedNode(world, NodeConfig.parse(own), CLIENT_HOST_ID - 1).start();
   }
 
-  /** Starts a copy of a founder's disk on a host whose configuration gives every founder another address. */
-  void startCopyAtOtherAddress(int nodeId) {
-    Map<String, String> own = createSettings(nodeId, "");
-    own.computeIfPresent("nodes", (_, founders) -> founders.replace("@node-", "@copy-"));
-    SimulatedNode copy = new SimulatedNode(world, NodeConfig.parse(own), CLIENT_HOST_ID - 1);
+  /** Starts a copy of a node's disk on a host whose configuration gives every node another address. */
+  SimulatedNode startCopyAtOtherAddress(int nodeId) {
+    return startCopyAtOtherAddress(nodeId, Map.of());
+  }
+
+  SimulatedNode startCopyAtOtherAddress(int nodeId, Map<String, String> overrides) {
+    Map<String, String> own = createSettings(nodeId, "node-" + nodeId + ":7400");
+    own.replaceAll((_, value) -> value.replace("node-", "copy-"));
+    own.putAll(overrides);
+    SimulatedNode copy = new SimulatedNode(world, NodeConfig.parse(own), FIRST_COPY_HOST_ID + nodeId);
     copy.restoreDisk(getNode(nodeId).getFileSystem().copyImage());
     copy.start();
+    return copy;
+  }
+
+  /** Returns a client that knows only {@code copy} at first. */
+  SimulatedClient createClientOfCopy(SimulatedNode copy) {
+    return new SimulatedClient(world, FIRST_COPY_HOST_ID, List.of(copy.getInfo().address()), ClientOptions.DEFAULTS);
   }
 
   /** Cuts the links between a node and the other nodes. */

@@ -49,6 +49,22 @@ class LostMajorityTest extends Scenario {
     restoreDisks(currentDisks);
   }
 
+  @Test
+  void electsNoLeaderWhenMarkersShowThatRebootedMajorityWasRolledBack() {
+    Map<SimulatedNode, SimulatedFileSystem.Image> oldDisks = copyDisks();
+    filter.isolateNodes(nodeD, nodeE);
+    producer.appendRecord();
+    cluster.runFor(ofSeconds(2));
+    majority.forEach(SimulatedNode::losePower);
+    Map<SimulatedNode, SimulatedFileSystem.Image> currentDisks = copyDisks();
+    restoreDisks(oldDisks);
+
+    removeFaults();
+
+    assertNoneIsElected(nodeA, nodeB, nodeC, nodeD, nodeE);
+    restoreDisks(currentDisks);
+  }
+
   @ParameterizedTest
   @CsvSource({"0, ACTIVE", "10, RECOVERING"})
   void appliesTrustOnlyBeforeItsDeadline(int pauseSeconds, ReplicaStatus.State expectedState) {
