@@ -1,7 +1,9 @@
 package io.tidemark.simulation.workload;
 
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.model.NodeState;
+import io.tidemark.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +26,7 @@ final class NodeOperator extends Actor {
     int nodeCount = context.cluster().getNodes().size();
     if (nodeCount < MAX_NODE_COUNT && random.drawChance(0.25)) {
       // A host must not start within a task of another.
-      context.cluster().getScheduler().schedule(0, context.cluster()::addNode);
+      context.cluster().getScheduler().schedule(0, this::addNode);
     } else if (random.drawChance(0.25)) {
       client.getAsyncClient().createLog("extra-" + random.nextInt(MAX_LOG_COUNT), Map.of("max-bytes", "1MiB"), TIMEOUT);
     } else {
@@ -34,5 +36,15 @@ final class NodeOperator extends Actor {
           TIMEOUT);
     }
     scheduleStep(maxIntervalNanos, this::start);
+  }
+
+  /** The node gets the current release, because a cluster that has been upgraded refuses an older one. */
+  private void addNode() {
+    SimulatedNode node = context.cluster().addNode();
+    if (context.cluster().getInitialFormat() < FormatVersion.CURRENT) {
+      node.kill();
+      node.setFormatVersion(FormatVersion.CURRENT);
+      node.start();
+    }
   }
 }
