@@ -64,8 +64,8 @@ final class MembershipLog {
   }
 
   /**
-   * Returns whether the announced membership is of a discarded history, given that this log continues with an entry of
-   * {@code nextTerm}. Every committed membership of an earlier term precedes that entry.
+   * Returns whether the announced membership is of a discarded history, given that this log continues with a committed
+   * entry of {@code nextTerm}. Every committed membership of an earlier term precedes that entry.
    */
   boolean isAnnouncedDiscarded(long nextTerm) {
     Optional<Membership> logged = unapplied.isEmpty() ? applied : Optional.of(unapplied.getLast());

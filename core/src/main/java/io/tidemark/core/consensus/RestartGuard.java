@@ -152,8 +152,19 @@ final class RestartGuard {
       }
     }
     mergeActivations(list.activations());
-    if (log.getMemberships().isAnnouncedDiscarded(entry.header().term())) {
-      list.membership().filter(log.getMemberships().getCommitted()::isNewerThan).ifPresent(this::replaceMembership);
+    if (unanimousEntryIndex == entry.getIndex()) {
+      replaceMembershipIfDiscarded(entry);
+    }
+  }
+
+  /**
+   * {@code entry} must be committed, or start a term that this run has voted for. Any other may be from a deposed
+   * leader, which lacks a membership that a later term has committed.
+   */
+  private void replaceMembershipIfDiscarded(Entry entry) {
+    if (!revoked && log.getMemberships().isAnnouncedDiscarded(entry.header().term())) {
+      NonceList.decode(entry).membership().filter(log.getMemberships().getCommitted()::isNewerThan)
+          .ifPresent(this::replaceMembership);
     }
   }
 
@@ -172,6 +183,9 @@ final class RestartGuard {
   }
 
   void onEntryApplied(Entry entry) {
+    if (entry.header().type() == EntryType.TERM_START || entry.header().type() == EntryType.REJOIN) {
+      replaceMembershipIfDiscarded(entry);
+    }
     if (!active && entry.header().type() == EntryType.REJOIN
         && NonceList.decode(entry).nonces().contains(config.nonce())) {
       committedRejoinIndex = Math.min(committedRejoinIndex, entry.getIndex());

@@ -64,6 +64,8 @@ abstract class ReplicaFixture {
   RecordingStorage storage;
   /** The nonce of the replica's present run. */
   long nonce = 100;
+  /** The committed membership with which the next run starts. */
+  Membership initialMembership = Membership.createInitial(List.of(1, 2, 3, 4, 5));
 
   ReplicaFixture() {
     startRun(RecordingStorage.Image.createEmpty(HardState.FOUNDING), true);
@@ -198,7 +200,7 @@ abstract class ReplicaFixture {
   }
 
   private List<String> startRun(RecordingStorage.Image disk, boolean isFounding) {
-    var config = new ConsensusConfig(LOG_ID, 1, Membership.createInitial(List.of(1, 2, 3, 4, 5)), ++nonce,
+    var config = new ConsensusConfig(LOG_ID, 1, initialMembership, ++nonce,
         HEARTBEAT_INTERVAL.toNanos(), ELECTION_TIMEOUT.toNanos(), Duration.ofSeconds(3).toNanos(), 1 << 20,
         MAX_UNFLUSHED_BYTES);
     storage = new RecordingStorage(disk, host::recordEffect);

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.HardState;
+import io.tidemark.core.log.LogTail;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.model.Activation;
 import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.Membership;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +39,22 @@ class RestartRulesTest extends ReplicaFixture {
     assertThat(receiveMessage(2, 1, HEARTBEAT))
         .containsExactly("to 2: term=1 recovering progress received=0 durable=0@0 round=1");
     assertThat(raft.canServeReads()).isFalse();
+  }
+
+  /** Term 7 has committed the membership of term 5, which the leader of term 6 lacks. */
+  @Test
+  void keepsCommittedMembershipThatDeposedLeaderLacks() {
+    byte[] payload = NonceList.CODEC.encode(new NonceList(List.of(), Map.of(), false, Optional.of(initialMembership)));
+    List<Integer> voters = initialMembership.voters();
+    initialMembership = new Membership(1, 5, 1, voters, voters, false, List.of(6));
+    host.clearWitness();
+    restartReplica(RecordingStorage.Image.createEmpty(HardState.LOST));
+
+    List<String> effects =
+        receiveEntries(2, 6, LogPosition.START, List.of(createEntry(LogTail.START, 6, EntryType.TERM_START, payload)));
+
+    assertThat(raft.getTail().getIndex()).isOne();
+    assertThat(effects).doesNotContain("restart", "set voters=" + voters);
   }
 
   @Test
