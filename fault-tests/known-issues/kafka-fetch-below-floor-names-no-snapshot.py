@@ -11,7 +11,8 @@ from kafka_harness import *
 def check_behavior() -> tuple[bool, str]:
     with start_cluster() as cluster, contextlib.closing(create_kafka_reader(cluster)) as reader:
         cluster.append(generate_values(100))
-        require(call_http("POST", "/snapshots?offset=50", b"state")[0] < 300, "the snapshot was refused")
+        token = cluster.call("read", LOG)[-1]["position_token"]
+        require(call_http("POST", f"/snapshots?offset=50&position_token={token}", b"state")[0] < 300, "the snapshot was refused")
         snapshot_id = cluster.call("snapshot", "list", LOG)[0]["snapshot_id"]
         require(cluster.call("retention", "trim", LOG)[0]["floor_offset"] == 50, "expected the floor 50")
         if IS_CONTROL:

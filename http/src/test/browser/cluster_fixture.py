@@ -50,6 +50,15 @@ class ApiClient:
         response = self.connection.getresponse()
         return response.status, json.load(response)
 
+    def call_with_token(self, method, path, body=None):
+        """Adds the present position token of the log or consumer in path."""
+        segments = path.split("/")
+        query = f"?consumer={segments[3]}" if "/consumers/" in path else ""
+        token = self.call("GET", f"logs/{segments[1]}/position-token{query}")["position_token"]
+        if body is None:
+            return self.call(method, f"{path}?position_token={token}")
+        return self.call(method, path, {**body, "position_token": token})
+
     def call(self, method, path, body=None):
         status, result = self.send_request(method, path, body)
         if status >= 400:
@@ -91,10 +100,10 @@ class Workload:
                 "name": name, "from": offset, "owner": f"{name.split('-')[0]} team",
                 "evictable": name in ("search-indexer", "legacy-mailer", "fraud-model")})
         for kind, offset in (("ledger", 18_000), ("search", 42_000), ("ledger", 56_000)):
-            api.call("POST", f"{self.path}/external-snapshots", {"kind": kind, "offset": offset, "uri": "file:/snapshot"})
-        api.call("POST", f"{self.path}/retention/trim", {"to": 4_000})
-        api.call("POST", f"{self.path}/consumers/legacy-mailer/evict", {"reason": "the service was shut down"})
-        api.call("POST", f"{self.path}/retention/trim", {"to": 12_000})
+            api.call_with_token("POST", f"{self.path}/external-snapshots", {"kind": kind, "offset": offset, "uri": "file:/snapshot"})
+        api.call_with_token("POST", f"{self.path}/retention/trim", {"to": 4_000})
+        api.call_with_token("POST", f"{self.path}/consumers/legacy-mailer/evict", {"reason": "the service was shut down"})
+        api.call_with_token("POST", f"{self.path}/retention/trim", {"to": 12_000})
 
     def append_records(self, api, record_count):
         result = api.call("POST", f"{self.path}/records", [{"value": "x" * 1000}] * record_count)
@@ -102,7 +111,7 @@ class Workload:
 
     def move_checkpoints(self, api):
         for name, lag in self.lag_records.items():
-            api.call("POST", f"{self.path}/consumers/{name}/checkpoint", {"offset": self.end_offset - lag})
+            api.call_with_token("POST", f"{self.path}/consumers/{name}/checkpoint", {"offset": self.end_offset - lag})
 
     def repeat_step(self, step):
         api = ApiClient(self.http_address)

@@ -136,7 +136,7 @@ class ConsoleTest(BrowserTestCase):
         self.api.call("POST", "logs", {"log": "markup", "settings": {"max-bytes": "8MiB", "snapshot-policy": "position"}})
         for name in ("first", "x" * 200):
             self.api.call("POST", "logs/markup/consumers", {"name": name, "from": 0, "owner": MARKUP})
-        self.api.call("POST", "logs/markup/consumers/first/evict", {"reason": MARKUP})
+        self.api.call_with_token("POST", "logs/markup/consumers/first/evict", {"reason": MARKUP})
         self.open_page("logs/markup")
         self.wait_for_text("#decisions", MARKUP)
         self.wait_for_text("#holders", MARKUP)
@@ -203,7 +203,7 @@ class StaleStateTest(BrowserTestCase):
         self.api.call("POST", "logs", {"log": log_name, "settings": {"max-bytes": "8MiB"}})
         for name in evicted_names:
             self.api.call("POST", f"logs/{log_name}/consumers", {"name": name, "from": 0})
-            self.api.call("POST", f"logs/{log_name}/consumers/{name}/evict", {"reason": "retired"})
+            self.api.call_with_token("POST", f"logs/{log_name}/consumers/{name}/evict", {"reason": "retired"})
         if record_count:
             self.api.call("POST", f"logs/{log_name}/records", [{"value": "x"}] * record_count)
 
@@ -214,7 +214,7 @@ class StaleStateTest(BrowserTestCase):
         self.wait_for_text("#consumers", "predecessor")
         self.browser.execute_script(MIXTURE_SCRIPT, fails_decision_requests)
 
-        self.api.call("DELETE", f"logs/{log_name}")
+        self.api.call_with_token("DELETE", f"logs/{log_name}")
         self.create_log(log_name, 4321, ["successor-1", "successor-2"])
         self.wait_for_text("#summary", "4,321")
         if fails_decision_requests:
@@ -236,13 +236,13 @@ class StaleStateTest(BrowserTestCase):
 
     def test_pager_counts_only_the_logs_that_still_exist(self):
         for log in self.api.call("GET", "logs"):
-            self.api.call("DELETE", f"logs/{log['name']}")
+            self.api.call_with_token("DELETE", f"logs/{log['name']}")
         for index in range(30):
             self.create_log(f"paged-{index:02}")
         self.open_page("")
         self.wait_for_text("#logs .pager", "1–25 of")
         for index in range(3):
-            self.api.call("DELETE", f"logs/paged-{index:02}")
+            self.api.call_with_token("DELETE", f"logs/paged-{index:02}")
         self.browser.execute_script("document.getElementById('next-page').click()")
         self.wait_for_text("#logs .pager", "–27 of 27 logs")
 
@@ -259,8 +259,6 @@ class StaleStateTest(BrowserTestCase):
             finally:
                 os.kill(self.node["pid"], signal.SIGCONT)
             self.wait_for_text(selector, healthy_text)
-        # For 1 s after a long pause, a node answers commands with 503, since their clients may have given up.
-        self.wait_until(lambda: self.api.send_request("DELETE", "logs/absent")[0] == 404, "commands stay refused")
 
     def test_no_node_is_called_up_without_a_majority(self):
         cluster = Cluster("--nodes", 3, "--footprint", "small", port_offset=70)

@@ -14,7 +14,7 @@ public final class RecordJson {
   private RecordJson() {}
 
   /** Writes one object. With {@code base64}, keys and values are in Base64 under their plain names. */
-  public static void writeRecord(JsonGenerator generator, LogRecord record, boolean base64) {
+  public static void writeRecord(JsonGenerator generator, LogRecord record, String positionToken, boolean base64) {
     generator.writeStartObject().writeNumberProperty("offset", record.offset());
     writeBytesProperty(generator, "key", record.key(), base64);
     writeBytesProperty(generator, "value", record.value(), base64);
@@ -28,7 +28,7 @@ public final class RecordJson {
       }
       generator.writeEndArray();
     }
-    generator.writeEndObject();
+    generator.writeStringProperty("position_token", positionToken).writeEndObject();
   }
 
   /**

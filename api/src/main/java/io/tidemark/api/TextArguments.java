@@ -1,5 +1,6 @@
 package io.tidemark.api;
 
+import io.tidemark.client.PositionToken;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
@@ -8,6 +9,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the arguments that users write. Each method throws {@link IllegalArgumentException} for invalid text. */
@@ -49,6 +51,14 @@ public final class TextArguments {
       throw new IllegalArgumentException(Names.quote(text) + " is neither a time with a zone, such as "
           + "2030-01-31T08:00:00Z, nor a duration before now, such as 2h", e);
     }
+  }
+
+  /** Returns the token of a request that has a position token, {@code force}, or neither. */
+  public static Optional<PositionToken> selectToken(Optional<PositionToken> token, boolean force) {
+    if (force && token.isPresent()) {
+      throw new IllegalArgumentException("a position token and force exclude each other");
+    }
+    return force ? Optional.of(PositionToken.ANY) : token;
   }
 
   /** Returns where a read starts, given at most one argument. Without any, it starts at the floor. */

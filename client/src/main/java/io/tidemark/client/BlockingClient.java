@@ -2,12 +2,14 @@ package io.tidemark.client;
 
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.Failures;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LogVersion;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -28,23 +31,55 @@ final class BlockingClient {
 
   final AsyncClient async;
   final Duration timeout;
+  final Optional<PositionToken> token;
 
   /** Completes once the client has closed, after which its event loop may run no further task. */
-  private final CompletableFuture<Response> closed = new CompletableFuture<>();
+  private final CompletableFuture<Response> closed;
 
   BlockingClient(AsyncClient async) {
+    this(async, Optional.empty(), new CompletableFuture<>());
+  }
+
+  private BlockingClient(AsyncClient async, Optional<PositionToken> token, CompletableFuture<Response> closed) {
     this.async = async;
+    this.token = token;
+    this.closed = closed;
     timeout = async.getOptions().getRequestTimeout();
+  }
+
+  /** Returns a view of this client whose commands carry {@code newToken}. */
+  BlockingClient withToken(PositionToken newToken) {
+    return new BlockingClient(async, Optional.of(newToken), closed);
   }
 
   /** Names are resolved anew for each operation, since a log may have been deleted and created again. */
   Response.LogLocation resolveLog(String logName) {
-    return await(async.resolveLog(Names.requireValidLogName("log name", logName), timeout));
+    return requireTokenLog(await(async.resolveLog(Names.requireValidLogName("log name", logName), timeout)));
   }
 
   /** For a change of the catalog, which would succeed without effect on a log that was deleted since. */
   Response.LogLocation resolveConfirmedLog(String logName) {
-    return await(async.resolveConfirmedLog(Names.requireValidLogName("log name", logName), timeout));
+    return requireTokenLog(await(async.resolveConfirmedLog(Names.requireValidLogName("log name", logName), timeout)));
+  }
+
+  private Response.LogLocation requireTokenLog(Response.LogLocation location) {
+    if (token.isPresent() && !token.get().matchesLog(location.logId())) {
+      throw TidemarkException.of(ErrorCode.UNKNOWN_LOG, "log " + Names.quote(location.name()) + " has log_id="
+          + location.logId() + ", and the request names another log, which may have been deleted");
+    }
+    return location;
+  }
+
+  LogVersion queryVersion(Response.LogLocation location) {
+    return queryLog(location, new Query.GetOffsets(true), Response.class) instanceof Response.Version answer
+        ? answer.version()
+        : new LogVersion(0, 0, Optional.empty());
+  }
+
+  /** Returns the history id that the token stands for, or 0. */
+  long findHistoryId(String logName) {
+    return token.map(found -> found.equals(PositionToken.ANY) ? queryVersion(resolveLog(logName)).endHistoryId()
+        : found.getHistoryId()).orElse(0L);
   }
 
   <T extends Response> T callAnyNode(Message request, Class<T> type) {
@@ -52,7 +87,8 @@ final class BlockingClient {
   }
 
   <T extends Response> T commitCommand(Response.LogLocation location, Command command, Class<T> type) {
-    return Failures.castResponse(await(async.commitCommand(location, command, timeout)), type);
+    return Failures.castResponse(
+        await(async.commitCommand(location, command, token.map(PositionToken::getPrecondition), timeout)), type);
   }
 
   <T extends Response> T commitCommand(String logName, Command command, Class<T> type) {

@@ -74,6 +74,13 @@ public final class LogConsumer implements AutoCloseable {
     return reader.getNextOffset();
   }
 
+  /**
+   * See {@link LogReader#getPositionToken()}. This instance checkpoints with {@link #checkpoint}, not with the token.
+   */
+  public PositionToken getPositionToken() {
+    return reader.getPositionToken();
+  }
+
   /** See {@link LogReader#getHistory()}. */
   public String getHistory() {
     return reader.getHistory();

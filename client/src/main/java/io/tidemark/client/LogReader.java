@@ -4,8 +4,10 @@ import io.tidemark.client.internal.AsyncSubscription;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LogVersion;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,30 +23,33 @@ public final class LogReader implements AutoCloseable {
   private final long stopOffset;
   private final Consumer<LogReader> onClose;
   private volatile long nextOffset;
-  private volatile History history;
+  private volatile long historyId;
+  private volatile PositionToken token;
   private @Nullable RecordBatch currentBatch;
   private boolean closed;
 
-  private LogReader(BlockingClient client, ChunkQueue queue, AsyncSubscription subscription, History history,
-      long startOffset,
-      long stopOffset, Consumer<LogReader> onClose) {
+  private LogReader(BlockingClient client, ChunkQueue queue, AsyncSubscription subscription, PositionToken token,
+      Response.Subscribed opened, long stopOffset, Consumer<LogReader> onClose) {
     this.client = client;
     this.queue = queue;
-    this.history = history;
+    this.token = token;
     this.subscription = subscription;
     this.stopOffset = stopOffset;
     this.onClose = onClose;
-    nextOffset = startOffset;
+    nextOffset = opened.startOffset();
+    historyId = opened.historyId();
   }
 
   static LogReader open(BlockingClient client, Response.LogLocation location, SubscriptionSpec spec,
-      @Nullable StartTimeSearch search, @Nullable ReadMemory memory, Consumer<LogReader> onClose) {
+      long consumerEpoch, @Nullable StartTimeSearch search, @Nullable ReadMemory memory, Consumer<LogReader> onClose) {
     ChunkQueue queue = new ChunkQueue(client.async.getAllocator(), search, memory);
     AsyncSubscription subscription = client.async.subscribe(location, spec, queue);
     try {
       Response.Subscribed opened = client.await(queue.getOpened());
-      return new LogReader(client, queue, subscription, new History(location.logId(), opened.historyId()),
-          opened.startOffset(),
+      LogVersion version = subscription.findVersion().orElse(new LogVersion(opened.historyId(), 0, Optional.empty()));
+      PositionToken token = new PositionToken(location.logId(), version.endHistoryId(), consumerEpoch,
+          Optional.of(version.settingsEpoch()));
+      return new LogReader(client, queue, subscription, token, opened,
           spec.follow() ? Long.MAX_VALUE : opened.endOffset(), onClose);
     } catch (RuntimeException e) {
       subscription.close();
@@ -78,7 +83,8 @@ public final class LogReader implements AutoCloseable {
     }
     subscription.returnCredit(batch.getSizeBytes());
     if (!chunks.isEmpty()) {
-      history = new History(history.logId(), chunks.get(chunks.size() - 1).historyId());
+      historyId = chunks.get(chunks.size() - 1).historyId();
+      token = token.withHistoryId(historyId);
     }
     nextOffset = batch.nextOffset();
     return batch;
@@ -90,16 +96,21 @@ public final class LogReader implements AutoCloseable {
   }
 
   /**
-   * Returns a short text that identifies the log and the records below {@link #getNextOffset()}. An offset alone means
-   * other records once the log is restored or created again, so store both, and resume with {@link
-   * ReadOptions#history}.
+   * Returns the token for the offsets up to {@link #getNextOffset()}; before the first record, for those up to the end
+   * that the log had when the reader opened. An offset alone means other records once the log is restored, so store
+   * both, and resume with {@link ReadOptions#positionToken}.
    */
+  public PositionToken getPositionToken() {
+    return token;
+  }
+
+  /** Returns the text of a position token that names only the log and the records below {@link #getNextOffset()}. */
   public String getHistory() {
-    return history.toString();
+    return token.withHistoryId(historyId).formatHistory();
   }
 
   long getHistoryId() {
-    return history.historyId();
+    return historyId;
   }
 
   /** Returns the highest end of the log that a replica has reported to this reader. */

@@ -34,7 +34,7 @@ public interface Projection {
 
   /**
    * Returns the last history that was stored with {@link #getDurableOffset()}, or an empty string. Without one, the
-   * runner cannot tell that the log was restored from a backup while the projection was stopped.
+   * runner does not resume above the offset to which the log was restored from a backup.
    */
   default String getDurableHistory() {
     return "";

@@ -51,7 +51,7 @@ final class ProjectionConsumer {
     if (start.restoredEndOffset().isPresent()) {
       long offset = start.consumer().map(ConsumerInfo::checkpointOffset).orElseThrow();
       calls.commitCommand(location,
-          new Command.Checkpoint(options.consumerName(), epoch, offset, 0, History.parse(history).historyId()),
+          new Command.Checkpoint(options.consumerName(), epoch, offset, 0, PositionToken.parse(history).getHistoryId()),
           Response.class);
     }
   }

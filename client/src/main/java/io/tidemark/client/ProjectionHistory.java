@@ -39,12 +39,12 @@ final class ProjectionHistory {
 
   /** Returns the id of the applied records' history, or 0. */
   long getHistoryId() {
-    return history.isEmpty() ? 0 : History.parse(history).historyId();
+    return history.isEmpty() ? 0 : PositionToken.parse(history).getHistoryId();
   }
 
   /** Returns the history of the log's records below {@code offset}. */
   String findHistory(long offset) {
-    return readHistory(ReadOptions.fromOffset(offset));
+    return readHistory(ReadOptions.fromOffset(offset).positionToken(PositionToken.ANY));
   }
 
   /** Throws with the code HISTORY_DIVERGED if the log's records below {@code nextOffset} are not the applied ones. */
@@ -63,6 +63,11 @@ final class ProjectionHistory {
         throw TidemarkException.of(ErrorCode.HISTORY_DIVERGED, "log " + Names.quote(options.logName()) + " ends before"
             + " the projection's offset " + nextOffset + ", so it was restored or created again; start the projection"
             + " with an empty state");
+      }
+      if (e.getCode() == ErrorCode.HISTORY_DIVERGED && history.isEmpty()) {
+        throw TidemarkException.of(ErrorCode.HISTORY_DIVERGED, "log " + Names.quote(options.logName())
+            + " was restored below the projection's offset " + nextOffset + ", and the projection stores no history;"
+            + " implement setHistory and getDurableHistory, and start it with an empty state");
       }
       // Below the floor, a snapshot replaces the state, or the consumer reports that none can.
       if (e.getCode() != ErrorCode.BELOW_FLOOR) {

@@ -6,6 +6,7 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ConsumerInfo;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
@@ -22,20 +23,20 @@ public final class ReadOptions {
   private final boolean follow;
   private final boolean local;
   private final int nodeId;
-  private final @Nullable History history;
+  private final @Nullable PositionToken token;
 
   private ReadOptions(long fromOffset, @Nullable Instant fromTime, String consumerName, boolean follow, boolean local,
-      int nodeId, @Nullable History history) {
+      int nodeId, @Nullable PositionToken token) {
     this.fromOffset = fromOffset;
     this.fromTime = fromTime;
     this.consumerName = consumerName;
     this.follow = follow;
     this.local = local;
     this.nodeId = nodeId;
-    this.history = history;
+    this.token = token;
   }
 
-  /** Starts at {@code offset}. */
+  /** Starts at {@code offset}. Above the offset to which the log was restored, it needs a {@link #positionToken}. */
   public static ReadOptions fromOffset(long offset) {
     return new ReadOptions(Arguments.requireOffset(offset), null, "", false, false, 0, null);
   }
@@ -65,7 +66,7 @@ public final class ReadOptions {
 
   /** Returns options that wait for new records at the end of the log, through outages of any length. */
   public ReadOptions follow(boolean value) {
-    return new ReadOptions(fromOffset, fromTime, consumerName, value, local, nodeId, history);
+    return new ReadOptions(fromOffset, fromTime, consumerName, value, local, nodeId, token);
   }
 
   /**
@@ -73,22 +74,28 @@ public final class ReadOptions {
    * records that were already acknowledged. Starting at a time or a checkpoint does need a majority.
    */
   public ReadOptions local(boolean value) {
-    return new ReadOptions(fromOffset, fromTime, consumerName, follow, value, nodeId, history);
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, value, nodeId, token);
   }
 
   /** Returns options that read only from the replica on this node, or with 0 from any. */
   public ReadOptions node(int value) {
-    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, value, history);
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, value, token);
   }
 
   /**
    * Returns options that fail with the code HISTORY_DIVERGED unless the records below the start are those that an
    * earlier reader has read.
    *
-   * @param value that reader's {@link LogReader#getHistory()} at the start offset or beyond it
+   * @param value that reader's {@link LogReader#getPositionToken()} at the start offset or beyond it, or {@link
+   *        PositionToken#ANY}
    */
+  public ReadOptions positionToken(PositionToken value) {
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, nodeId, value);
+  }
+
+  /** Like {@link #positionToken}, for the text of a token or a result of {@link LogReader#getHistory()}. */
   public ReadOptions history(String value) {
-    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, nodeId, History.parse(value));
+    return positionToken(PositionToken.parse(value));
   }
 
   String getConsumerName() {
@@ -100,12 +107,18 @@ public final class ReadOptions {
 
   SubscriptionSpec createSpec(Response.LogLocation location, long startOffset, Duration timeout) {
     SubscriptionSpec spec = new SubscriptionSpec(startOffset, follow, local, nodeId, consumerName, timeout);
-    return history == null ? spec : history.restrictSpec(spec, location);
+    if (token != null && !token.matchesLog(location.logId())) {
+      throw TidemarkException.of(ErrorCode.HISTORY_DIVERGED, "log " + Names.quote(location.name()) + " is not the one"
+          + " that was read: it was created again. Discard what was built from its records, and read it again");
+    }
+    return token == null ? spec : spec.withHistoryId(token.getHistoryId());
   }
 
   LogReader openReader(BlockingClient client, Response.LogLocation location, @Nullable ReadMemory memory,
       Consumer<LogReader> onClose) {
     long startOffset = fromOffset;
+    // A read that continues an earlier one stays in its epoch.
+    long consumerEpoch = token == null ? 0 : token.getConsumerEpoch();
     StartTimeSearch search = null;
     if (fromTime != null) {
       // A lookup that finds no record returns the end of the log, which is at or beyond any earlier end.
@@ -114,13 +127,19 @@ public final class ReadOptions {
           .offset();
       search = startOffset < endOffset ? null : new StartTimeSearch(client, location, fromTime.toEpochMilli(), follow);
     } else if (!consumerName.isEmpty()) {
-      startOffset = client.queryLog(location, new Query.ListConsumers(), Response.ConsumerList.class).consumers()
-          .stream().filter(consumer -> consumer.name().equals(consumerName)).findFirst()
-          .orElseThrow(() -> TidemarkException.of(ErrorCode.UNKNOWN_CONSUMER, "log " + Names.quote(location.name())
-              + " has no consumer " + Names.quote(consumerName) + "; register it first"))
-          .checkpointOffset();
+      Response.StartPoint start =
+          client.queryLog(location, new Query.FindStart(consumerName), Response.StartPoint.class);
+      startOffset = requireConsumer(start, location, consumerName).checkpointOffset();
+      consumerEpoch = start.readEpoch();
     }
-    return LogReader.open(client, location, createSpec(location, startOffset, client.timeout), search, memory,
+    SubscriptionSpec spec = createSpec(location, startOffset, client.timeout);
+    boolean isBareOffset = fromOffset > 0 && spec.historyId() == 0 && !PositionToken.ANY.equals(token);
+    return LogReader.open(client, location, isBareOffset ? spec.withBareOffset() : spec, consumerEpoch, search, memory,
         onClose);
+  }
+
+  static ConsumerInfo requireConsumer(Response.StartPoint start, Response.LogLocation location, String name) {
+    return start.consumer().orElseThrow(() -> TidemarkException.of(ErrorCode.UNKNOWN_CONSUMER,
+        "log " + Names.quote(location.name()) + " has no consumer " + Names.quote(name) + "; register it first"));
   }
 }

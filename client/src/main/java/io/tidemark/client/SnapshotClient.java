@@ -242,7 +242,7 @@ public final class SnapshotClient {
   private SnapshotInfo upload(String logName, long offset, String kind, long historyId, long sizeBytes,
       SnapshotUpload.Source source) {
     Command.BeginSnapshot command = new Command.BeginSnapshot(Arguments.requireOffset(offset),
-        Arguments.requireSnapshotKind(kind), sizeBytes, historyId);
+        Arguments.requireSnapshotKind(kind), sizeBytes, historyId == 0 ? client.findHistoryId(logName) : historyId);
     CallerExecutor executor = new CallerExecutor();
     return executor.runUntilDone(
         new SnapshotUpload(client.async, client.resolveLog(logName), command, source, executor).start(), client);

@@ -11,6 +11,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.RetentionExplanation;
@@ -19,10 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 
 /**
@@ -106,16 +105,27 @@ public final class TidemarkAdmin {
 
   /** Deletes a log and its records. Fails with the code LOG_IN_USE while consumers are registered. */
   public void deleteLog(String logName) {
-    deleteLog(logName, logId -> {});
+    client.await(client.async.deleteLog(client.resolveConfirmedLog(logName), client.timeout));
   }
 
-  /**
-   * Like {@link #deleteLog(String)}, unless {@code checkLogId} throws for the id of the only log that it can delete.
-   */
-  public void deleteLog(String logName, LongConsumer checkLogId) {
-    Response.LogLocation location = client.resolveConfirmedLog(logName);
-    checkLogId.accept(location.logId());
-    client.await(client.async.deleteLog(location, client.timeout));
+  /** Returns the token of a log's present state. It covers every record that was acknowledged before the call. */
+  public PositionToken getPositionToken(String logName) {
+    return createToken(client.resolveLog(logName), 0);
+  }
+
+  /** Like {@link #getPositionToken(String)}, with the present epoch of a consumer. */
+  public PositionToken getPositionToken(String logName, String consumerName) {
+    Response.LogLocation location = client.resolveLog(logName);
+    Response.StartPoint start = client.queryLog(location,
+        new Query.FindStart(Arguments.requireConsumerName(consumerName)), Response.StartPoint.class);
+    ReadOptions.requireConsumer(start, location, consumerName);
+    return createToken(location, start.readEpoch());
+  }
+
+  private PositionToken createToken(Response.LogLocation location, long consumerEpoch) {
+    LogVersion version = client.queryVersion(location);
+    return new PositionToken(location.logId(), version.endHistoryId(), consumerEpoch,
+        Optional.of(version.settingsEpoch()));
   }
 
   /** Returns a log's settings and byte budget. */
@@ -187,34 +197,21 @@ public final class TidemarkAdmin {
     return client.queryLog(logName, new Query.ListConsumers(), Response.ConsumerList.class).consumers();
   }
 
-  /** Moves a consumer's checkpoint forward as an operator. That fences an instance that has read for it. */
-  public void checkpointConsumer(String logName, String consumerName, long offset) {
-    client.commitCommand(logName, new Command.Checkpoint(Arguments.requireConsumerName(consumerName),
-        Command.Checkpoint.ANY_EPOCH, Arguments.requireOffset(offset)), Response.Done.class);
-  }
-
   /**
-   * Moves a consumer's checkpoint forward for a reader that has not opened it. Fails with the code CONSUMER_FENCED if
-   * the consumer may have been opened or moved, or the log restored, since that reader began.
-   *
-   * @param readEpoch {@link ConsumerRead#getEpoch()}, if it is known
+   * Moves a consumer's checkpoint forward, and fences an instance that has opened it. After a rewind, and until the
+   * consumer has caught up, it fails with the code CONSUMER_FENCED unless it {@linkplain
+   * TidemarkClient#getAdmin(PositionToken) carries the token} of a read from the new checkpoint, or {@link
+   * PositionToken#ANY}.
    */
-  public void checkpointConsumer(String logName, String consumerName, long offset, OptionalLong readEpoch) {
-    if (readEpoch.orElse(1) < 1) {
-      throw new IllegalArgumentException("epoch=" + readEpoch.getAsLong() + " must be at least 1");
+  public void checkpointConsumer(String logName, String consumerName, long offset) {
+    PositionToken token = client.token.orElse(PositionToken.ANY);
+    if (token.getConsumerEpoch() == 0 && !token.equals(PositionToken.ANY)) {
+      throw new IllegalArgumentException("position token " + token + " names no consumer; use that of a read from the "
+          + "checkpoint of consumer " + Names.quote(consumerName));
     }
     client.commitCommand(logName, new Command.Checkpoint(Arguments.requireConsumerName(consumerName),
-        Command.Checkpoint.ANY_EPOCH, Arguments.requireOffset(offset),
-        readEpoch.orElse(Command.Checkpoint.UNKNOWN_EPOCH), 0), Response.Done.class);
-  }
-
-  /** Call it before reading from a consumer's checkpoint without opening it. Empty if there is no such consumer. */
-  public Optional<ConsumerRead> beginConsumerRead(String logName, String consumerName) {
-    Response.LogLocation location = client.resolveLog(logName);
-    Response.StartPoint start = client.queryLog(location,
-        new Query.FindStart(Arguments.requireConsumerName(consumerName)), Response.StartPoint.class);
-    return start.consumer().map(found -> new ConsumerRead(
-        command -> client.async.commitCommand(location, command, client.timeout), client::await, start));
+        Command.Checkpoint.ANY_EPOCH, Arguments.requireOffset(offset), token.getConsumerEpoch(), 0),
+        Response.Done.class);
   }
 
   /** Moves a consumer's checkpoint back, fences its running instance, and suspends Kafka readers' commits. */

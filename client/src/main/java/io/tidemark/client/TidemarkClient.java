@@ -127,13 +127,21 @@ public final class TidemarkClient implements AutoCloseable {
   /** Reads from the checkpoint as the instance that holds the epoch of {@code consumer}, and fences nobody. */
   LogConsumer resumeConsumer(Response.LogLocation location, ConsumerInfo consumer, ReadOptions options) {
     SubscriptionSpec spec = options.createSpec(location, consumer.checkpointOffset(), client.timeout);
-    LogReader reader = addReader(LogReader.open(client, location, spec, null, null, readers::remove));
+    LogReader reader = addReader(LogReader.open(client, location, spec, consumer.epoch(), null, null, readers::remove));
     return new LogConsumer(client, consumer, reader, new CheckpointWriter(client.async, location, consumer));
   }
 
   /** Returns the operations on logs, consumers and retention. */
   public TidemarkAdmin getAdmin() {
     return new TidemarkAdmin(client);
+  }
+
+  /**
+   * Like {@link #getAdmin()}, for changes that are based on the state that {@code token} names. If that is outdated,
+   * they fail with the code UNKNOWN_LOG, HISTORY_DIVERGED, CONSUMER_FENCED or CONDITION_FAILED.
+   */
+  public TidemarkAdmin getAdmin(PositionToken token) {
+    return new TidemarkAdmin(client.withToken(token));
   }
 
   /** Returns the operations on grants and tokens. */
@@ -149,6 +157,14 @@ public final class TidemarkClient implements AutoCloseable {
   /** Returns the operations on snapshots. */
   public SnapshotClient getSnapshots() {
     return new SnapshotClient(client);
+  }
+
+  /**
+   * Like {@link #getSnapshots()}, for snapshots of the records that were read with {@code token}. Above the offset to
+   * which a log was restored, a snapshot can be published only in this way.
+   */
+  public SnapshotClient getSnapshots(PositionToken token) {
+    return new SnapshotClient(client.withToken(token));
   }
 
   /**

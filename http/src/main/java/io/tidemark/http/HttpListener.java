@@ -7,10 +7,8 @@ import io.tidemark.http.metrics.MonitoringRoutes;
 import io.tidemark.http.operations.AppendRoute;
 import io.tidemark.http.operations.ClusterRoutes;
 import io.tidemark.http.operations.ConsumerRoutes;
-import io.tidemark.http.operations.LateCommandGuard;
 import io.tidemark.http.operations.LogRoutes;
 import io.tidemark.http.operations.MemoryBudget;
-import io.tidemark.http.operations.OffsetReads;
 import io.tidemark.http.operations.ReadRoute;
 import io.tidemark.http.operations.RecordMemory;
 import io.tidemark.http.operations.RetentionRoutes;
@@ -45,13 +43,11 @@ public final class HttpListener implements AutoCloseable {
   private final NodeConfig config;
   private final Node node;
   private final HttpServer server;
-  private final LateCommandGuard commandGuard;
   private @Nullable Router router;
 
   private HttpListener(NodeConfig config, Node node, Address listenAddress) {
     this.config = config;
     this.node = node;
-    commandGuard = new LateCommandGuard(System::nanoTime, node::getCatalogOffset);
     server = new HttpServer(new HttpServer.Options(listenAddress, MAX_CONNECTION_COUNT, IDLE_TIMEOUT,
         channel -> Authenticator.prepareChannel(node.getSecurity(), channel)),
         exchange -> getRouter().handleExchange(exchange));
@@ -64,7 +60,6 @@ public final class HttpListener implements AutoCloseable {
     }
     var listener = new HttpListener(config, node, config.httpListenAddress().get());
     listener.server.listen();
-    listener.server.schedulePeriodicTask(listener.commandGuard::recordSample, LateCommandGuard.SAMPLE_INTERVAL);
     LOGGER.info("node {} serves its metrics, API and console at {}://{}/", config.nodeId(),
         node.getSecurity().getTls().isPresent() ? "https" : "http", config.getOwnNode().httpAddress().orElseThrow());
     return Optional.of(listener);
@@ -79,14 +74,13 @@ public final class HttpListener implements AutoCloseable {
   List<Route> listApiRoutes() {
     var memory = new MemoryBudget(node.getResources().getHttpRequestBytes());
     var recordMemory = new RecordMemory(node.getResources());
-    var offsetReads = new OffsetReads();
     return Stream.of(new MonitoringRoutes(config, node).listRoutes(), ClusterRoutes.listRoutes(),
-        LogRoutes.listRoutes(commandGuard), ConsumerRoutes.listRoutes(offsetReads),
+        LogRoutes.listRoutes(), ConsumerRoutes.listRoutes(),
         new SnapshotRoutes(memory).listRoutes(), RetentionRoutes.listRoutes(),
         List.of(new AppendRoute(memory, recordMemory, () -> connectClient(node.getNetwork())).getRoute(),
-            new ReadRoute(memory, recordMemory, offsetReads).getRoute(),
+            new ReadRoute(memory, recordMemory).getRoute(),
             StaticRoutes.getDescriptionRoute()))
-        .flatMap(List::stream).map(commandGuard::guardRoute).toList();
+        .flatMap(List::stream).toList();
   }
 
   private synchronized Router getRouter() {

@@ -1,7 +1,6 @@
 package io.tidemark.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.http.routing.MediaTypes;
@@ -27,18 +26,19 @@ class AdministrationTest {
   void cutsOnlyBelowCheckpointsAndSnapshotsAndExplainsIt() {
     api.send("POST", log + "/records", "{}".repeat(10)).assertSuccess();
     api.send("POST", log + "/consumers", "{'name':'indexer','from':'floor','owner':'search team'}").assertSuccess();
-    api.send("POST", log + "/consumers/indexer/checkpoint", "{'offset':6}").assertSuccess();
+    api.sendWithToken("POST", log + "/consumers/indexer/checkpoint", "{'offset':6}").assertSuccess();
     api.send("POST", log + "/consumers/indexer/rewind", "{'offset':4}").assertSuccess();
-    JsonNode snapshot = api.send("POST", log + "/external-snapshots", "{'offset':8,'uri':'file:/s'}").getJson();
+    JsonNode snapshot =
+        api.sendWithToken("POST", log + "/external-snapshots", "{'offset':8,'uri':'file:/s'}").getJson();
 
     assertThat(api.get(log + "/retention").getJson().at("/holders/0/owner").asString()).isEqualTo("search team");
-    assertThat(api.send("POST", log + "/retention/trim", "{}").getJson().get("floor_offset").asLong()).isEqualTo(4);
+    assertThat(api.trimLog(log).getJson().get("floor_offset").asLong()).isEqualTo(4);
     assertThat(api.get(log + "/records?from=3").assertFailure(410, "BELOW_FLOOR").get("snapshot_id"))
         .isEqualTo(snapshot.get("snapshot_id"));
     assertThat(api.get(log + "/retention/why?offset=3").getJson().at("/checkpoints/indexer").asLong()).isEqualTo(4);
     api.get(log + "/retention/why?offset=4").assertFailure(404, "NOT_DELETED");
     assertThat(api.get(log).getJson().at("/replicas/0/durable_offset").asLong()).isEqualTo(10);
-    api.send("DELETE", log, "").assertFailure(409, "LOG_IN_USE");
+    api.sendWithToken("DELETE", log, "").assertFailure(409, "LOG_IN_USE");
   }
 
   @Test
@@ -50,23 +50,20 @@ class AdministrationTest {
 
     api.send("DELETE", deletion, "").assertFailure(404, "UNKNOWN_LOG");
 
-    api.send("DELETE", "logs/recreated", "").assertSuccess();
+    api.sendWithToken("DELETE", "logs/recreated", "").assertSuccess();
   }
 
-  /** A known issue: the node receives the same bytes as for a deletion of the new log. */
   @Test
-  void expectedToFailDelayedDeletionWithoutAnIdKeepsANewLogOfTheName() throws IOException {
+  void delayedDeletionWithoutAnIdKeepsANewLogOfTheName() throws IOException {
     try (Socket delayed = NODE.getNode()
         .sendRaw("DELETE /api/v1/" + log + " HTTP/1.1\nHost: localhost\nConnection: close\n")) {
-      api.send("DELETE", log, "").assertSuccess();
+      api.sendWithToken("DELETE", log, "").assertSuccess();
       api.send("POST", "logs", "{'log':'" + logName + "'}").assertSuccess();
-
       delayed.getOutputStream().write(new byte[]{'\r', '\n'});
-      assertThat(delayed.getInputStream().readAllBytes()).isNotEmpty();
+      assertThat(delayed.getInputStream().readAllBytes()).asString().contains("position_token or log_id is required");
     }
 
-    var status = api.get(log);
-    assertThatThrownBy(status::assertSuccess).isInstanceOf(AssertionError.class);
+    api.get(log).assertSuccess();
   }
 
   @Test
@@ -80,9 +77,9 @@ class AdministrationTest {
     api.send("DELETE", log + "/consumers/indexer", "{'dry_run':true}").assertFailure(400, "INVALID_ARGUMENT");
     assertThat(api.get(log + "/consumers").getJson().at("/0/state").asString()).isEqualTo("registered");
 
-    api.send("POST", evict, "{'reason':'test'}").assertSuccess();
+    api.sendWithToken("POST", evict, "{'reason':'test'}").assertSuccess();
     api.get(log + "/records?consumer=indexer").assertFailure(410, "CONSUMER_EVICTED");
-    api.send("DELETE", log + "/consumers/indexer", "").assertSuccess();
+    api.sendWithToken("DELETE", log + "/consumers/indexer", "").assertSuccess();
     assertThat(api.get(log + "/consumers").getJson()).isEmpty();
   }
 
@@ -91,7 +88,9 @@ class AdministrationTest {
     byte[] content = new byte[(1 << 20) + 300_001];
     new SplittableRandom(1).nextBytes(content);
 
-    JsonNode snapshot = api.send("POST", log + "/snapshots?offset=0&kind=ledger", MediaTypes.BYTES, content)
+    JsonNode snapshot = api
+        .send("POST", log + "/snapshots?position_token=" + api.getPositionToken(logName, "") + "&offset=0&kind=ledger",
+            MediaTypes.BYTES, content)
         .assertSuccess().getJson();
 
     assertThat(api.get(log + "/snapshots").getJson()).containsExactly(snapshot);
@@ -102,7 +101,8 @@ class AdministrationTest {
 
   @Test
   void publishesNoSnapshotOfUnknownLengthOrWithMissingBytes() throws IOException {
-    String head = "POST /api/v1/" + log + "/snapshots?offset=0 HTTP/1.1\nHost: localhost\nConnection: close\n"
+    String head = "POST /api/v1/" + log + "/snapshots?position_token=" + api.getPositionToken(logName, "")
+        + "&offset=0 HTTP/1.1\nHost: localhost\nConnection: close\n"
         + "Content-Type: application/octet-stream\n";
     assertThat(NODE.getNode().exchangeRaw(head + "Transfer-Encoding: chunked\n\n1\na\n0\n\n"))
         .startsWith("HTTP/1.1 411");
@@ -110,7 +110,8 @@ class AdministrationTest {
       socket.shutdownOutput();
       socket.getInputStream().readAllBytes();
     }
-    api.send("POST", log + "/snapshots?offset=0&kind=whole", MediaTypes.BYTES, new byte[1]).assertSuccess();
+    api.send("POST", log + "/snapshots?position_token=" + api.getPositionToken(logName, "") + "&offset=0&kind=whole",
+        MediaTypes.BYTES, new byte[1]).assertSuccess();
 
     assertThat(api.get(log + "/snapshots").getJson().findValuesAsString("kind")).containsExactly("whole");
   }

@@ -58,6 +58,27 @@ record ApiClient(HttpClient http, String baseUri, String token) {
         json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
   }
 
+  /** Like {@link #send(String, String, String)}, with the present token of the log or consumer in {@code path}. */
+  Reply sendWithToken(String method, String path, String json) {
+    String[] segments = path.split("/", -1);
+    String positionToken = getPositionToken(segments[1], path.contains("/consumers/") ? segments[3] : "");
+    return json.isEmpty()
+        ? send(method, path + "?position_token=" + positionToken, "")
+        : send(method, path, "{'position_token':'" + positionToken + "'," + json.substring(1));
+  }
+
+  /** {@code consumerName} may be empty. */
+  String getPositionToken(String logName, String consumerName) {
+    return get("logs/" + logName + "/position-token" + (consumerName.isEmpty() ? "" : "?consumer=" + consumerName))
+        .assertSuccess().getJson().get("position_token").asString();
+  }
+
+  /** Cuts the log at {@code logPath} to its safe limit. */
+  Reply trimLog(String logPath) {
+    return sendWithToken("POST", logPath + "/retention/trim",
+        "{'to':" + get(logPath).getJson().get("commit_offset") + "}");
+  }
+
   Reply send(String method, String path, String mediaType, byte[] body) {
     HttpResponse<String> response = exchange(method, path, mediaType, body, BodyHandlers.ofString());
     ApiDescription.checkResponse(response);

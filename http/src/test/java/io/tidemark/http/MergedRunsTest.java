@@ -144,9 +144,10 @@ class MergedRunsTest {
   }
 
   private void trimLog(long floorOffset) {
-    api.send("POST", "logs/" + logName + "/external-snapshots", "{'offset':" + floorOffset + ",'uri':'file:/state'}")
+    api.sendWithToken("POST", "logs/" + logName + "/external-snapshots",
+        "{'offset':" + floorOffset + ",'uri':'file:/state'}")
         .assertSuccess();
-    api.send("POST", "logs/" + logName + "/retention/trim", "{}").assertSuccess();
+    api.trimLog("logs/" + logName).assertSuccess();
   }
 
   private void appendInterleaved() {

@@ -33,8 +33,8 @@ class MonitoringTest {
     Map<String, Double> before = scrapeMetrics();
     api.send("POST", log + "/records", "{'value':'record'}".repeat(10)).assertSuccess();
     api.send("POST", log + "/consumers", "{'name':'indexer','from':4}").assertSuccess();
-    api.send("POST", log + "/external-snapshots", "{'offset':8,'uri':'file:/s'}").assertSuccess();
-    api.send("POST", log + "/retention/trim", "{'to':3}").assertSuccess();
+    api.sendWithToken("POST", log + "/external-snapshots", "{'offset':8,'uri':'file:/s'}").assertSuccess();
+    api.sendWithToken("POST", log + "/retention/trim", "{'to':3}").assertSuccess();
 
     Map<String, Double> after = scrapeMetrics();
 

@@ -139,8 +139,9 @@ class RecordsTest {
       api.send("POST", numbered + number, "{'value':'other'}").assertFailure(409, "NUMBER_CONFLICT");
     }
 
-    api.send("POST", "logs/" + logName + "/external-snapshots", "{'offset':80,'uri':'file:/state'}").assertSuccess();
-    api.send("POST", "logs/" + logName + "/retention/trim", "{}").assertSuccess();
+    api.sendWithToken("POST", "logs/" + logName + "/external-snapshots", "{'offset':80,'uri':'file:/state'}")
+        .assertSuccess();
+    api.trimLog("logs/" + logName).assertSuccess();
 
     String input = "[" + String.join(",", bodies) + "]";
     api.send("POST", numbered + 0, input).assertSuccess();
@@ -179,47 +180,19 @@ class RecordsTest {
     String consumer = "logs/" + logName + "/consumers/audit/";
     api.send("POST", records, "[{'value':'a'},{'value':'b'},{'value':'c'}]").assertSuccess();
     api.send("POST", "logs/" + logName + "/consumers", "{'name':'audit','from':1}").assertSuccess();
-    String epoch = api.exchange("GET", records + "?consumer=audit", "", new byte[0], BodyHandlers.ofString()).headers()
-        .firstValue("X-Consumer-Epoch").orElseThrow();
+    String epoch = readConsumerEpoch();
     api.send("POST", consumer + "rewind", "{'offset':0}").assertSuccess();
-    api.send("POST", consumer + "checkpoint", "{'offset':3}").assertFailure(409, "CONSUMER_FENCED");
+    String successorEpoch = readConsumerEpoch();
 
-    assertThat(readValues("?consumer=audit&limit=1")).containsExactly("a");
-
-    api.send("POST", consumer + "checkpoint", "{'offset':3}").assertFailure(409, "CONSUMER_FENCED");
+    api.send("POST", consumer + "checkpoint", "{'offset':3}").assertFailure(400, "INVALID_ARGUMENT");
     api.send("POST", consumer + "checkpoint", "{'offset':1,'epoch':" + epoch + "}").assertFailure(409,
         "CONSUMER_FENCED");
-    api.send("POST", consumer + "checkpoint", "{'offset':1}").assertSuccess();
+    api.send("POST", consumer + "checkpoint", "{'offset':1,'epoch':" + successorEpoch + "}").assertSuccess();
   }
 
-  @Test
-  void acceptsACheckpointAfterARewindOnceItsReaderHasReadAgainFromThatOffset() {
-    String consumer = "logs/" + logName + "/consumers/audit/";
-    api.send("POST", records, "[{'value':'a'},{'value':'b'},{'value':'c'}]").assertSuccess();
-    api.send("POST", "logs/" + logName + "/consumers", "{'name':'audit','from':1}").assertSuccess();
-    api.send("POST", consumer + "rewind", "{'offset':0}").assertSuccess();
-    assertThat(readValues("?from=0")).hasSize(3);
-    api.send("POST", consumer + "checkpoint", "{'offset':3}").assertFailure(409, "CONSUMER_FENCED");
-
-    assertThat(readValues("?from=0&limit=1")).containsExactly("a");
-    assertThat(readValues("?from=2")).containsExactly("c");
-    api.send("POST", consumer + "checkpoint", "{'offset':3}").assertFailure(409, "CONSUMER_FENCED");
-    api.send("POST", consumer + "checkpoint", "{'offset':1}").assertSuccess();
-    assertThat(readValues("?from=1")).containsExactly("b", "c");
-    api.send("POST", consumer + "checkpoint", "{'offset':3}").assertSuccess();
-  }
-
-  @Test
-  void acceptsACheckpointAfterARewindOnceItsReaderHasReadAgainFromTheFloor() {
-    String consumer = "logs/" + logName + "/consumers/audit/";
-    api.send("POST", records, "[{'value':'a'},{'value':'b'}]").assertSuccess();
-    api.send("POST", "logs/" + logName + "/consumers", "{'name':'audit','from':1}").assertSuccess();
-    api.send("POST", consumer + "rewind", "{'offset':0}").assertSuccess();
-    api.send("POST", consumer + "checkpoint", "{'offset':2}").assertFailure(409, "CONSUMER_FENCED");
-
-    assertThat(readValues("?from=floor")).hasSize(2);
-
-    api.send("POST", consumer + "checkpoint", "{'offset':2}").assertSuccess();
+  private String readConsumerEpoch() {
+    return api.exchange("GET", records + "?consumer=audit", "", new byte[0], BodyHandlers.ofString()).headers()
+        .firstValue("X-Consumer-Epoch").orElseThrow();
   }
 
   @Test
@@ -230,9 +203,10 @@ class RecordsTest {
       api.send("POST", records, "{'value':'unrelated'}").assertSuccess();
     }
     for (int number = 1; number < 12; number++) {
-      api.send("POST", "logs/" + logName + "/external-snapshots", "{'offset':" + 2 * number + ",'uri':'file:/state'}")
+      api.sendWithToken("POST", "logs/" + logName + "/external-snapshots",
+          "{'offset':" + 2 * number + ",'uri':'file:/state'}")
           .assertSuccess();
-      api.send("POST", "logs/" + logName + "/retention/trim", "{}").assertSuccess();
+      api.trimLog("logs/" + logName).assertSuccess();
 
       api.send("POST", numbered + number, "{'value':'v" + number + "'}").assertSuccess();
       assertThat(api.send("POST", numbered + number, "{'value':'other'}").status()).isEqualTo(409);
@@ -270,7 +244,7 @@ class RecordsTest {
       api.send("POST", records, "{'value':'anonymous'}").assertSuccess();
 
       assertThat(readValues("")).containsExactly("named", "anonymous");
-      api.send("DELETE", "logs/" + logName, "").assertSuccess();
+      api.sendWithToken("DELETE", "logs/" + logName, "").assertSuccess();
       api.createLog(logName);
     }
   }
@@ -395,7 +369,7 @@ class RecordsTest {
 
   @Test
   void namesTheFirstRecordThatAFullLogRefused() {
-    api.send("PATCH", "logs/" + logName + "/settings", "{'settings':{'max-bytes':'2MiB'}}").assertSuccess();
+    api.sendWithToken("PATCH", "logs/" + logName + "/settings", "{'settings':{'max-bytes':'2MiB'}}").assertSuccess();
 
     JsonNode failure = api.send("POST", records, ("{'value':'" + "x".repeat(10_000) + "'}").repeat(300))
         .assertFailure(507, "DISK_FULL");
@@ -428,7 +402,7 @@ class RecordsTest {
     }
     try (Socket socket = NODE.getNode().sendRaw("GET /api/v1/" + records + "?follow HTTP/1.1\nHost: localhost\n\n")) {
       assertThat(socket.getInputStream().read()).isEqualTo('H');
-      api.send("DELETE", "logs/" + logName, "").assertSuccess();
+      api.sendWithToken("DELETE", "logs/" + logName, "").assertSuccess();
 
       assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
           .contains("{\"error\":\"UNKNOWN_LOG\"").doesNotEndWith("0\r\n\r\n");
@@ -451,7 +425,7 @@ class RecordsTest {
   void resetsTheConnectionOfAnHttp10StreamThatFails() throws IOException {
     try (Socket socket = NODE.getNode().sendRaw("GET /api/v1/" + records + "?follow HTTP/1.0\nHost: localhost\n\n")) {
       assertThat(socket.getInputStream().read()).isEqualTo('H');
-      api.send("DELETE", "logs/" + logName, "").assertSuccess();
+      api.sendWithToken("DELETE", "logs/" + logName, "").assertSuccess();
 
       assertThatThrownBy(socket.getInputStream()::readAllBytes).isInstanceOf(SocketException.class);
     }

@@ -82,7 +82,10 @@ class RightsTest {
   void deniesEachOperationWithAllOtherRightsAndAllowsItWithItsOwn(Right right) {
     String log = "logs/" + right.getKey();
     admin.createLog(right.getKey());
-    JsonNode snapshot = admin.send("POST", log + "/snapshots?offset=0", MediaTypes.BYTES, new byte[1]).getJson();
+    JsonNode snapshot = admin
+        .send("POST", log + "/snapshots?position_token=" + admin.getPositionToken(right.getKey(), "") + "&offset=0",
+            MediaTypes.BYTES, new byte[1])
+        .getJson();
     admin.send("POST", log + "/consumers", "{'name':'own-1','from':0}").assertSuccess();
     List<Function<ApiClient, ApiClient.Reply>> operations = switch (right) {
       case APPEND -> List.of(api -> api.send("POST", log + "/records", "{}"),
@@ -90,16 +93,19 @@ class RightsTest {
       case READ -> List.of(api -> api.get(log + "/records"), api -> api.get(log + "/records?local"),
           api -> api.get(log + "/snapshots/" + snapshot.get("snapshot_id") + "/content"));
       case CHECKPOINT -> List.of(api -> api.send("POST", log + "/consumers", "{'name':'own-2','from':0}"),
-          api -> api.send("POST", log + "/consumers/own-1/checkpoint", "{'offset':0}"),
+          api -> api.sendWithToken("POST", log + "/consumers/own-1/checkpoint", "{'offset':0}"),
           api -> api.send("POST", log + "/consumers/own-1/rewind", "{'offset':0}"));
-      case SNAPSHOT -> List.of(api -> api.send("POST", log + "/snapshots?offset=0", MediaTypes.BYTES, new byte[1]),
-          api -> api.send("POST", log + "/external-snapshots", "{'offset':0,'uri':'file:/s'}"));
+      case SNAPSHOT -> List.of(
+          api -> api.send("POST",
+              log + "/snapshots?position_token=" + admin.getPositionToken(right.getKey(), "") + "&offset=0",
+              MediaTypes.BYTES, new byte[1]),
+          api -> api.sendWithToken("POST", log + "/external-snapshots", "{'offset':0,'uri':'file:/s'}"));
       case ADMIN -> List.of(api -> api.send("POST", "logs", "{'log':'created','settings':{'max-bytes':'2MiB'}}"),
-          api -> api.send("PATCH", log + "/settings", "{'settings':{'retain-bytes':'1MiB'}}"),
+          api -> api.sendWithToken("PATCH", log + "/settings", "{'settings':{'retain-bytes':'1MiB'}}"),
           api -> api.send("POST", log + "/transfer-leadership", "{'node':1}"),
-          api -> api.send("POST", log + "/retention/trim", "{}"),
-          api -> api.send("POST", log + "/consumers/own-1/evict", "{'reason':'test'}"),
-          api -> api.send("DELETE", log, ""));
+          api -> api.trimLog(log),
+          api -> api.sendWithToken("POST", log + "/consumers/own-1/evict", "{'reason':'test'}"),
+          api -> api.sendWithToken("DELETE", log, ""));
     };
 
     for (var operation : operations) {
@@ -140,9 +146,11 @@ class RightsTest {
     admin.createLog("audited");
     admin.send("POST", "logs/audited/consumers", "{'name':'other','from':0}").assertSuccess();
 
-    signIn("only-checkpoint").send("DELETE", "logs/audited/consumers/other", "").assertFailure(403, "ACCESS_DENIED");
-    signIn("only-admin").send("POST", "logs/audited/consumers/other/evict", "{'reason':'test'}").assertSuccess();
-    admin.send("DELETE", "logs/audited/consumers/other", "").assertSuccess();
+    signIn("only-checkpoint").sendWithToken("DELETE", "logs/audited/consumers/other", "").assertFailure(403,
+        "ACCESS_DENIED");
+    signIn("only-admin").sendWithToken("POST", "logs/audited/consumers/other/evict", "{'reason':'test'}")
+        .assertSuccess();
+    admin.sendWithToken("DELETE", "logs/audited/consumers/other", "").assertSuccess();
 
     assertThat(admin.get("logs/audited/decisions").getLines())
         .extracting(decision -> decision.get("actor").asString().split(" ")[0]).containsExactly("only-admin", "admin");
@@ -167,7 +175,7 @@ class RightsTest {
       socket.getOutputStream().write("GET /api/v1/logs/streamed/records?follow HTTP/1.0\r\nHost: localhost\r\n\r\n"
           .getBytes(StandardCharsets.UTF_8));
       assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.0 200");
-      admin.send("DELETE", "logs/streamed", "").assertSuccess();
+      admin.sendWithToken("DELETE", "logs/streamed", "").assertSuccess();
 
       assertThatThrownBy(socket.getInputStream()::readAllBytes).hasMessageContaining("reset");
     }

@@ -109,7 +109,7 @@ class UntrackedNumbersTest {
   private void trimLog(long floorOffset) {
     if (floorOffset > 0) {
       client.getSnapshots().publishExternalSnapshot(logName, floorOffset, "default", "file:/state", 0, "");
-      NODE.getApi().send("POST", "logs/" + logName + "/retention/trim", "{}").assertSuccess();
+      NODE.getApi().trimLog("logs/" + logName).assertSuccess();
     }
     assertThat(client.getAdmin().getOffsets(logName).floorOffset()).isEqualTo(floorOffset);
   }

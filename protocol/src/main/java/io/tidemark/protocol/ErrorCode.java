@@ -53,7 +53,9 @@ public enum ErrorCode {
   /** The two sides of a connection have no protocol version in common. */
   UNSUPPORTED_VERSION,
   /** The reader has records that the log does not have, because the log was restored from an older copy. */
-  HISTORY_DIVERGED;
+  HISTORY_DIVERGED,
+  /** The state that the request names has changed, so the request had no effect. */
+  CONDITION_FAILED;
 
   /** Returns whether the same request may succeed later or on another node. */
   public boolean isRetriable() {

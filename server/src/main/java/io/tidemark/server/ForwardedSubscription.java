@@ -45,7 +45,7 @@ final class ForwardedSubscription implements SubscriptionListener {
     shard.eventLoop().execute(() -> {
       if (!closed) {
         upstream = shard.client().subscribe(location, new SubscriptionSpec(request.fromOffset(), true, request.local(),
-            0, request.consumerName(), OPEN_TIMEOUT, request.historyId()), this);
+            0, request.consumerName(), OPEN_TIMEOUT).withHistoryId(request.historyId()), this);
       }
     });
   }
@@ -75,7 +75,8 @@ final class ForwardedSubscription implements SubscriptionListener {
 
   @Override
   public void onOpened(long startOffset, long endOffset) {
-    responder.respond(new Response.Subscribed(startOffset, endOffset, historyId));
+    responder.respond(
+        new Response.Subscribed(startOffset, endOffset, historyId, Objects.requireNonNull(upstream).findVersion()));
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.tidemark.api.Results;
 import io.tidemark.cli.Converters;
 import io.tidemark.cli.Formats;
 import io.tidemark.cli.LogCommand;
+import io.tidemark.cli.PositionOptions;
 import io.tidemark.cli.Table;
 import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.client.TidemarkClient;
@@ -13,6 +14,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -51,9 +53,12 @@ public final class ConsumerCommands {
     @Option(names = "--owner", paramLabel = "TEXT", description = "Whom to contact when the consumer holds the floor.")
     private String owner = "";
 
+    @Mixin
+    private PositionOptions position = new PositionOptions();
+
     @Override
     protected void run(TidemarkClient client) {
-      ConsumerInfo consumer = client.getAdmin().registerConsumer(logName,
+      ConsumerInfo consumer = position.getAdmin(client).registerConsumer(logName,
           new ConsumerRegistration(consumerName, fromOffset, evictable, snapshotKind, owner));
       getOutput().printResult(convertConsumer(consumer), "Registered " + describeProtection(consumer) + " consumer "
           + consumerName + " at offset " + consumer.checkpointOffset() + ".");
@@ -79,9 +84,12 @@ public final class ConsumerCommands {
         description = "The next offset that the consumer needs.")
     private long offset;
 
+    @Mixin
+    private PositionOptions position = new PositionOptions();
+
     @Override
     protected void run(TidemarkClient client) {
-      client.getAdmin().checkpointConsumer(logName, consumerName, offset);
+      position.getAdmin(client).checkpointConsumer(logName, consumerName, offset);
       getOutput().printResult(Results.convertCheckpoint(logName, consumerName, offset),
           "Moved the checkpoint of " + consumerName + " to offset " + offset + ".");
     }
@@ -109,13 +117,16 @@ public final class ConsumerCommands {
     @Option(names = "--dry-run", description = "Show the effect and change nothing.")
     private boolean dryRun;
 
+    @Mixin
+    private PositionOptions position = new PositionOptions();
+
     @Override
     protected void run(TidemarkClient client) {
       Response.Eviction eviction;
       if (dryRun) {
         eviction = client.getAdmin().previewEviction(logName, consumerName);
       } else if (reason != null) {
-        eviction = client.getAdmin().evictConsumer(logName, consumerName, reason);
+        eviction = position.getAdmin(client).evictConsumer(logName, consumerName, reason);
       } else {
         throw createUsageError("Missing required option: '--reason=TEXT'");
       }
@@ -145,9 +156,12 @@ public final class ConsumerCommands {
 
   @Command(name = "unregister", description = "Remove a consumer, and record that decision.")
   static final class Unregister extends ConsumerCommand {
+    @Mixin
+    private PositionOptions position = new PositionOptions();
+
     @Override
     protected void run(TidemarkClient client) {
-      client.getAdmin().unregisterConsumer(logName, consumerName);
+      position.getAdmin(client).unregisterConsumer(logName, consumerName);
       getOutput().printResult(Results.convertUnregistration(logName, consumerName),
           "Unregistered " + consumerName + ".");
     }

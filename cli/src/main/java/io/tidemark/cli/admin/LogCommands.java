@@ -6,6 +6,7 @@ import io.tidemark.cli.ClientCommand;
 import io.tidemark.cli.Converters;
 import io.tidemark.cli.LogCommand;
 import io.tidemark.cli.Output;
+import io.tidemark.cli.PositionOptions;
 import io.tidemark.cli.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.Units;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tidemark log}. */
@@ -83,19 +85,25 @@ public final class LogCommands {
     @Option(names = "--set", required = true, paramLabel = "KEY=VALUE", description = SET_DESCRIPTION)
     private List<String> assignments;
 
+    @Mixin
+    private PositionOptions position = new PositionOptions();
+
     @Override
     protected void run(TidemarkClient client) {
       Map<String, String> changes = parseAssignments(assignments);
       LogSettings.DEFAULTS.withChanges(changes);
-      printSettings(getOutput(), createResult(), client.getAdmin().updateSettings(logName, changes));
+      printSettings(getOutput(), createResult(), position.getAdmin(client).updateSettings(logName, changes));
     }
   }
 
   @Command(name = "delete", description = "Delete a log and its records. Refused while consumers are registered.")
   static final class Delete extends LogCommand {
+    @Mixin
+    private PositionOptions position = new PositionOptions();
+
     @Override
     protected void run(TidemarkClient client) {
-      client.getAdmin().deleteLog(logName);
+      position.getAdmin(client).deleteLog(logName);
       getOutput().printResult(Results.convertDeletedLog(logName), "Deleted log " + logName + ".");
     }
   }

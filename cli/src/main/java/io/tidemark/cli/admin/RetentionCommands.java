@@ -8,6 +8,7 @@ import io.tidemark.cli.CommandFailure;
 import io.tidemark.cli.Converters;
 import io.tidemark.cli.Formats;
 import io.tidemark.cli.LogCommand;
+import io.tidemark.cli.PositionOptions;
 import io.tidemark.cli.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ErrorCode;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -38,9 +40,12 @@ public final class RetentionCommands {
         description = "Cut no further than this offset.")
     private long toOffset = Long.MAX_VALUE;
 
+    @Mixin
+    private PositionOptions position = new PositionOptions();
+
     @Override
     protected void run(TidemarkClient client) {
-      Response.Trimmed trimmed = client.getAdmin().trimLog(logName, toOffset);
+      Response.Trimmed trimmed = position.getAdmin(client).trimLog(logName, toOffset);
       String change = trimmed.floorOffset() == trimmed.previousFloorOffset()
           ? "The floor stays at offset " + trimmed.floorOffset()
           : "Moved the floor from offset " + trimmed.previousFloorOffset() + " to " + trimmed.floorOffset();

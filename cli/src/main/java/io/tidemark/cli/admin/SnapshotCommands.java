@@ -4,6 +4,7 @@ import io.tidemark.api.JsonObject;
 import io.tidemark.cli.Converters;
 import io.tidemark.cli.Formats;
 import io.tidemark.cli.LogCommand;
+import io.tidemark.cli.PositionOptions;
 import io.tidemark.cli.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.Units;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -46,15 +48,18 @@ public final class SnapshotCommands {
         + "A --file with other content is refused.")
     private String sha256 = "";
 
+    @Mixin
+    private PositionOptions position = new PositionOptions();
+
     @Override
     protected void run(TidemarkClient client) {
       SnapshotInfo snapshot;
       if (uri != null && file == null) {
-        snapshot = client.getSnapshots().publishExternalSnapshot(logName, offset, kind, uri, sizeBytes,
+        snapshot = position.getSnapshots(client).publishExternalSnapshot(logName, offset, kind, uri, sizeBytes,
             sha256.toLowerCase(Locale.ROOT));
       } else if (file != null && uri == null && sizeBytes == 0) {
         try (var progress = new ProgressLine(getOutput())) {
-          snapshot = client.getSnapshots().publishSnapshot(logName, offset, kind, file, sha256, progress);
+          snapshot = position.getSnapshots(client).publishSnapshot(logName, offset, kind, file, sha256, progress);
         }
       } else {
         throw createUsageError("pass either --file, or --uri with an optional --size");

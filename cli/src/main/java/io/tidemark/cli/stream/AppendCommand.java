@@ -9,6 +9,7 @@ import io.tidemark.cli.LogCommand;
 import io.tidemark.cli.Output;
 import io.tidemark.client.AppendException;
 import io.tidemark.client.AppendSession;
+import io.tidemark.client.PositionToken;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ErrorCode;
@@ -76,7 +77,7 @@ public final class AppendCommand extends LogCommand {
   private void submitLines(TidemarkClient client, AppendSession session) {
     long storedNumber = session.getLastNumber();
     var duplicates = new DuplicateCheck(session.getNumberHistory(), storedNumber, session.createNumberLookup(),
-        offset -> client.openReader(logName, ReadOptions.fromOffset(offset)),
+        offset -> client.openReader(logName, ReadOptions.fromOffset(offset).positionToken(PositionToken.ANY)),
         () -> client.getAdmin().getOffsets(logName));
     var reader = new LineReader(new FileInputStream(FileDescriptor.in).getChannel(),
         lineFormat.getMaxLineBytes(session.getMaxRecordBytes()),

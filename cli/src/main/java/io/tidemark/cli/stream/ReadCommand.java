@@ -4,15 +4,19 @@ import io.tidemark.api.TextArguments;
 import io.tidemark.cli.Converters;
 import io.tidemark.cli.LogCommand;
 import io.tidemark.cli.Output;
+import io.tidemark.cli.PositionOptions;
 import io.tidemark.client.LogConsumer;
 import io.tidemark.client.LogReader;
 import io.tidemark.client.LogRecord;
+import io.tidemark.client.PositionToken;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.RecordBatch;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Iterator;
@@ -22,6 +26,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tidemark read}. */
@@ -75,6 +80,13 @@ public final class ReadCommand extends LogCommand {
   @Option(names = "--values-only", description = "Without --json: print only the values.")
   private boolean valuesOnly;
 
+  @Option(names = "--position-token-output", paramLabel = "FILE", description = "Write the position token to this "
+      + "file when the read ends. With --json, each record also has it.")
+  private @Nullable Path tokenFile;
+
+  @Mixin
+  private PositionOptions position = new PositionOptions();
+
   private interface RecordSink {
     /** Prints {@code batch} and possibly later records, and returns once a checkpoint may cover them. */
     void deliverRecords(RecordBatch batch) throws IOException, InterruptedException;
@@ -91,8 +103,11 @@ public final class ReadCommand extends LogCommand {
     if (commitMode != null && consumerName == null) {
       throw createUsageError("--commit needs --consumer");
     }
-    ReadOptions options =
-        TextArguments.selectReadStart(fromOffset, fromTime, consumerName).follow(follow).local(local).node(nodeId);
+    if (tokenFile != null && (commitMode != null || (follow && remainingCount == Long.MAX_VALUE))) {
+      throw createUsageError("--position-token-output excludes --commit, and --follow without --limit");
+    }
+    ReadOptions options = position.addToken(
+        TextArguments.selectReadStart(fromOffset, fromTime, consumerName).follow(follow).local(local).node(nodeId));
     var printer = new RecordPrinter(getOutput(), base64, valuesOnly);
     if (shellCommand != null) {
       var command = new RecordCommand(shellCommand, getOutput());
@@ -101,15 +116,20 @@ public final class ReadCommand extends LogCommand {
     } else if (commitMode != null) {
       // An output that is refused must not fence the running instance.
       var delivery = new OutputDelivery(getOutput(), commitMode);
-      consumeRecords(openThroughOutage(() -> client.openConsumer(logName, options)), batch -> {
-        printBatch(batch, printer);
+      LogConsumer consumer = openThroughOutage(() -> client.openConsumer(logName, options));
+      consumeRecords(consumer, batch -> {
+        printBatch(batch, consumer.getPositionToken(), printer);
         delivery.deliverOutput();
       });
     } else {
       LogReader reader = openThroughOutage(() -> client.openReader(logName, options));
       while (remainingCount > 0 && !reader.isAtEnd()) {
-        printBatch(reader.poll(POLL_TIMEOUT), printer);
+        RecordBatch batch = reader.poll(POLL_TIMEOUT);
+        printBatch(batch, reader.getPositionToken(), printer);
         getOutput().flush();
+      }
+      if (tokenFile != null) {
+        Files.writeString(tokenFile, reader.getPositionToken() + "\n");
       }
     }
   }
@@ -153,18 +173,19 @@ public final class ReadCommand extends LogCommand {
     var printer = new RecordPrinter(input, base64, valuesOnly);
     long startNanos = System.nanoTime();
     RecordBatch batch = firstBatch;
-    printBatch(batch, printer);
+    printBatch(batch, consumer.getPositionToken(), printer);
     while (remainingCount > 0 && !consumer.isAtEnd()
         && (!follow || !batch.isEmpty() && System.nanoTime() - startNanos < MAX_EXEC_INPUT_NANOS)) {
       batch = consumer.poll(follow ? Duration.ZERO : POLL_TIMEOUT);
-      printBatch(batch, printer);
+      printBatch(batch, consumer.getPositionToken(), printer);
     }
   }
 
   /** Prints the records up to {@code --limit}, without a flush. */
-  private void printBatch(RecordBatch batch, RecordPrinter printer) {
+  private void printBatch(RecordBatch batch, PositionToken token, RecordPrinter printer) {
+    String tokenText = token.toString();
     for (Iterator<LogRecord> records = batch.iterator(); remainingCount > 0 && records.hasNext(); remainingCount--) {
-      printer.printRecord(records.next());
+      printer.printRecord(records.next(), tokenText);
     }
   }
 }

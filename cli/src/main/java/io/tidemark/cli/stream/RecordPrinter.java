@@ -24,9 +24,9 @@ final class RecordPrinter {
     this.terminal = output.mayReachTerminal();
   }
 
-  void printRecord(LogRecord record) {
+  void printRecord(LogRecord record, String positionToken) {
     if (output.isJson()) {
-      output.printJson(generator -> RecordJson.writeRecord(generator, record, base64));
+      output.printJson(generator -> RecordJson.writeRecord(generator, record, positionToken, base64));
       return;
     }
     if (!valuesOnly) {

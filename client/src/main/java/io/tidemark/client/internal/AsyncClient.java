@@ -15,6 +15,7 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.model.Precondition;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import java.time.Duration;
@@ -133,6 +134,12 @@ public final class AsyncClient implements AutoCloseable {
     return createCommandCall(location, command, timeout).submit();
   }
 
+  /** Like {@link #commitCommand(Response.LogLocation, Command, Duration)}, if {@code precondition} holds. */
+  public CompletableFuture<Response> commitCommand(Response.LogLocation location, Command command,
+      Optional<Precondition> precondition, Duration timeout) {
+    return createCommandCall(location, command, precondition, timeout).submit();
+  }
+
   /** Asks the replicas in turn until one answers the query. */
   public CompletableFuture<Response> queryLog(Response.LogLocation location, Query query, Duration timeout) {
     return AnyNodeCall.toReplicas(context, location, new LogRequest.Inspect(location.logId(), query), timeout).submit();
@@ -170,11 +177,17 @@ public final class AsyncClient implements AutoCloseable {
   }
 
   LeaderCall createCommandCall(Response.LogLocation location, Command command, Duration timeout) {
+    return createCommandCall(location, command, Optional.empty(), timeout);
+  }
+
+  private LeaderCall createCommandCall(Response.LogLocation location, Command command,
+      Optional<Precondition> precondition, Duration timeout) {
     // Repeating these is harmless, so they do not occupy the log's table of tokens. A checkpoint without an epoch is
     // not among them: a late duplicate would undo a rewind.
     boolean isIdempotent = command instanceof Command.CloseSession
         || command instanceof Command.Checkpoint checkpoint && checkpoint.epoch() != Command.Checkpoint.ANY_EPOCH;
     return new LeaderCall(context, location, () -> new LogRequest.Control(location.logId(),
-        isIdempotent ? 0 : context.createToken(), context.options.getActor(), command), timeout);
+        isIdempotent ? 0 : context.createToken(), context.options.getActor(), command).withPrecondition(precondition),
+        timeout);
   }
 }

@@ -10,10 +10,12 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.record.RecordBatches;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +57,7 @@ public final class AsyncSubscription {
   private long firstOffset;
   private long nextOffset;
   private long historyId;
+  private volatile Optional<LogVersion> version = Optional.empty();
   private long stopOffset = Long.MAX_VALUE;
   private long silenceLimitNanos = NodeConnection.FAILOVER_SILENCE_NANOS;
   private long quietNanos;
@@ -96,6 +99,11 @@ public final class AsyncSubscription {
    */
   public void setQuietTime(Duration quietTime) {
     quietNanos = quietTime.toNanos();
+  }
+
+  /** Returns the log's version when the subscription opened. Callable from any thread. */
+  public Optional<LogVersion> findVersion() {
+    return version;
   }
 
   /** Ends the subscription without calling the listener. From another thread, it takes effect in a later task. */
@@ -231,6 +239,11 @@ public final class AsyncSubscription {
   }
 
   private void handleSubscribed(Response.Subscribed subscribed) {
+    long restoredEndOffset = subscribed.version().flatMap(LogVersion::restoredEndOffset).orElse(Long.MAX_VALUE);
+    if (!opened && spec.isBareOffset() && spec.fromOffset() > restoredEndOffset) {
+      fail(Failure.createAmbiguousOffset(spec.fromOffset(), restoredEndOffset));
+      return;
+    }
     if (exchange != null) {
       exchange.setQuietNanos(quietNanos);
       // Bytes that were released before the request was sent are not in its credit, which may be too small to cause
@@ -239,6 +252,7 @@ public final class AsyncSubscription {
     }
     if (!opened) {
       opened = true;
+      version = subscribed.version();
       nextOffset = nextOffset < 0 ? subscribed.startOffset() : nextOffset;
       firstOffset = nextOffset;
       historyId = historyId == 0 ? subscribed.historyId() : historyId;

@@ -42,7 +42,7 @@ final class CommandStamps {
       }
       LogRequest.Control control = (LogRequest.Control) request;
       return new LogRequest.Control(control.logId(), control.token(), control.actor(), control.command(),
-          report.nextIndex());
+          report.nextIndex()).withPrecondition(control.precondition());
     }
     long index = answer instanceof Response.LogList list ? list.nextLogId() : 0;
     if (request instanceof NodeRequest.CreateLog create) {

@@ -15,13 +15,14 @@ import java.time.Duration;
  *        log has no limit once it has opened
  * @param historyId 0, or the {@link SubscriptionListener#onHistory id} with which the records below {@code fromOffset}
  *        were read
+ * @param isBareOffset whether {@code fromOffset} may be of any history, so that it is refused above a restore
  */
 public record SubscriptionSpec(long fromOffset, boolean follow, boolean local, int nodeId, String consumerName,
-    Duration timeout, long historyId) {
+    Duration timeout, long historyId, boolean isBareOffset) {
   /** Starts at {@code fromOffset} whatever precedes it. */
   public SubscriptionSpec(long fromOffset, boolean follow, boolean local, int nodeId, String consumerName,
       Duration timeout) {
-    this(fromOffset, follow, local, nodeId, consumerName, timeout, 0);
+    this(fromOffset, follow, local, nodeId, consumerName, timeout, 0, false);
   }
   /** Returns the specification of a subscription that follows the log on any replica and never times out. */
   public static SubscriptionSpec followFrom(long fromOffset) {
@@ -30,6 +31,11 @@ public record SubscriptionSpec(long fromOffset, boolean follow, boolean local, i
 
   /** Returns this specification for a reader that has the records below {@code fromOffset} from that history. */
   public SubscriptionSpec withHistoryId(long id) {
-    return new SubscriptionSpec(fromOffset, follow, local, nodeId, consumerName, timeout, id);
+    return new SubscriptionSpec(fromOffset, follow, local, nodeId, consumerName, timeout, id, false);
+  }
+
+  /** Returns this specification for a reader that has the records below {@code fromOffset} from an unknown history. */
+  public SubscriptionSpec withBareOffset() {
+    return new SubscriptionSpec(fromOffset, follow, local, nodeId, consumerName, timeout, 0, true);
   }
 }

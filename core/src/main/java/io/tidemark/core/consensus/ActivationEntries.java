@@ -34,7 +34,7 @@ final class ActivationEntries {
         recordActivation(voterId, grant.envelope());
       }
     });
-    long index = appendNonces(EntryType.TERM_START, unanimousNonces, ballot.mayFollowRestore());
+    long index = appendNonces(EntryType.TERM_START, unanimousNonces, ballot.mayFollowRestore(), ballot.showsRestore());
     ballot.getGrants().values().forEach(grant -> appendTrustDecision(grant.envelope()));
     if (!context.guard().isActive()) {
       int nodeId = context.config().nodeId();
@@ -46,7 +46,7 @@ final class ActivationEntries {
   /** Returns the index of the entry. A superseded run learns from it that it must start again. */
   long appendRejoin(int senderId, PeerMessage.Consensus envelope) {
     recordActivation(senderId, envelope);
-    return appendNonces(EntryType.REJOIN, List.of(envelope.senderNonce()), false);
+    return appendNonces(EntryType.REJOIN, List.of(envelope.senderNonce()), false, false);
   }
 
   /** The decision precedes every record that its replica helps to commit, even if that replica then dies. */
@@ -64,11 +64,12 @@ final class ActivationEntries {
             : new Activation(claimed.nonce(), context.log().getTerm(), leader.getTail().getIndex() + 1))));
   }
 
-  private long appendNonces(EntryType type, List<Long> nonces, boolean mayFollowRestore) {
+  private long appendNonces(EntryType type, List<Long> nonces, boolean mayFollowRestore, boolean followsRestore) {
     ReplicaLog log = context.log();
     Optional<Membership> membership = Optional.of(log.getMemberships().getCommitted())
         .filter(_ -> RecoveryTerms.mayBeOfLaterHistory(log.getTerm(), log.getMembership().term()));
     return leader.appendPayload(type, NonceList.CODEC
-        .encode(new NonceList(nonces, context.activations().getActivations(), mayFollowRestore, membership)));
+        .encode(new NonceList(nonces, context.activations().getActivations(), mayFollowRestore, membership,
+            followsRestore)));
   }
 }

@@ -65,6 +65,12 @@ final class Ballot {
         .isQuorum(voter -> hasGrant(voter, grant -> grant.active() && grant.envelope().trustDecision().isEmpty()));
   }
 
+  /** Returns whether the votes show that committed entries may be gone, which a power loss alone never does. */
+  boolean showsRestore() {
+    return mayFollowRestore() && (isFullRestore()
+        || !membership.isQuorum(voter -> hasGrant(voter, grant -> !grant.lost() && !hadNewerEntries(grant))));
+  }
+
   /** Returns the nonces of all voters if the ballot is unanimous, and otherwise none. */
   List<Long> getUnanimousNonces() {
     return isUnanimous()

@@ -16,10 +16,17 @@ import java.util.Optional;
  * @param activations the leader's whole {@link ActivationTable}, with those runs
  * @param mayFollowRestore whether the term was won without a proof that the voters kept their committed entries
  * @param membership a committed membership; present if the newest one may be of an earlier history than the entry
+ * @param followsRestore whether the voters' witnesses show a restore
  */
 public record NonceList(List<Long> nonces, Map<Integer, Activation> activations, boolean mayFollowRestore,
-    Optional<Membership> membership) {
+    Optional<Membership> membership, boolean followsRestore) {
   static final Codec<NonceList> CODEC = Codec.of(NonceList.class);
+
+  /** Records no restore. */
+  public NonceList(List<Long> nonces, Map<Integer, Activation> activations, boolean mayFollowRestore,
+      Optional<Membership> membership) {
+    this(nonces, activations, mayFollowRestore, membership, false);
+  }
 
   public static NonceList decode(Entry entry) {
     return CODEC.decode(entry.slicePayload());

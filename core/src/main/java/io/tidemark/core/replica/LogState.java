@@ -7,6 +7,7 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.SegmentTable;
+import io.tidemark.core.retention.Preconditions;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.core.session.SessionTable;
 import io.tidemark.core.watermark.Floor;
@@ -17,6 +18,7 @@ import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.HistoryStart;
+import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.NumberHistory;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +35,7 @@ final class LogState implements StateMachine {
 
   private record Image(int formatVersion, byte[] sessions, byte[] retention, List<CommandHistory.Answer> answers,
       List<TermHistory.Term> terms, long forgottenIndex, CommandHistory.Image trimsAndSessions,
-      List<HistoryStart> historyStarts) {}
+      List<HistoryStart> historyStarts, Optional<Long> restoredEndOffset, Preconditions.Image preconditions) {}
 
   private final LogDescriptor descriptor;
   private final BiConsumer<EntryHeader, Response> onApplied;
@@ -45,6 +47,7 @@ final class LogState implements StateMachine {
   private SessionTable sessions = new SessionTable();
   private RetentionState retention;
   private TermHistory history = new TermHistory(List.of());
+  private Preconditions preconditions = new Preconditions(Preconditions.Image.EMPTY);
 
   LogState(LogDescriptor descriptor, BiConsumer<EntryHeader, Response> onApplied) {
     this.descriptor = descriptor;
@@ -62,6 +65,11 @@ final class LogState implements StateMachine {
 
   TermHistory getHistory() {
     return history;
+  }
+
+  LogVersion getVersion(long endOffset) {
+    return new LogVersion(history.findHistoryId(endOffset), preconditions.getSettingsEpoch(),
+        history.findRestoredEndOffset());
   }
 
   boolean remembersToken(long token) {
@@ -142,9 +150,12 @@ final class LogState implements StateMachine {
     CommandHistory.Image commandImage = commands.createImage();
     CommandHistory.Image otherImage = trimsAndSessions.createImage();
     List<HistoryStart> starts = getHistoryStarts();
+    Optional<Long> restoredEndOffset = history.findRestoredEndOffset();
+    Preconditions.Image preconditionImage = preconditions.createImage();
     int formatVersion = retention.getFormatVersion();
     return () -> IMAGE_CODEC.encode(new Image(formatVersion, sessionEncoder.get(), retentionEncoder.get(),
-        commandImage.answers(), terms, commandImage.forgottenIndex(), otherImage, starts));
+        commandImage.answers(), terms, commandImage.forgottenIndex(), otherImage, starts, restoredEndOffset,
+        preconditionImage));
   }
 
   @Override
@@ -160,7 +171,8 @@ final class LogState implements StateMachine {
     }
     sessions = SessionTable.decode(image.sessions());
     retention = RetentionState.decode(descriptor, image.retention());
-    history = new TermHistory(image.terms());
+    history = new TermHistory(image.terms(), image.restoredEndOffset());
+    preconditions = new Preconditions(image.preconditions());
     commands.restoreImage(new CommandHistory.Image(image.answers(), image.forgottenIndex()));
     trimsAndSessions.restoreImage(image.trimsAndSessions());
     historyStarts.clear();
@@ -191,9 +203,9 @@ final class LogState implements StateMachine {
         }
         yield response;
       }
-      case Command.RetentionCommand command -> commands.findAnswer(request.token(), 0)
+      case Command.RetentionCommand _ -> commands.findAnswer(request.token(), 0)
           .or(() -> retention.checkDeclarers(request)).orElseGet(() -> {
-            Response response = retention.applyCommand(header, request.actor(), command);
+            Response response = preconditions.applyCommand(retention, header, request);
             commands.addAnswer(request.token(), response, header.index());
             return response;
           });

@@ -17,6 +17,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.util.List;
@@ -75,6 +76,11 @@ public final class Replica {
   /** Returns the history of the applied records. Installing a checkpoint replaces the object, so do not keep it. */
   public TermHistory getHistory() {
     return state.getHistory();
+  }
+
+  /** Returns the version of the applied state. */
+  public LogVersion getVersion() {
+    return state.getVersion(raft.getWatermarks().getVisible().getOffset());
   }
 
   /** Returns whether the command with this token has been applied, so that proposing it gives its first answer. */

@@ -274,12 +274,8 @@ final class Sequencer {
     hasOpenDigest = false;
   }
 
-  private boolean hasDiverged(Command command) {
-    return switch (command) {
-      case Command.Checkpoint checkpoint -> state.getHistory().hasDiverged(checkpoint.offset(), checkpoint.historyId());
-      case Command.BeginSnapshot begin -> state.getHistory().hasDiverged(begin.offset(), begin.historyId());
-      default -> false;
-    };
+  private Optional<Failure> checkHistory(LogRequest.Control request) {
+    return new HistoryCheck(state.getHistory(), leader.getTail().getEndOffset(), request).findFailure();
   }
 
   /** The id is not part of the applied answer, because replicas may remember different parts of the history. */
@@ -298,12 +294,10 @@ final class Sequencer {
       refuse(control, Response.DONE);
       return;
     }
-    if (request != null && hasDiverged(request.command())) {
+    if (request != null && checkHistory(request).isPresent()) {
       // A deposed leader lacks its successor's history too, so the refusal needs a barrier.
-      raft.addReadBarrier(passed -> refuse(control, passed && hasDiverged(request.command())
-          ? Failure.of(ErrorCode.HISTORY_DIVERGED, "the records below the given offset are not those that were read: "
-              + "the log was restored from an older copy. Discard what was built from them, and read again")
-          : Failure.of(ErrorCode.REPLICA_UNAVAILABLE, "this leader may lack the records that were read; retry")));
+      raft.addReadBarrier(passed -> refuse(control, checkHistory(request).filter(_ -> passed).orElseGet(
+          () -> Failure.of(ErrorCode.REPLICA_UNAVAILABLE, "this leader may lack the records that were read; retry"))));
       return;
     }
     long token = request == null ? 0 : request.token();

@@ -35,7 +35,14 @@ public final class TermHistory {
   /** The leaderships that may follow a restore, which ordinary ones do not displace. */
   private final NavigableMap<Long, Term> restoresByFirstOffset = new TreeMap<>();
 
+  private Optional<Long> restoredEndOffset;
+
   TermHistory(List<Term> terms) {
+    this(terms, Optional.empty());
+  }
+
+  TermHistory(List<Term> terms, Optional<Long> restoredEndOffset) {
+    this.restoredEndOffset = restoredEndOffset;
     for (Term term : terms) {
       if (term.previousId().isPresent()) {
         restoresByFirstOffset.put(term.firstOffset(), term);
@@ -48,7 +55,21 @@ public final class TermHistory {
   /** Returns the id of the leadership that wrote the record before {@code endOffset}, or {@link #UNKNOWN}. */
   public long findHistoryId(long endOffset) {
     Map.Entry<Long, Long> term = idsByFirstOffset.lowerEntry(endOffset);
+    if (term == null && isAboveRestore(endOffset)) {
+      // Such an offset is refused without an id, and that of a later leadership covers it too.
+      term = idsByFirstOffset.firstEntry();
+    }
     return term == null ? UNKNOWN : term.getValue();
+  }
+
+  /** Returns the lowest end to which the log is known to have been restored. A power loss does not count. */
+  public Optional<Long> findRestoredEndOffset() {
+    return restoredEndOffset;
+  }
+
+  /** Returns whether {@code offset} may also have followed records that a restore has discarded. */
+  boolean isAboveRestore(long offset) {
+    return restoredEndOffset.isPresent() && offset > restoredEndOffset.get();
   }
 
   /**
@@ -83,7 +104,11 @@ public final class TermHistory {
     long timeSeconds = Math.clamp(entry.header().timeMillis() / 1000, 0, MAX_TIME_SECONDS);
     long historyId = timeSeconds << Integer.SIZE | Integer.toUnsignedLong(hash.getInt()) | 1;
     long firstOffset = entry.header().firstOffset();
-    if (NonceList.decode(entry).mayFollowRestore()) {
+    NonceList payload = NonceList.decode(entry);
+    if (payload.followsRestore() && !isAboveRestore(firstOffset)) {
+      restoredEndOffset = Optional.of(firstOffset);
+    }
+    if (payload.mayFollowRestore()) {
       Map.Entry<Long, Long> previous = idsByFirstOffset.lowerEntry(firstOffset);
       addTerm(restoresByFirstOffset, firstOffset,
           new Term(firstOffset, historyId, Optional.of(previous == null ? historyId : previous.getValue())));

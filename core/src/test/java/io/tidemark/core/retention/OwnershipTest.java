@@ -3,7 +3,6 @@ package io.tidemark.core.retention;
 import static io.tidemark.protocol.message.Command.Checkpoint.ANY_EPOCH;
 import static io.tidemark.protocol.message.Command.Checkpoint.UNKNOWN_EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogTail;
@@ -376,18 +375,6 @@ class OwnershipTest {
         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.BELOW_FLOOR));
     assertThat(findStart().consumer().orElseThrow()).usingRecursiveComparison()
         .comparingOnlyFields("epoch", "evictable", "snapshotKind", "checkpointOffset").isEqualTo(before);
-  }
-
-  /** A known issue: both readers send the same bytes. */
-  @Test
-  void expectedToFailReplacedReaderWithoutAnEpochIsFencedAfterItsSuccessorHasReadAsFar() {
-    startInFormat2();
-    log.applyCommand(new Command.RewindConsumer("audit", 0));
-    log.applyCommand(new Command.RecordRead("audit", getReadEpoch(), 100));
-
-    Response response = checkpointAsReader(100, UNKNOWN_EPOCH);
-
-    assertThatThrownBy(() -> assertFenced(response)).isInstanceOf(AssertionError.class);
   }
 
   private void startInFormat1() {

@@ -49,6 +49,24 @@ class RetentionCommandsTest {
   }
 
   @Test
+  void checkpointAfterARewindNeedsTheTokenOfANewReadOrForce() throws IOException {
+    cluster.createLog("rewound", 100);
+    cluster.getClient().getAdmin().registerConsumer("rewound", ConsumerRegistration.fromOffset("indexer", 99));
+    String staleToken =
+        cluster.runCommand("read rewound --consumer indexer --json").expectObject().get("position_token").asString();
+    cluster.getClient().getAdmin().rewindConsumer("rewound", "indexer", 0);
+
+    cluster.runCommand("consumer checkpoint rewound indexer 100 --json").expectError("CONSUMER_FENCED");
+    cluster.runCommand("consumer checkpoint rewound indexer 100 --json --position-token", staleToken)
+        .expectError("CONSUMER_FENCED");
+    Path tokenFile = directory.resolve("position");
+    cluster.runCommand("read rewound --consumer indexer --limit 10 --position-token-output", tokenFile).expectSuccess();
+    cluster.runCommand("consumer checkpoint rewound indexer 10 --position-token", Files.readString(tokenFile))
+        .expectSuccess();
+    cluster.runCommand("consumer checkpoint rewound indexer 100 --force").expectSuccess();
+  }
+
+  @Test
   void consumerHoldsTheFloorUntilAnAuditedEviction() throws IOException {
     cluster.createLog("search", 100);
     cluster.getClient().getAdmin().registerConsumer("search", ConsumerRegistration.fromOffset("indexer", 10));

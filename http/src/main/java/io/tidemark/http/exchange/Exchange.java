@@ -15,7 +15,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its response. One thread at a time uses it. */
@@ -99,17 +98,6 @@ public final class Exchange {
   public boolean isClientConnected() throws IOException {
     requestBody.discardRemainder();
     connection.requestInput();
-    return connection.getChannel().isActive();
-  }
-
-  /** Returns whether the connection is open, after its event loop has read a close that has already arrived. */
-  public boolean pollConnection() {
-    // The end of the request may still be queued, and then no read is pending.
-    connection.getChannel().read();
-    // The loop polls its sockets between two timers.
-    for (int count = 0; count < 2; count++) {
-      connection.getChannel().eventLoop().schedule(() -> {}, 1, TimeUnit.MILLISECONDS).awaitUninterruptibly();
-    }
     return connection.getChannel().isActive();
   }
 

@@ -70,11 +70,6 @@ public final class HttpServer implements AutoCloseable {
     }
   }
 
-  /** Runs {@code task} on the thread that reads requests, now and after each {@code interval}. It must not block. */
-  public void schedulePeriodicTask(Runnable task, Duration interval) {
-    eventLoops.scheduleWithFixedDelay(task, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
-  }
-
   @Override
   public void close() {
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();

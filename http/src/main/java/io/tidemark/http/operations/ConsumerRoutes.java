@@ -4,34 +4,30 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tidemark.api.JsonObject;
 import io.tidemark.api.Results;
 import io.tidemark.api.TextArguments;
-import io.tidemark.client.ConsumerRead;
 import io.tidemark.client.ConsumerRegistration;
-import io.tidemark.client.ReadOptions;
-import io.tidemark.client.TidemarkException;
+import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.Route;
-import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Response;
 import java.util.List;
-import java.util.OptionalLong;
-
 /** The operations of {@code tidemark consumer}. */
 public final class ConsumerRoutes {
   private ConsumerRoutes() {}
 
-  public static List<Route> listRoutes(OffsetReads offsetReads) {
+  public static List<Route> listRoutes() {
     return List.of(
         Route.of("GET /api/v1/logs/{log}/consumers", ConsumerRoutes::listConsumers),
         Route.of("POST /api/v1/logs/{log}/consumers", ConsumerRoutes::registerConsumer)
-            .withFields("name", "from", "evictable", "snapshot_kind", "owner"),
-        Route.of("DELETE /api/v1/logs/{log}/consumers/{name}", ConsumerRoutes::unregisterConsumer),
-        Route.of("POST /api/v1/logs/{log}/consumers/{name}/checkpoint", call -> moveCheckpoint(call, offsetReads))
-            .withFields("offset", "epoch"),
+            .withFields("name", "from", "evictable", "snapshot_kind", "owner", "position_token", "log_id", "epoch"),
+        Route.of("DELETE /api/v1/logs/{log}/consumers/{name}", ConsumerRoutes::unregisterConsumer)
+            .withQuery("position_token", "log_id", "epoch"),
+        Route.of("POST /api/v1/logs/{log}/consumers/{name}/checkpoint", ConsumerRoutes::moveCheckpoint)
+            .withFields("offset", "position_token", "log_id", "epoch"),
         Route.of("POST /api/v1/logs/{log}/consumers/{name}/rewind", ConsumerRoutes::rewindConsumer)
             .withFields("offset"),
         Route.of("POST /api/v1/logs/{log}/consumers/{name}/evict", ConsumerRoutes::evictConsumer)
-            .withFields("reason", "dry_run"));
+            .withFields("reason", "dry_run", "position_token", "log_id", "epoch"));
   }
 
   private static void listConsumers(Call call) {
@@ -44,46 +40,21 @@ public final class ConsumerRoutes {
         arguments.requireValue("from", TextArguments::parseStartOffset), arguments.isSet("evictable"),
         arguments.findText("snapshot_kind").orElse(""), arguments.findText("owner").orElse(""));
     call.sendObject(HttpResponseStatus.CREATED,
-        Results.convertLogResult(call.getLogName(), call.getAdmin().registerConsumer(call.getLogName(), registration)));
+        Results.convertLogResult(call.getLogName(),
+            call.getClient().getAdmin(ExpectedState.getToken(call)).registerConsumer(call.getLogName(), registration)));
   }
 
   private static void unregisterConsumer(Call call) {
-    call.getAdmin().unregisterConsumer(call.getLogName(), getConsumerName(call));
+    getConsumerAdmin(call).unregisterConsumer(call.getLogName(), getConsumerName(call));
     call.sendObject(Results.convertUnregistration(call.getLogName(), getConsumerName(call)));
   }
 
-  private static void moveCheckpoint(Call call, OffsetReads offsetReads) {
+  private static void moveCheckpoint(Call call) {
     long offset = call.getArguments().requireNumber("offset");
-    OptionalLong epoch = call.getArguments().findNumber("epoch").map(OptionalLong::of).orElse(OptionalLong.empty());
     String name = getConsumerName(call);
-    try {
-      call.getAdmin().checkpointConsumer(call.getLogName(), name, offset, epoch);
-    } catch (TidemarkException e) {
-      if (e.getCode() != ErrorCode.CONSUMER_FENCED || epoch.isPresent()) {
-        throw e;
-      }
-      ConsumerRead read = call.getAdmin().beginConsumerRead(call.getLogName(), name).orElseThrow(() -> e);
-      var readerKey = new OffsetReads.ReaderKey(call.getLogName(), call.getIdentity());
-      var fence = new OffsetReads.Fence(name, read.getEpoch(), read.getCheckpointOffset(), read.findKeptEndOffset());
-      long coveredEndOffset = offsetReads.findCoveredEndOffset(readerKey, fence, range -> isCurrent(call, range));
-      if (offset < read.getCheckpointOffset() || offset > coveredEndOffset) {
-        throw e;
-      }
-      call.getAdmin().checkpointConsumer(call.getLogName(), name, offset, OptionalLong.of(read.getEpoch()));
-    }
+    call.getClient().getAdmin(ExpectedState.requireRead(call, name)).checkpointConsumer(call.getLogName(), name,
+        offset);
     call.sendObject(Results.convertCheckpoint(call.getLogName(), name, offset));
-  }
-
-  private static boolean isCurrent(Call call, OffsetReads.Range range) {
-    ReadOptions end = ReadOptions.fromOffset(range.endOffset()).history(range.history());
-    try (var _ = call.getClient().openReader(call.getLogName(), end)) {
-      return true;
-    } catch (TidemarkException e) {
-      return switch (e.getCode()) {
-        case HISTORY_DIVERGED, OFFSET_OUT_OF_RANGE, BELOW_FLOOR, UNKNOWN_LOG -> false;
-        default -> throw e;
-      };
-    }
   }
 
   private static void rewindConsumer(Call call) {
@@ -96,9 +67,13 @@ public final class ConsumerRoutes {
     boolean dryRun = call.getArguments().isSet("dry_run");
     Response.Eviction eviction = dryRun
         ? call.getAdmin().previewEviction(call.getLogName(), getConsumerName(call))
-        : call.getAdmin().evictConsumer(call.getLogName(), getConsumerName(call),
+        : getConsumerAdmin(call).evictConsumer(call.getLogName(), getConsumerName(call),
             call.getArguments().requireValue("reason", reason -> reason));
     call.sendObject(Results.convertEviction(call.getLogName(), eviction, dryRun));
+  }
+
+  private static TidemarkAdmin getConsumerAdmin(Call call) {
+    return call.getClient().getAdmin(ExpectedState.requireConsumer(call, getConsumerName(call)));
   }
 
   private static String getConsumerName(Call call) {

@@ -3,11 +3,11 @@ package io.tidemark.http.operations;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tidemark.api.Results;
 import io.tidemark.api.TextArguments;
-import io.tidemark.client.TidemarkException;
+import io.tidemark.client.PositionToken;
+import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.Route;
-import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.LogSettings;
 import java.util.Comparator;
@@ -15,21 +15,25 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongPredicate;
-
+import java.util.Set;
 /** The operations of {@code tidemark log}. */
 public final class LogRoutes {
+  /** The settings that cannot cause a cut. */
+  private static final Set<String> APPEND_SETTINGS = Set.of("max-record-bytes", "allow-non-idempotent");
+
   private LogRoutes() {}
 
-  public static List<Route> listRoutes(LateCommandGuard commandGuard) {
+  public static List<Route> listRoutes() {
     return List.of(
         Route.of("GET /api/v1/logs", LogRoutes::listLogs).withQuery("search", "after", "limit"),
-        Route.of("POST /api/v1/logs", call -> createLog(call, commandGuard)).withFields("log", "settings",
+        Route.of("POST /api/v1/logs", LogRoutes::createLog).withFields("log", "settings",
             "first_offset"),
         Route.of("GET /api/v1/logs/{log}", LogRoutes::getStatus),
-        Route.of("DELETE /api/v1/logs/{log}", call -> deleteLog(call, commandGuard)).withQuery("log_id"),
+        Route.of("DELETE /api/v1/logs/{log}", LogRoutes::deleteLog).withQuery("position_token", "log_id"),
+        Route.of("GET /api/v1/logs/{log}/position-token", LogRoutes::getPositionToken).withQuery("consumer"),
         Route.of("GET /api/v1/logs/{log}/settings", LogRoutes::getSettings),
-        Route.of("PATCH /api/v1/logs/{log}/settings", LogRoutes::updateSettings).withFields("settings"),
+        Route.of("PATCH /api/v1/logs/{log}/settings", LogRoutes::updateSettings).withFields("settings",
+            "position_token"),
         Route.of("POST /api/v1/logs/{log}/transfer-leadership", LogRoutes::transferLeadership).withFields("node"));
   }
 
@@ -52,13 +56,12 @@ public final class LogRoutes {
     call.sendArray(selectLogs(call), Results::convertLocation);
   }
 
-  private static void createLog(Call call, LateCommandGuard commandGuard) {
+  private static void createLog(Call call) {
     Map<String, String> changes = call.getArguments().getObject("settings");
     LogSettings settings = LogSettings.DEFAULTS.withChanges(changes);
     Response.LogLocation location = call.getArguments().findNumber("first_offset")
         .map(firstOffset -> call.getAdmin().createLog(call.getLogName(), changes, firstOffset))
         .orElseGet(() -> call.getAdmin().createLog(call.getLogName(), changes));
-    commandGuard.recordCreation(location.logId());
     call.sendObject(HttpResponseStatus.CREATED, Results.convertCreatedLog(location, settings));
   }
 
@@ -66,28 +69,25 @@ public final class LogRoutes {
     call.sendObject(Results.convertLogStatus(call.getAdmin().getLogStatus(call.getLogName())));
   }
 
-  private static void deleteLog(Call call, LateCommandGuard commandGuard) {
-    LongPredicate mayDeleteByName = commandGuard.beginDeletion();
-    Optional<Long> expectedId = call.getArguments().findNumber("log_id");
-    call.getAdmin().deleteLog(call.getLogName(), logId -> {
-      if (expectedId.filter(expected -> expected != logId).isPresent()) {
-        throw TidemarkException.of(ErrorCode.UNKNOWN_LOG,
-            "log '" + call.getLogName() + "' has log_id=" + logId + ", not " + expectedId.get());
-      }
-      // A client that has given up may have deleted the log through another node, and created it again.
-      if (!call.getExchange().pollConnection()) {
-        throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT, "the client closed the connection before the deletion");
-      }
-      if (expectedId.isEmpty() && !mayDeleteByName.test(logId)) {
-        throw TidemarkException.of(ErrorCode.OVERLOADED, "log '" + call.getLogName() + "' may have been created while "
-            + "the request waited in this node, so it was not deleted; to delete it, retry, or send log_id=" + logId);
-      }
-    });
+  private static void deleteLog(Call call) {
+    call.getClient().getAdmin(ExpectedState.requireLog(call)).deleteLog(call.getLogName());
     call.sendObject(Results.convertDeletedLog(call.getLogName()));
   }
 
+  private static void getPositionToken(Call call) {
+    PositionToken token = call.getArguments().findText("consumer")
+        .map(name -> call.getAdmin().getPositionToken(call.getLogName(), name))
+        .orElseGet(() -> call.getAdmin().getPositionToken(call.getLogName()));
+    call.sendObject(Results.createLogResult(call.getLogName()).put(ExpectedState.TOKEN, token.toString())
+        .put(ExpectedState.LOG_ID, token.findLogId().orElseThrow())
+        .put(ExpectedState.EPOCH, Optional.of(token.getConsumerEpoch()).filter(epoch -> epoch != 0)));
+  }
+
   private static void getSettings(Call call) {
-    call.sendObject(Results.convertLogResult(call.getLogName(), call.getAdmin().getSettings(call.getLogName())));
+    // The token is taken first, so that it is never newer than the settings.
+    PositionToken token = call.getAdmin().getPositionToken(call.getLogName());
+    call.sendObject(Results.convertLogResult(call.getLogName(), call.getAdmin().getSettings(call.getLogName()))
+        .put(ExpectedState.TOKEN, token.toString()));
   }
 
   private static void updateSettings(Call call) {
@@ -95,8 +95,10 @@ public final class LogRoutes {
     if (changes.isEmpty()) {
       throw new IllegalArgumentException("settings is required, with at least one key");
     }
-    call.sendObject(
-        Results.convertLogResult(call.getLogName(), call.getAdmin().updateSettings(call.getLogName(), changes)));
+    TidemarkAdmin admin = call.getClient().getAdmin(
+        APPEND_SETTINGS.containsAll(changes.keySet()) ? ExpectedState.getToken(call)
+            : ExpectedState.requireSettings(call));
+    call.sendObject(Results.convertLogResult(call.getLogName(), admin.updateSettings(call.getLogName(), changes)));
   }
 
   private static void transferLeadership(Call call) {

@@ -2,9 +2,9 @@ package io.tidemark.http.operations;
 
 import io.tidemark.api.RecordJson;
 import io.tidemark.api.TextArguments;
-import io.tidemark.client.ConsumerRead;
 import io.tidemark.client.LogReader;
 import io.tidemark.client.LogRecord;
+import io.tidemark.client.PositionToken;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.RecordBatch;
 import io.tidemark.http.routing.Arguments;
@@ -30,17 +30,15 @@ public final class ReadRoute {
 
   private final MemoryBudget memory;
   private final RecordMemory recordMemory;
-  private final OffsetReads offsetReads;
 
-  public ReadRoute(MemoryBudget memory, RecordMemory recordMemory, OffsetReads offsetReads) {
-    this.offsetReads = offsetReads;
+  public ReadRoute(MemoryBudget memory, RecordMemory recordMemory) {
     this.recordMemory = recordMemory;
     this.memory = memory;
   }
 
   public Route getRoute() {
     return Route.of("GET /api/v1/logs/{log}/records", this::streamRecords).withQuery("from", "from_time", "consumer",
-        "follow", "limit", "node", "local", "base64");
+        "follow", "limit", "node", "local", "base64", "position_token", "force");
   }
 
   private void streamRecords(Call call) throws IOException {
@@ -50,31 +48,28 @@ public final class ReadRoute {
     long remainingCount = arguments.findNumber("limit").orElse(Long.MAX_VALUE);
     ReadOptions options = selectStart(arguments).follow(follow).local(arguments.isSet("local"))
         .node(arguments.findValue("node", TextArguments::parseNodeId).orElse(0));
-    boolean hasStartOffset = arguments.findValue("from", TextArguments::parseStartOffset).isPresent();
-    // The epoch is read before the checkpoint, so a rewind in between fences this reader and no other.
-    Optional<ConsumerRead> consumer =
-        arguments.findText("consumer").flatMap(name -> call.getAdmin().beginConsumerRead(call.getLogName(), name));
-    consumer.ifPresent(read -> call.getExchange().getResponseHeaders().set("x-consumer-epoch", read.getEpoch()));
+    options = TextArguments
+        .selectToken(arguments.findValue(ExpectedState.TOKEN, PositionToken::parse), arguments.isSet("force"))
+        .map(options::positionToken).orElse(options);
     try (MemoryBudget.Reservation reservation = memory.openReservation()) {
       reservation.addBytes(RESPONSE_BUFFER_BYTES);
       try (LogReader reader =
           call.getClient().openReader(call.getLogName(), options, recordMemory.createReadMemory(call.getExchange()))) {
-        call.getExchange().getResponseHeaders().set("x-start-offset", reader.getNextOffset());
+        call.getExchange().getResponseHeaders().set("x-start-offset", reader.getNextOffset())
+            .set("x-position-token", reader.getPositionToken().toString());
+        if (reader.getPositionToken().getConsumerEpoch() != 0) {
+          call.getExchange().getResponseHeaders().set("x-consumer-epoch", reader.getPositionToken().getConsumerEpoch());
+        }
         JsonResponse lines = call.startLines();
         while (remainingCount > 0 && !reader.isAtEnd() && call.getExchange().isClientConnected()) {
           if (follow) {
             lines.flush();
           }
           RecordBatch batch = reader.poll(POLL_TIMEOUT);
-          long endOffset = reader.getNextOffset() - Math.max(0, batch.size() - remainingCount);
           if (!batch.isEmpty()) {
-            consumer.ifPresent(read -> read.recordDelivery(endOffset));
-            if (hasStartOffset) {
-              offsetReads.recordDelivery(new OffsetReads.ReaderKey(call.getLogName(), call.getIdentity()),
-                  new OffsetReads.Range(batch.firstOffset(), endOffset, reader.getHistory()));
-            }
             try (var _ = recordMemory.reserveHeap(batch, call.getExchange())) {
-              remainingCount -= writeRecords(batch, remainingCount, lines, base64);
+              remainingCount -=
+                  writeRecords(batch, reader.getPositionToken().toString(), remainingCount, lines, base64);
             }
           }
         }
@@ -83,11 +78,12 @@ public final class ReadRoute {
   }
 
   /** Returns the number of records that were written. No copy outlives this call. */
-  private static long writeRecords(RecordBatch batch, long maxCount, JsonResponse lines, boolean base64) {
+  private static long writeRecords(RecordBatch batch, String positionToken, long maxCount, JsonResponse lines,
+      boolean base64) {
     long recordCount = Math.min(maxCount, batch.size());
     Iterator<LogRecord> records = batch.iterator();
     for (long index = 0; index < recordCount; index++) {
-      lines.writeLine(generator -> RecordJson.writeRecord(generator, records.next(), base64));
+      lines.writeLine(generator -> RecordJson.writeRecord(generator, records.next(), positionToken, base64));
     }
     return recordCount;
   }

@@ -5,6 +5,7 @@ import io.tidemark.api.RecordSearch;
 import io.tidemark.client.AppendSession;
 import io.tidemark.client.LogReader;
 import io.tidemark.client.NewRecord;
+import io.tidemark.client.PositionToken;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.RecordBatch;
 import io.tidemark.client.TidemarkClient;
@@ -42,7 +43,7 @@ record RepeatedRecords(IdlePool<String, TidemarkClient> nodeClients, RecordMemor
     return new RecordSearch.Source() {
       @Override
       public LogReader openReader(long offset) {
-        return client.openReader(logName, ReadOptions.fromOffset(offset),
+        return client.openReader(logName, ReadOptions.fromOffset(offset).positionToken(PositionToken.ANY),
             recordMemory.createReadMemory(exchange, batchCount::get));
       }
 

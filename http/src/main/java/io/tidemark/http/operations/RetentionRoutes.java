@@ -26,7 +26,8 @@ public final class RetentionRoutes {
         Route.of("GET /api/v1/retention", RetentionRoutes::explainLogs).withQuery("search", "after", "limit"),
         Route.of("GET /api/v1/logs/{log}/retention",
             call -> call.sendObject(explainLog(call.getAdmin(), call.getLogName()))),
-        Route.of("POST /api/v1/logs/{log}/retention/trim", RetentionRoutes::trimLog).withFields("to"),
+        Route.of("POST /api/v1/logs/{log}/retention/trim", RetentionRoutes::trimLog)
+            .withFields("to", "position_token", "log_id"),
         Route.of("GET /api/v1/logs/{log}/retention/why", RetentionRoutes::explainDeletion).withQuery("offset"),
         Route.of("GET /api/v1/logs/{log}/decisions", RetentionRoutes::streamDecisions).withQuery("from_id", "last"));
   }
@@ -64,8 +65,11 @@ public final class RetentionRoutes {
   }
 
   private static void trimLog(Call call) {
-    long toOffset = call.getArguments().findNumber("to").orElse(Long.MAX_VALUE);
-    call.sendObject(Results.convertLogResult(call.getLogName(), call.getAdmin().trimLog(call.getLogName(), toOffset)));
+    TidemarkAdmin admin = call.getClient().getAdmin(ExpectedState.requireLog(call));
+    long toOffset = call.getArguments().findNumber("to").orElseThrow(() -> new IllegalArgumentException(
+        "to is required, so that a delayed request deletes no later records; to cut to the safe limit, give the "
+            + "commit_offset of GET /api/v1/logs/" + call.getLogName()));
+    call.sendObject(Results.convertLogResult(call.getLogName(), admin.trimLog(call.getLogName(), toOffset)));
   }
 
   private static void explainDeletion(Call call) {

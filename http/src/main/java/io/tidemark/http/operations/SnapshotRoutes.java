@@ -30,10 +30,11 @@ public final class SnapshotRoutes {
   public List<Route> listRoutes() {
     return List.of(
         Route.of("GET /api/v1/logs/{log}/snapshots", SnapshotRoutes::listSnapshots),
-        Route.of("POST /api/v1/logs/{log}/snapshots", this::uploadSnapshot).withQuery("offset", "kind", "sha256")
+        Route.of("POST /api/v1/logs/{log}/snapshots", this::uploadSnapshot)
+            .withQuery("position_token", "log_id", "offset", "kind", "sha256")
             .withStream(MediaTypes.BYTES),
         Route.of("POST /api/v1/logs/{log}/external-snapshots", SnapshotRoutes::publishExternalSnapshot)
-            .withFields("offset", "kind", "uri", "size", "sha256"),
+            .withFields("position_token", "log_id", "offset", "kind", "uri", "size", "sha256"),
         Route.of("GET /api/v1/logs/{log}/snapshots/{id}/content", this::downloadSnapshot));
   }
 
@@ -50,18 +51,20 @@ public final class SnapshotRoutes {
     }
     try (MemoryBudget.Reservation reservation = memory.openReservation()) {
       reservation.addBytes(Math.min(sizeBytes, TRANSFER_BYTES));
-      SnapshotInfo snapshot = call.getClient().getSnapshots().publishSnapshot(call.getLogName(),
-          call.getArguments().requireNumber("offset"), getKind(call), exchange.getRequestBody(), sizeBytes,
-          call.getArguments().findText("sha256").orElse(""));
+      SnapshotInfo snapshot =
+          call.getClient().getSnapshots(ExpectedState.requireLog(call)).publishSnapshot(call.getLogName(),
+              call.getArguments().requireNumber("offset"), getKind(call), exchange.getRequestBody(), sizeBytes,
+              call.getArguments().findText("sha256").orElse(""));
       call.sendObject(HttpResponseStatus.CREATED, JsonObject.fromRecord(snapshot));
     }
   }
 
   private static void publishExternalSnapshot(Call call) {
     Arguments arguments = call.getArguments();
-    SnapshotInfo snapshot = call.getClient().getSnapshots().publishExternalSnapshot(call.getLogName(),
-        arguments.requireNumber("offset"), getKind(call), arguments.requireValue("uri", uri -> uri),
-        arguments.findValue("size", Units::parseSize).orElse(0L), arguments.findText("sha256").orElse(""));
+    SnapshotInfo snapshot =
+        call.getClient().getSnapshots(ExpectedState.requireLog(call)).publishExternalSnapshot(call.getLogName(),
+            arguments.requireNumber("offset"), getKind(call), arguments.requireValue("uri", uri -> uri),
+            arguments.findValue("size", Units::parseSize).orElse(0L), arguments.findText("sha256").orElse(""));
     call.sendObject(HttpResponseStatus.CREATED, JsonObject.fromRecord(snapshot));
   }
 

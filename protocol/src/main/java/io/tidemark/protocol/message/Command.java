@@ -78,7 +78,8 @@ public sealed interface Command {
    * @param epoch the consumer's epoch, or {@link #ANY_EPOCH} from a sender that has not opened the consumer. Such a
    *        sender fences an open instance, which leaves a decision
    * @param readEpoch with {@link #ANY_EPOCH}: {@link Response.StartPoint#readEpoch} of the sender's read, or
-   *        {@link #UNKNOWN_EPOCH}, or 0 for an operator's command, which is never fenced
+   *        {@link #UNKNOWN_EPOCH} from release 0.2.0, or 0 for an operator's command, which a rewind fences unless it
+   *        is forced
    * @param historyId 0, or the id with which the records below {@code offset} were read
    */
   @WireTag(12)
@@ -104,7 +105,7 @@ public sealed interface Command {
   /**
    * Says that a reader that began in {@code readEpoch} is sent the records below {@code endOffset}, so that its actor
    * may checkpoint them with {@link Checkpoint#UNKNOWN_EPOCH}. Needs format 2. Answered with {@link Response.Done}, or
-   * refused if it has no effect.
+   * refused if it has no effect. Only release 0.2.0 sends it.
    */
   @WireTag(50)
   record RecordRead(String name, long readEpoch, long endOffset) implements RetentionCommand {}

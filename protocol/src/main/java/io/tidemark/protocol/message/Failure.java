@@ -47,4 +47,11 @@ public record Failure(ErrorCode code, String message, int leaderId, Optional<Mis
   public boolean isExpiry() {
     return conclusive && code == ErrorCode.OUTCOME_UNKNOWN;
   }
+
+  /** Returns the refusal of an {@code offset} above {@code restoredEndOffset} that names no history. */
+  public static Failure createAmbiguousOffset(long offset, long restoredEndOffset) {
+    return of(ErrorCode.HISTORY_DIVERGED, "the log was restored to offset " + restoredEndOffset + ", so offset "
+        + offset + " may follow discarded records. Give the position token of the read that reached it; if the "
+        + "offset is from after the restore, use --force or the log's current position token");
+  }
 }

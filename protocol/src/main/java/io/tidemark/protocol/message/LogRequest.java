@@ -6,6 +6,7 @@ import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.NumberRange;
+import io.tidemark.protocol.model.Precondition;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -89,9 +90,11 @@ public sealed interface LogRequest extends Message {
    *        A log that has forgotten a token from this index on refuses the command
    * @param declarersDigest 0, or {@link #computeDeclarersDigest} of the consumers that had the command's snapshot kind
    *        when the leader checked the sender's right to declare it. If they have changed, the sender must retry
+   * @param precondition the state that the sender saw; its epochs are checked from format 3 on
    */
   @WireTag(21)
-  record Control(long logId, long token, String actor, Command command, long firstIndex, long declarersDigest)
+  record Control(long logId, long token, String actor, Command command, long firstIndex, long declarersDigest,
+      Optional<Precondition> precondition)
       implements
         LogRequest {
     /** Creates a request without {@code firstIndex}. */
@@ -101,12 +104,17 @@ public sealed interface LogRequest extends Message {
 
     /** Creates a request as a client sends it. */
     public Control(long logId, long token, String actor, Command command, long firstIndex) {
-      this(logId, token, actor, command, firstIndex, 0);
+      this(logId, token, actor, command, firstIndex, 0, Optional.empty());
+    }
+
+    /** Returns this request with {@code newPrecondition}. */
+    public Control withPrecondition(Optional<Precondition> newPrecondition) {
+      return new Control(logId, token, actor, command, firstIndex, declarersDigest, newPrecondition);
     }
 
     /** Returns this request with {@code digest} as its {@code declarersDigest}. */
     public Control withDeclarersDigest(long digest) {
-      return new Control(logId, token, actor, command, firstIndex, digest);
+      return new Control(logId, token, actor, command, firstIndex, digest, precondition);
     }
 
     /** Returns the snapshot kind that the command gives to a consumer, or an empty string. */

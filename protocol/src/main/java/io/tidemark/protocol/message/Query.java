@@ -8,9 +8,18 @@ public sealed interface Query {
   /** Asks about consumers, snapshots, settings or decisions. */
   sealed interface RetentionQuery extends Query {}
 
-  /** Answered with {@link Response.Offsets}. */
+  /**
+   * Answered with {@link Response.Offsets}.
+   *
+   * @param prefersVersion asks for {@link Response.Version} instead; a node before 0.3.0 ignores it
+   */
   @WireTag(1)
-  record GetOffsets() implements Query {}
+  record GetOffsets(boolean prefersVersion) implements Query {
+    /** Asks for the offsets. */
+    public GetOffsets() {
+      this(false);
+    }
+  }
 
   /**
    * Answered with {@link Response.OffsetFound}: the first offset appended at or after the time, by the leader's clock,

@@ -7,6 +7,7 @@ import io.tidemark.protocol.model.EpochUse;
 import io.tidemark.protocol.model.FetchRange;
 import io.tidemark.protocol.model.KafkaCommit;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.MoveInfo;
@@ -25,7 +26,8 @@ public sealed interface Response extends Message
     Response.NodeDescription, Response.NodeList, Response.MoveList, Response.FetchRangeList,
     Response.MembershipReport, Response.Done, Response.ClusterDescription,
     Response.LogLocation, Response.LogList, Response.Appended, Response.SessionOpened, Response.Subscribed,
-    Response.Records, Response.ReplicaReport, Response.Offsets, Response.OffsetFound, Response.Settings,
+    Response.Records, Response.ReplicaReport, Response.Offsets, Response.Version, Response.OffsetFound,
+    Response.Settings,
     Response.ConsumerResult, Response.ConsumerList, Response.Eviction, Response.UploadOpened,
     Response.SnapshotPublished, Response.SnapshotList, Response.Trimmed, Response.DecisionList, Response.Explanation,
     Response.NumberedBatches {
@@ -119,9 +121,16 @@ public sealed interface Response extends Message
    *
    * @param endOffset the replica's visible offset, after the barrier unless the subscription is local
    * @param historyId identifies the leadership that wrote the record before {@code startOffset}; 0 if it is unknown
+   * @param version that of the log at {@code endOffset}; absent from a node before 0.3.0
    */
   @WireTag(107)
-  record Subscribed(long startOffset, long endOffset, long historyId) implements Response {
+  record Subscribed(long startOffset, long endOffset, long historyId,
+      Optional<LogVersion> version) implements Response {
+    /** Names no version. */
+    public Subscribed(long startOffset, long endOffset, long historyId) {
+      this(startOffset, endOffset, historyId, Optional.empty());
+    }
+
     /** Creates the answer of a replica that knows no history. */
     public Subscribed(long startOffset, long endOffset) {
       this(startOffset, endOffset, 0);
@@ -170,6 +179,9 @@ public sealed interface Response extends Message
   @WireTag(110)
   record Offsets(long floorOffset, long endOffset) implements Response {}
 
+  @WireTag(129)
+  record Version(LogVersion version) implements Response {}
+
   @WireTag(111)
   record OffsetFound(long offset) implements Response {}
 
@@ -207,7 +219,7 @@ public sealed interface Response extends Message
   /**
    * Where a reader can begin: at the consumer's checkpoint, at the floor, or at the snapshot that suits it.
    *
-   * @param needsRecordedRead whether a checkpoint without an epoch needs {@link Command.RecordRead} first
+   * @param needsRecordedRead whether a client of 0.2.0 must send {@link Command.RecordRead}
    * @param readEpoch what a reader that does not open the consumer gives with its checkpoints
    * @param restoredEndOffset the end of the log when it may have been restored, if nobody has opened or checkpointed
    *        the consumer since

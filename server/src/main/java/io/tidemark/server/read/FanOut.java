@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -197,7 +198,8 @@ public final class FanOut {
       subscriptionCount++;
       groups.computeIfAbsent(subscription.getEventLoop(), loop -> new SubscriberGroup(this, loop))
           .addSubscription(subscription, new Response.Subscribed(startOffset, endOffset,
-              startOffset > endOffset ? TermHistory.UNKNOWN : replica.getHistory().findHistoryId(startOffset)));
+              startOffset > endOffset ? TermHistory.UNKNOWN : replica.getHistory().findHistoryId(startOffset),
+              Optional.of(replica.getVersion())));
     }
   }
 }

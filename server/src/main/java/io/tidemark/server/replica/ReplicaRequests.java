@@ -149,6 +149,8 @@ final class ReplicaRequests {
   private void answerQuery(LogRequest.Inspect inspect, Responder responder) {
     Watermarks watermarks = raft.getWatermarks();
     switch (inspect.query()) {
+      case Query.GetOffsets get when get.prefersVersion() ->
+          responder.respond(new Response.Version(replica.getVersion()));
       case Query.GetOffsets _ ->
           responder.respond(new Response.Offsets(watermarks.getFloor().offset(), watermarks.getVisible().getOffset()));
       case Query.FindOffset find -> findOffset(find.timeMillis(), responder);

@@ -294,24 +294,6 @@ class IdentityTest extends RestoreScenario {
     cluster.runUntil("the rejoin of the founder", () -> cluster.getNode(1).isActive(LogDescriptor.METADATA_LOG_ID));
   }
 
-  /** A known issue: an offset that is stored without its history cannot be checked. */
-  @Test
-  void expectedToFailReaderWithBareOffsetNoticesRestore() {
-    startCluster(5, 5);
-    Response.LogLocation log = createLog("payments");
-    backUpNodes(FOUNDER_IDS);
-    long storedOffset = appendValue(log, "discarded") + 1;
-    restoreBackups();
-    appendValue(log, "skipped");
-    appendValue(log, "next");
-
-    CompletableFuture<?> read =
-        cluster.client.readRecords(log, new SubscriptionSpec(storedOffset, false, false, 0, "", TIMEOUT));
-    cluster.runUntil("the end of the read", read::isDone);
-
-    assertThatThrownBy(() -> assertThat(read).isCompletedExceptionally()).isInstanceOf(AssertionError.class);
-  }
-
   @Test
   void findsMajorityOfVotersAtNewAddresses() {
     startCluster(5, 8);

@@ -1,0 +1,108 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.model.Precondition;
+import java.util.HexFormat;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that a reader saw: which log, which history of its records, and which epoch of its consumer and settings. A
+ * request that carries it is refused if it would skip or delete records of a later state. Immutable. Its text is
+ * opaque; store it with the offset.
+ *
+ * @see LogReader#getPositionToken()
+ * @see TidemarkClient#getAdmin(PositionToken)
+ */
+public final class PositionToken {
+  /** Matches every state of every log, as {@code --force} does. */
+  public static final PositionToken ANY = new PositionToken(OptionalLong.empty(), Precondition.FORCED);
+
+  private static final Pattern TEXT =
+      Pattern.compile("(\\d{1,18})-([0-9a-f]{16})(?:-([0-9a-f]{1,15})-([0-9a-f]{1,15}))?");
+
+  private final OptionalLong logId;
+  private final Precondition precondition;
+
+  private PositionToken(OptionalLong logId, Precondition precondition) {
+    this.logId = logId;
+    this.precondition = precondition;
+  }
+
+  PositionToken(long logId, long historyId, long consumerEpoch, Optional<Long> settingsEpoch) {
+    this(OptionalLong.of(logId), new Precondition(historyId, consumerEpoch, settingsEpoch, false));
+  }
+
+  /** Returns a token that names no history, and with a {@code consumerEpoch} of 0 no consumer. */
+  public static PositionToken of(OptionalLong logId, long consumerEpoch) {
+    return new PositionToken(logId, new Precondition(0, consumerEpoch, Optional.empty(), false));
+  }
+
+  /** Parses the text of a token that a log has issued, or a result of {@link LogReader#getHistory()}. */
+  public static PositionToken parse(String text) {
+    Matcher matcher = TEXT.matcher(text.strip());
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException(
+          Names.quote(text) + " is not a position token; pass the one that a read returned, unchanged");
+    }
+    return new PositionToken(Long.parseLong(matcher.group(1)), HexFormat.fromHexDigitsToLong(matcher.group(2)),
+        HexFormat.fromHexDigitsToLong(Objects.requireNonNullElse(matcher.group(3), "0")),
+        Optional.ofNullable(matcher.group(4)).map(HexFormat::fromHexDigitsToLong));
+  }
+
+  /** Returns the id of the log that issued the token. */
+  public OptionalLong findLogId() {
+    return logId;
+  }
+
+  /** Returns the epoch of the consumer for which the token was issued, or 0. */
+  public long getConsumerEpoch() {
+    return precondition.consumerEpoch();
+  }
+
+  long getHistoryId() {
+    return precondition.historyId();
+  }
+
+  Precondition getPrecondition() {
+    return precondition;
+  }
+
+  boolean matchesLog(long otherLogId) {
+    return logId.orElse(otherLogId) == otherLogId;
+  }
+
+  PositionToken withHistoryId(long historyId) {
+    return historyId == getHistoryId()
+        ? this
+        : new PositionToken(logId.orElseThrow(), historyId, getConsumerEpoch(), precondition.settingsEpoch());
+  }
+
+  /** Returns the text of a token that names only the log and the history. */
+  String formatHistory() {
+    return logId.orElseThrow() + "-" + HexFormat.of().toHexDigits(getHistoryId());
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof PositionToken token && logId.equals(token.logId) && precondition.equals(token.precondition);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(logId, precondition);
+  }
+
+  @Override
+  public String toString() {
+    if (logId.isEmpty()) {
+      return "any log";
+    }
+    return formatHistory() + precondition.settingsEpoch()
+        .map(epoch -> "-" + Long.toHexString(getConsumerEpoch()) + "-" + Long.toHexString(epoch)).orElse("");
+  }
+}

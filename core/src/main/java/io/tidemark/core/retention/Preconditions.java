@@ -1,0 +1,161 @@
+package io.tidemark.core.retention;
+
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Precondition;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a command that can skip or delete records if its consumer or the settings have changed since its sender saw
+ * them. The state is replicated, and the rules apply from format 3 on.
+ */
+public final class Preconditions {
+  /**
+   * The stored form.
+   *
+   * @param rewindEndOffsets by consumer, the end of the log at its last rewind, until its checkpoint has reached that.
+   *        Only below it can a reader from before the rewind skip records
+   */
+  public record Image(long settingsEpoch, Map<String, Long> rewindEndOffsets) {
+    public static final Image EMPTY = new Image(0, Map.of());
+  }
+
+  private final Map<String, Long> rewindEndOffsets;
+  private long settingsEpoch;
+
+  public Preconditions(Image image) {
+    settingsEpoch = image.settingsEpoch();
+    rewindEndOffsets = new TreeMap<>(image.rewindEndOffsets());
+  }
+
+  public Image createImage() {
+    return new Image(settingsEpoch, new TreeMap<>(rewindEndOffsets));
+  }
+
+  public long getSettingsEpoch() {
+    return settingsEpoch;
+  }
+
+  /** Applies the {@link Command.RetentionCommand} of {@code request} to {@code retention}, unless it is stale. */
+  public Response applyCommand(RetentionState retention, EntryHeader entry, LogRequest.Control request) {
+    RetentionData data = retention.getData();
+    var command = (Command.RetentionCommand) request.command();
+    if (data.formatVersion < FormatVersion.V3 || data.deleted) {
+      return retention.applyCommand(entry, request.actor(), command);
+    }
+    String name = getConsumerName(command);
+    ConsumerRecord previous = data.consumers.get(name);
+    if (request.precondition().filter(Precondition::isForced).isEmpty()) {
+      Optional<Failure> failure = previous == null ? checkSettings(request) : checkConsumer(data, previous, request);
+      if (failure.isPresent()) {
+        return failure.get();
+      }
+    }
+    Response response = retention.applyCommand(entry, request.actor(), command);
+    if (!(response instanceof Failure)) {
+      if (command instanceof Command.UpdateSettings) {
+        settingsEpoch = data.computeEpoch(entry).getValue();
+      }
+      updateRewind(command, previous, data.consumers.get(name));
+    }
+    return response;
+  }
+
+  private Optional<Failure> checkSettings(LogRequest.Control request) {
+    return request.precondition().flatMap(Precondition::settingsEpoch)
+        .filter(epoch -> request.command() instanceof Command.UpdateSettings && epoch != settingsEpoch)
+        .map(_ -> Failure.of(ErrorCode.CONDITION_FAILED, "the log's settings were updated after the position token "
+            + "was issued; get the settings and their token again"));
+  }
+
+  private Optional<Failure> checkConsumer(RetentionData data, ConsumerRecord consumer, LogRequest.Control request) {
+    return switch (request.command()) {
+      case Command.Checkpoint checkpoint when mayUndoRewind(consumer, checkpoint) ->
+          Optional.of(createFenced(data, consumer, "was rewound or registered again, so a checkpoint at "
+              + checkpoint.offset() + " could skip records from offset " + consumer.getCheckpointOffset()
+              + " on. Give the position token of the read with --position-token, or skip them with --force"));
+      case Command.Checkpoint checkpoint when isOfEarlierRead(data, consumer, checkpoint) ->
+          Optional.of(createFenced(data, consumer,
+              "was opened, moved or registered again since this read began, or its "
+                  + "log may have been restored; read again from its checkpoint " + consumer.getCheckpointOffset()
+                  + ", and give the position token of that read"));
+      case Command.EvictConsumer _ -> checkEpoch(data, consumer, request);
+      case Command.UnregisterConsumer _ -> checkEpoch(data, consumer, request);
+      // The floor and the end move while a request is delayed.
+      case Command.RegisterConsumer register when register.fromOffset() < 0 && !consumer.isRegistered() ->
+          checkEpoch(data, consumer, request);
+      default -> Optional.empty();
+    };
+  }
+
+  /** A reader that names no epoch matches none. */
+  private static boolean isOfEarlierRead(RetentionData data, ConsumerRecord consumer, Command.Checkpoint checkpoint) {
+    return checkpoint.epoch() == Command.Checkpoint.ANY_EPOCH && checkpoint.readEpoch() != 0 && consumer.isRegistered()
+        && checkpoint.offset() != consumer.getCheckpointOffset()
+        && checkpoint.readEpoch() != data.computeReadEpoch(consumer);
+  }
+
+  private boolean mayUndoRewind(ConsumerRecord consumer, Command.Checkpoint checkpoint) {
+    Ownership ownership = consumer.getOwnership();
+    // This is all that shows a rewind from before format 3.
+    boolean awaitsReader = ownership.epochUse().awaitsReader() && ownership.holder() == Ownership.Holder.READER
+        && consumer.getCheckpointOffset() < ownership.takeoverEndOffset();
+    return checkpoint.epoch() == Command.Checkpoint.ANY_EPOCH && checkpoint.readEpoch() == 0
+        && checkpoint.kafkaCommit().isEmpty()
+        && consumer.isRegistered() && checkpoint.offset() > consumer.getCheckpointOffset()
+        && (awaitsReader || rewindEndOffsets.containsKey(consumer.name()));
+  }
+
+  private static Optional<Failure> checkEpoch(RetentionData data, ConsumerRecord consumer, LogRequest.Control request) {
+    return request.precondition().map(Precondition::consumerEpoch)
+        .filter(epoch -> epoch != consumer.epoch() && epoch != data.computeReadEpoch(consumer))
+        .map(epoch -> createFenced(data, consumer, (epoch == 0
+            ? "exists, and the request names no epoch of it"
+            : "was opened, moved or registered again since epoch " + epoch + ", or its log may have been restored")
+            + "; check its state, and give the position token that is issued for consumer=" + consumer.name()));
+  }
+
+  private static Failure createFenced(RetentionData data, ConsumerRecord consumer, String reason) {
+    return Failure.of(ErrorCode.CONSUMER_FENCED,
+        "consumer '" + consumer.name() + "' of log '" + data.getLogName() + "' " + reason);
+  }
+
+  private void updateRewind(Command command, @Nullable ConsumerRecord previous, @Nullable ConsumerRecord current) {
+    String name = getConsumerName(command);
+    if (current == null) {
+      rewindEndOffsets.remove(name);
+      return;
+    }
+    // A rewind to the checkpoint itself also asks for the later records again.
+    if (previous == null || !previous.isRegistered() || command instanceof Command.RewindConsumer
+        || current.getCheckpointOffset() < previous.getCheckpointOffset()) {
+      // The offset is 0 at the first registration of a name.
+      rewindEndOffsets.put(name, current.getOwnership().takeoverEndOffset());
+    }
+    if (current.getCheckpointOffset() >= rewindEndOffsets.getOrDefault(name, 0L)) {
+      rewindEndOffsets.remove(name);
+    }
+  }
+
+  /** Returns the consumer whose checkpoint {@code command} can move or release, or an empty string. */
+  private static String getConsumerName(Command command) {
+    return switch (command) {
+      case Command.RegisterConsumer register -> register.name();
+      case Command.OpenConsumer open -> open.name();
+      case Command.ReopenConsumer reopen -> reopen.name();
+      case Command.Checkpoint checkpoint -> checkpoint.name();
+      case Command.RewindConsumer rewind -> rewind.name();
+      case Command.EvictConsumer evict -> evict.name();
+      case Command.UnregisterConsumer unregister -> unregister.name();
+      default -> "";
+    };
+  }
+}

@@ -1,0 +1,108 @@
+package io.tidemark.core.retention;
+
+import static io.tidemark.protocol.message.Command.Checkpoint.ANY_EPOCH;
+import static io.tidemark.protocol.message.Command.Checkpoint.UNKNOWN_EPOCH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.log.EntryType;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.codec.Codec;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Precondition;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class PreconditionsTest {
+  private static final Codec<Preconditions.Image> IMAGE_CODEC = Codec.of(Preconditions.Image.class);
+
+  private final RetentionFixture log = RetentionFixture.createWithPositionPolicy();
+  private Preconditions.Image image = Preconditions.Image.EMPTY;
+
+  @Test
+  void checkpointAfterARewindNeedsAnEpochOrForceUntilTheConsumerHasCaughtUp() {
+    startLog(FormatVersion.V3);
+    assertThat(moveCheckpoint(60, 0)).isEqualTo(Response.DONE);
+    applyCommand(new Command.RewindConsumer("audit", 0));
+
+    assertFenced(moveCheckpoint(100, 0));
+    assertThat(moveCheckpoint(10, getReadEpoch())).isEqualTo(Response.DONE);
+    assertFenced(moveCheckpoint(100, 0));
+    applyCommand(new Command.OpenConsumer("audit"));
+    assertFenced(moveCheckpoint(100, 0));
+    assertThat(applyCommand(new Command.Checkpoint("audit", ANY_EPOCH, 100), Optional.of(Precondition.FORCED)))
+        .isEqualTo(Response.DONE);
+    log.appendUnplanned(1);
+    assertThat(moveCheckpoint(101, 0)).isEqualTo(Response.DONE);
+  }
+
+  @Test
+  void newRegistrationOfANameCountsAsARewind() {
+    startLog(FormatVersion.V3);
+    applyCommand(new Command.UnregisterConsumer("audit"));
+    applyCommand(new Command.RegisterConsumer("audit", 0, false, "", ""));
+
+    assertFenced(moveCheckpoint(100, 0));
+  }
+
+  @Test
+  void rewindInFormat2IsProtectedInFormat3() {
+    startLog(FormatVersion.V2);
+    applyCommand(new Command.RewindConsumer("audit", 0));
+    log.applyLeaderCommand(log.state.createFormatCommand(FormatVersion.V3));
+
+    assertFenced(moveCheckpoint(100, 0));
+  }
+
+  @Test
+  void format2ReplaysACheckpointAfterARewind() {
+    startLog(FormatVersion.V2);
+    applyCommand(new Command.RewindConsumer("audit", 0));
+
+    assertThat(moveCheckpoint(100, 0)).isEqualTo(Response.DONE);
+  }
+
+  @Test
+  void replacedReaderWithoutAnEpochIsFencedAfterItsSuccessorHasReadAsFar() {
+    startLog(FormatVersion.V3);
+    applyCommand(new Command.RewindConsumer("audit", 0));
+    applyCommand(new Command.RecordRead("audit", getReadEpoch(), 100));
+
+    assertFenced(moveCheckpoint(100, UNKNOWN_EPOCH));
+  }
+
+  private void startLog(int formatVersion) {
+    log.applyLeaderCommand(log.state.createFormatCommand(formatVersion));
+    log.appendUnplanned(100);
+    applyCommand(new Command.RegisterConsumer("audit", 50, false, "", ""));
+  }
+
+  private long getReadEpoch() {
+    return ((Response.StartPoint) log.state.findStart("audit", log.getExtent())).readEpoch();
+  }
+
+  private Response moveCheckpoint(long offset, long readEpoch) {
+    return applyCommand(new Command.Checkpoint("audit", ANY_EPOCH, offset, readEpoch, 0));
+  }
+
+  private Response applyCommand(Command command) {
+    return applyCommand(command, Optional.empty());
+  }
+
+  /** Every command starts from the stored form of the state. */
+  private Response applyCommand(Command command, Optional<Precondition> precondition) {
+    var preconditions = new Preconditions(IMAGE_CODEC.decode(IMAGE_CODEC.encode(image)));
+    Response response = preconditions.applyCommand(log.state, log.appendEntry(EntryType.CLIENT_COMMAND, 0, 40),
+        new LogRequest.Control(1, 0, "tester", command).withPrecondition(precondition));
+    image = preconditions.createImage();
+    return response;
+  }
+
+  private static void assertFenced(Response response) {
+    assertThat(response).isInstanceOfSatisfying(Failure.class,
+        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.CONSUMER_FENCED));
+  }
+}

@@ -1,0 +1,13 @@
+package io.tidemark.protocol.model;
+
+import java.util.Optional;
+
+/**
+ * What a client names in a {@link Precondition}.
+ *
+ * @param endHistoryId the history id of the log's last record, or 0
+ * @param settingsEpoch changes with every update of the settings; 0 before the first in format 3
+ * @param restoredEndOffset the lowest end to which the log is known to have been restored. A higher offset is ambiguous
+ *        without a history id
+ */
+public record LogVersion(long endHistoryId, long settingsEpoch, Optional<Long> restoredEndOffset) {}

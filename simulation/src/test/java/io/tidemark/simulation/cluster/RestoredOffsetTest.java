@@ -1,0 +1,86 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LogVersion;
+import io.tidemark.protocol.model.Precondition;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Which offsets need a history id after a restore of all nodes, and that none does after a power loss. */
+class RestoredOffsetTest extends RestoreScenario {
+  private static final List<Command> COMMANDS_AT_OFFSET_2 = List.of(
+      new Command.PublishExternalSnapshot(2, "state", "file:/state", 0, ""),
+      new Command.RegisterConsumer("search", 2, false, "", ""),
+      new Command.Checkpoint("ledger", Command.Checkpoint.ANY_EPOCH, 2), new Command.Trim(2));
+
+  @Test
+  void offsetAboveARestoreNeedsAHistoryIdOfTheNewRecords() {
+    Response.LogLocation log = startWithOneRecord();
+    backUpNodes(FOUNDER_IDS);
+    appendValue(log, "discarded");
+    Optional<Precondition> discarded = getPrecondition(log);
+    restoreWithoutReboot();
+    appendValue(log, "replacement");
+    appendValue(log, "next");
+    rebootAllHosts();
+
+    assertThat(getVersion(log).restoredEndOffset()).contains(1L);
+    assertThat(countRecordsFrom(log, 1)).isEqualTo(2);
+    assertThatThrownBy(() -> countRecordsFrom(log, 2)).hasMessageContaining("restored to offset 1");
+    assertThatThrownBy(() -> commitCommand(log, new Command.BeginSnapshot(2, "state", 1), Optional.empty()))
+        .hasMessageContaining("restored to offset 1");
+    for (Command command : COMMANDS_AT_OFFSET_2) {
+      assertThatThrownBy(() -> commitCommand(log, command, Optional.empty()))
+          .hasMessageContaining("restored to offset 1");
+      assertThatThrownBy(() -> commitCommand(log, command, discarded))
+          .hasMessageContaining("are not those that were read");
+      commitCommand(log, command, getPrecondition(log));
+    }
+    commitCommand(log, new Command.PublishExternalSnapshot(3, "state", "file:/state", 0, ""),
+        Optional.of(Precondition.FORCED));
+  }
+
+  @Test
+  void powerLossLeavesBareOffsetsValid() {
+    Response.LogLocation log = startWithOneRecord();
+    rebootAllHosts();
+    appendValue(log, "second");
+    appendValue(log, "third");
+
+    assertThat(countRecordsFrom(log, 2)).isEqualTo(1);
+    COMMANDS_AT_OFFSET_2.forEach(command -> commitCommand(log, command, Optional.empty()));
+  }
+
+  private Response.LogLocation startWithOneRecord() {
+    startCluster(5, 5);
+    Response.LogLocation log = createLog("payments");
+    appendValue(log, "kept");
+    commitCommand(log, new Command.RegisterConsumer("ledger", 0, false, "", ""), Optional.empty());
+    return log;
+  }
+
+  private LogVersion getVersion(Response.LogLocation log) {
+    return ((Response.Version) awaitResult(cluster.client.queryLog(log, new Query.GetOffsets(true)))).version();
+  }
+
+  private Optional<Precondition> getPrecondition(Response.LogLocation log) {
+    return Optional.of(new Precondition(getVersion(log).endHistoryId(), 0, Optional.empty(), false));
+  }
+
+  private int countRecordsFrom(Response.LogLocation log, long offset) {
+    return awaitResult(
+        cluster.client.readRecords(log, new SubscriptionSpec(offset, false, false, 0, "", TIMEOUT).withBareOffset()))
+        .size();
+  }
+
+  private void commitCommand(Response.LogLocation log, Command command, Optional<Precondition> precondition) {
+    awaitResult(cluster.client.getAsyncClient().commitCommand(log, command, precondition, TIMEOUT));
+  }
+}
