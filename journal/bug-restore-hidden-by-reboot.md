@@ -46,3 +46,4 @@ so it needs one member in `peer-addresses`. A node with an empty disk has no sto
 - 1,500 seeds pass with the invariant `IntactDiskIsNotRolledBack`; 384 of them had full, hung or erased marker stores.
 - Wrong guess: that the invariant needs no exception. A removed replica that crashes before its tombstone is rightly behind its removal.
 - The cost on the append path, one small allocation and one map update per witness write, was not measured.
+- The model with markers holds for 3 entries (8,036,280 states); with 4 it did not finish in 400 s.
