@@ -162,7 +162,7 @@ class ConsoleTest(BrowserTestCase):
         self.wait_for_text("#nodes", "all are up")
 
     def test_page_on_another_origin_can_neither_read_nor_change_the_cluster(self):
-        self.api.call("POST", "logs", {"log": "target", "settings": {"max-bytes": "8MiB"}})
+        log_id = self.api.call("POST", "logs", {"log": "target", "settings": {"max-bytes": "8MiB"}})["log_id"]
         server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), OtherOriginHandler)
         threading.Thread(target=server.serve_forever).start()
         self.addCleanup(server.server_close)
@@ -172,12 +172,12 @@ class ConsoleTest(BrowserTestCase):
                            (f"rebound.test:{server.server_port}", self.address),
                            (f"rebound.test:{port}", f"rebound.test:{port}")):
             self.browser.get(f"http://{page}/")
-            self.assertNotIn("target", self.browser.execute_async_script(REQUEST_SCRIPT, f"http://{node}"), page)
+            self.assertNotIn("target", self.browser.execute_async_script(REQUEST_SCRIPT, f"http://{node}", str(log_id)), page)
         self.assertEqual(self.api.call("GET", "logs/target")["commit_offset"], 0)
 
         # The same script succeeds on the node's own origin, so the checks above can fail.
         self.open_page("nodes")
-        self.assertIn("target", self.browser.execute_async_script(REQUEST_SCRIPT, f"http://{self.address}"))
+        self.assertIn("target", self.browser.execute_async_script(REQUEST_SCRIPT, f"http://{self.address}", str(log_id)))
         self.assertEqual(self.api.call("GET", "logs?search=target"), [])
 
 
@@ -326,14 +326,14 @@ new MutationObserver(() => {
 """
 
 REQUEST_SCRIPT = """
-const [node, done] = arguments;
+const [node, logId, done] = arguments;
 const log = `${node}/api/v1/logs/target`;
 const requests = [
   [`${node}/api/v1/logs`, {}], [`${node}/metrics`, {}],
   [`${log}/records`, {method: 'POST', mode: 'no-cors', body: '{}'}],
   [`${log}/records`, {method: 'POST', mode: 'no-cors', body: new Blob(['{}'])}],
   [`${log}/records`, {method: 'POST', headers: {'Content-Type': 'application/json'}, body: '{}'}],
-  [log, {method: 'DELETE'}]];
+  [`${log}?log_id=${logId}`, {method: 'DELETE'}]];
 let received = '';
 (async () => {
   for (const [url, options] of requests) received += await fetch(url, options).then((r) => r.text(), () => '');
