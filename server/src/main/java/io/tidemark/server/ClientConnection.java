@@ -8,6 +8,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.AccessRequest;
+import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.LogRequest;
@@ -27,6 +28,7 @@ import io.tidemark.server.replica.Responder;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.MemoryQuota;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,8 @@ final class ClientConnection implements ConnectionListener {
   private final ValidationQueue validationQueue;
   private final RequestForwarder forwarder;
   private final Map<Long, ForwardedSubscription> forwardedSubscriptions = new LinkedHashMap<>();
+  /** The leaders that the client has reported as unreachable, by log id. */
+  private final Map<Long, Integer> unreachableLeaderIds = new HashMap<>();
   private boolean moveRequested;
 
   ClientConnection(ReplicaManager replicas, MetadataService metadata) {
@@ -80,6 +84,7 @@ final class ClientConnection implements ConnectionListener {
       case LogRequest request -> {
         LogReplica replica = replicas.findReplica(request.logId());
         int leaderId = replica == null ? 0 : forwarder.findRemoteLeaderId(replica, request.logId());
+        updateUnreachableLeader(request, leaderId);
         if (replica == null) {
           serveWithoutReplica(connection, requestId, request, payload, responder);
         } else if (leaderId != 0 && isForwardedAppend(connection, request)) {
@@ -118,8 +123,24 @@ final class ClientConnection implements ConnectionListener {
     return connection instanceof ForwardingPolicy policy ? policy.findForwardedLog(request) : Optional.empty();
   }
 
-  private static boolean isForwardedAppend(Connection connection, LogRequest request) {
-    return request instanceof LogRequest.Produce && findForwardedLog(connection, request).isPresent();
+  /** A report holds until the replica follows another node, or none. */
+  private void updateUnreachableLeader(LogRequest request, int leaderId) {
+    if (leaderId != 0 && request instanceof LogRequest.DescribeReplica describe
+        && describe.unreachableLeaderId() == leaderId) {
+      unreachableLeaderIds.put(request.logId(), leaderId);
+    } else if (!unreachableLeaderIds.isEmpty()
+        && unreachableLeaderIds.getOrDefault(request.logId(), leaderId) != leaderId) {
+      unreachableLeaderIds.remove(request.logId());
+    }
+  }
+
+  private boolean isForwardedAppend(Connection connection, LogRequest request) {
+    if (request instanceof LogRequest.Produce) {
+      return findForwardedLog(connection, request).isPresent();
+    }
+    return !unreachableLeaderIds.isEmpty() && unreachableLeaderIds.containsKey(request.logId())
+        && (request instanceof LogRequest.Append
+            || request instanceof LogRequest.Control control && control.command() instanceof Command.SessionCommand);
   }
 
   private void serveWithoutReplica(Connection connection, long requestId, LogRequest request, ByteBuf payload,

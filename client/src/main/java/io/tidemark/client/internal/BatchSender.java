@@ -85,7 +85,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   @Override
   public void onLeaderChanged() {
     window.forEach(PendingBatch::cancelAttempt);
-    if (route.getLeader() != null && !route.getLeader().equals(target)) {
+    if (route.getSessionTarget() != null && !route.getSessionTarget().equals(target)) {
       retryAlarm.cancel();
     }
     advance();
@@ -111,7 +111,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     } else {
       route.addWatcher(this);
       timeoutAlarm.scheduleIfIdle(getRemainingNanos(oldest));
-      NodeInfo leader = route.getLeader();
+      NodeInfo leader = route.getSessionTarget();
       if (leader != null && !retryAlarm.isScheduled()) {
         sendBatches(leader);
       }

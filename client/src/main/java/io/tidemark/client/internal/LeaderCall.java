@@ -1,6 +1,8 @@
 package io.tidemark.client.internal;
 
+import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
@@ -31,7 +33,7 @@ final class LeaderCall extends RetryingCall implements LogRoute.Watcher {
   @Override
   void sendAttempt() {
     getRoute().addWatcher(this);
-    NodeInfo leader = getRoute().getLeader();
+    NodeInfo leader = findTarget();
     if (leader != null) {
       target = leader;
       sendNanos = context.loop.getNanoTime();
@@ -58,7 +60,7 @@ final class LeaderCall extends RetryingCall implements LogRoute.Watcher {
   @Override
   public void onLeaderChanged() {
     // After a failure, the node that failed is not asked again before the backoff has passed.
-    NodeInfo leader = getRoute().getLeader();
+    NodeInfo leader = findTarget();
     if (!retryAlarm.isScheduled() || leader != null && !leader.equals(target)) {
       cancelAttempt();
       sendAttempt();
@@ -73,6 +75,16 @@ final class LeaderCall extends RetryingCall implements LogRoute.Watcher {
   @Override
   public long getWaitNanos(long nowNanos) {
     return isAwaitingResponse() ? nowNanos - sendNanos : 0;
+  }
+
+  @Override
+  boolean isForwarded() {
+    return getRoute().getLeader() == null && findTarget() != null;
+  }
+
+  private @Nullable NodeInfo findTarget() {
+    return getRequest() instanceof LogRequest.Control control && control.command() instanceof Command.SessionCommand
+        ? getRoute().getSessionTarget() : getRoute().getLeader();
   }
 
   private LogRoute getRoute() {

@@ -40,6 +40,9 @@ final class LogRoute {
   /** Opening connections during a failover would delay appends; this many amortize them. See journal/29. */
   private static final int BATCHES_PER_STANDBY_PING = 1_000;
 
+  /** Followers first get the time to take over the leadership, which helps all kinds of requests. */
+  private static final long FORWARDING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
+
   /** Work that needs the leader. */
   interface Watcher {
     /** Called when another node is known to lead, or none is. Requests to the previous leader should be given up. */
@@ -60,6 +63,9 @@ final class LogRoute {
   private final Backoff backoff;
   private Response.LogLocation location;
   private @Nullable NodeInfo leader;
+  /** While {@code leader} is null, a follower that reaches the leader and forwards the requests of sessions. */
+  private @Nullable NodeInfo forwarder;
+  private long leaderChangeNanos;
   /** A node that served a reader as the leader, after {@code leader} was last set. */
   private @Nullable Address reportedLeaderAddress;
   /** The highest version that a confirmed lookup has since contradicted, as after a restore; or -1. */
@@ -109,6 +115,12 @@ final class LogRoute {
   @Nullable
   NodeInfo getLeader() {
     return leader;
+  }
+
+  /** Returns the node for appends and session commands: the leader, or else a follower that forwards them. */
+  @Nullable
+  NodeInfo getSessionTarget() {
+    return leader != null ? leader : forwarder;
   }
 
   /** Returns whether the present leader was the last to fail a request, and did so with {@code OVERLOADED}. */
@@ -172,6 +184,8 @@ final class LogRoute {
       probeAlarm.reschedule(successor.isPresent() ? PROBE_INTERVAL_NANOS : 0);
       changeLeader(null);
       successor.ifPresent(this::probeReplica);
+    } else if (isLeaderLost && node.equals(forwarder)) {
+      changeLeader(null);
     }
   }
 
@@ -263,6 +277,7 @@ final class LogRoute {
             lastProblem = Failures.toFailure(response).message();
           } else if (response instanceof Response.ReplicaReport report) {
             handleReport(report.status());
+            selectForwarder(node, request, report.status());
             if (leader == null && request.maxWaitMillis() == 0 && !watchers.isEmpty()) {
               // An election can end long before the backoff does.
               probeReplica(node);
@@ -273,6 +288,16 @@ final class LogRoute {
             lastProblem = Failures.toFailure(response).message();
           }
         }).setTimeout(REFRESH_TIMEOUT.toNanos());
+  }
+
+  /** A follower forwards on the connection on which it was told that its leader is unreachable. */
+  private void selectForwarder(NodeInfo node, LogRequest.DescribeReplica request, ReplicaStatus status) {
+    if (leader == null && forwarder == null && request.unreachableLeaderId() != 0
+        && request.unreachableLeaderId() == status.leaderId() && status.term() == term
+        && context.loop.getNanoTime() - leaderChangeNanos >= FORWARDING_DELAY_NANOS) {
+      forwarder = node;
+      List.copyOf(watchers).forEach(Watcher::onLeaderChanged);
+    }
   }
 
   private void handleReport(ReplicaStatus status) {
@@ -312,6 +337,8 @@ final class LogRoute {
 
   private void changeLeader(@Nullable NodeInfo newLeader) {
     leader = newLeader;
+    forwarder = null;
+    leaderChangeNanos = context.loop.getNanoTime();
     hasReport = newLeader != null;
     reportedLeaderAddress = null;
     List.copyOf(watchers).forEach(Watcher::onLeaderChanged);

@@ -71,6 +71,11 @@ abstract class RetryingCall implements Operation {
   /** Called when a node has answered the query, so that it gets the request too. */
   void onStamped() {}
 
+  /** Returns whether attempts go through a follower. Its position serves as the stamp: the leader has reached it. */
+  boolean isForwarded() {
+    return false;
+  }
+
   /** Called once, before the result completes. */
   abstract void onEnded(boolean answered);
 
@@ -144,7 +149,7 @@ abstract class RetryingCall implements Operation {
       handleFailure(failure);
     } else if (stampQuery == null) {
       finish(response, true);
-    } else if (response instanceof Response.ReplicaReport report
+    } else if (response instanceof Response.ReplicaReport report && !isForwarded()
         && report.status().leaderId() != report.status().nodeId()) {
       handleFailure(new Failure(ErrorCode.NOT_LEADER, "node " + report.status().nodeId() + " does not lead " + subject,
           report.status().leaderId(), Optional.empty()));
@@ -199,7 +204,7 @@ abstract class RetryingCall implements Operation {
         : failure;
   }
 
-  private Message getRequest() {
+  final Message getRequest() {
     return Objects.requireNonNull(request);
   }
 }

@@ -3,7 +3,6 @@ package io.tidemark.simulation.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ClientOptions;
 import io.tidemark.core.log.LogDescriptor;
@@ -152,9 +151,8 @@ class ReachableMajorityTest extends Scenario {
     assertThat(getStatus(nodeA).term()).isEqualTo(term);
   }
 
-  /** A known issue: a leader that serves one producer stays, and no follower forwards the appends of another. */
   @Test
-  void expectedToFailServesProducerThatReachesOnlyFollowersWhileAnotherAppends() {
+  void servesProducerThatReachesOnlyFollowersWhileAnotherAppends() {
     SimulatedClient remote = cluster.createClient(ClientOptions.builder());
     Producer remoteProducer = new Producer(cluster, remote, log);
     remoteProducer.appendRecord();
@@ -162,9 +160,12 @@ class ReachableMajorityTest extends Scenario {
     CompletableFuture<Long> append = remoteProducer.startAppend();
 
     appendFor(ofSeconds(8));
-    boolean isAnswered = append.isDone();
+    assertThat(append).isCompleted();
 
-    assertThatThrownBy(() -> assertThat(isAnswered).isTrue()).isInstanceOf(AssertionError.class);
+    var session = remote.getAsyncClient().openSession(log, "named", TIMEOUT);
+    appendFor(ofSeconds(1));
+    assertThat(session).isCompleted();
+    assertThat(isLeader(nodeA)).isTrue();
   }
 
   private void transmitFrame(Duration duration) {
