@@ -79,6 +79,10 @@ public final class Results {
         consumer.kafkaSuspension().map(suspension -> suspension.formatDescription(logName, consumer.name())));
   }
 
+  public static JsonObject convertSessionDeletion(String logName, Response.SessionDeleted deletion) {
+    return convertLogResult(logName, deletion.session()).put("deleted", true).put("decision_id", deletion.decisionId());
+  }
+
   public static JsonObject convertUnregistration(String logName, String consumerName) {
     return createLogResult(logName).put("name", consumerName).put("unregistered", true);
   }

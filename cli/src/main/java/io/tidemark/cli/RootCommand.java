@@ -4,6 +4,7 @@ import io.tidemark.cli.admin.ConsumerCommands;
 import io.tidemark.cli.admin.LogCommands;
 import io.tidemark.cli.admin.NodeCommands;
 import io.tidemark.cli.admin.RetentionCommands;
+import io.tidemark.cli.admin.SessionCommands;
 import io.tidemark.cli.admin.SnapshotCommands;
 import io.tidemark.cli.bench.BenchCommand;
 import io.tidemark.cli.bench.DemoCommand;
@@ -40,6 +41,7 @@ final class RootCommand {
       LogCommands.class,
       AppendCommand.class,
       ReadCommand.class,
+      SessionCommands.class,
       ConsumerCommands.class,
       SnapshotCommands.class,
       RetentionCommands.class,

@@ -15,6 +15,7 @@ import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.RetentionExplanation;
+import io.tidemark.protocol.model.SessionInfo;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -179,6 +180,33 @@ public final class TidemarkAdmin {
     }
     return new TrustCommand(client, location, new LogRequest.TrustDisk(location.logId(), getActor(), reason), nodeIds)
         .trustReplicas();
+  }
+
+  /** Returns the named sessions of a log, in the order of their names. */
+  public List<SessionInfo> listSessions(String logName) {
+    Response.LogLocation location = client.resolveLog(logName);
+    List<SessionInfo> sessions = new ArrayList<>();
+    String afterName = "";
+    while (sessions
+        .addAll(client.queryLog(location, new Query.ListSessions(afterName), Response.SessionList.class).sessions())) {
+      afterName = sessions.get(sessions.size() - 1).name();
+    }
+    return sessions;
+  }
+
+  /**
+   * Releases a session name, fences its holder, and records that decision. The log forgets the name's numbers, so a
+   * producer that opens it again and repeats its input stores that twice.
+   */
+  public Response.SessionDeleted deleteSession(String logName, String sessionName, String reason) {
+    return deleteSession(logName, sessionName, reason, 0);
+  }
+
+  /** Fails with the code UNKNOWN_SESSION if the name was opened since it had the nonzero {@code sessionId}. */
+  public Response.SessionDeleted deleteSession(String logName, String sessionName, String reason, long sessionId) {
+    Command command = new Command.DeleteSession(Names.requireValidName("session name", sessionName),
+        Names.requireValidText("reason", reason), sessionId);
+    return client.commitCommand(logName, command, Response.SessionDeleted.class);
   }
 
   /**

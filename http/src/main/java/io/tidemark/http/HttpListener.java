@@ -12,6 +12,7 @@ import io.tidemark.http.operations.MemoryBudget;
 import io.tidemark.http.operations.ReadRoute;
 import io.tidemark.http.operations.RecordMemory;
 import io.tidemark.http.operations.RetentionRoutes;
+import io.tidemark.http.operations.SessionRoutes;
 import io.tidemark.http.operations.SnapshotRoutes;
 import io.tidemark.http.routing.Authenticator;
 import io.tidemark.http.routing.OriginGuard;
@@ -76,7 +77,7 @@ public final class HttpListener implements AutoCloseable {
     var recordMemory = new RecordMemory(node.getResources());
     return Stream.of(new MonitoringRoutes(config, node).listRoutes(), ClusterRoutes.listRoutes(),
         LogRoutes.listRoutes(), ConsumerRoutes.listRoutes(),
-        new SnapshotRoutes(memory).listRoutes(), RetentionRoutes.listRoutes(),
+        new SnapshotRoutes(memory).listRoutes(), RetentionRoutes.listRoutes(), SessionRoutes.listRoutes(),
         List.of(new AppendRoute(memory, recordMemory, () -> connectClient(node.getNetwork())).getRoute(),
             new ReadRoute(memory, recordMemory).getRoute(),
             StaticRoutes.getDescriptionRoute()))

@@ -23,6 +23,26 @@ class AdministrationTest {
   private final String log = "logs/" + logName;
 
   @Test
+  void deletesASessionNameWithADecision() {
+    String append = log + "/records?session=import&first_number=0";
+    api.send("POST", append, "{}{}").assertSuccess();
+    JsonNode session = api.get(log + "/sessions").getJson().get(0);
+    assertThat(session.get("last_number").asLong()).isEqualTo(1);
+    assertThat(session.get("owner").asString()).isNotEmpty();
+    String deletion = log + "/sessions/import?reason=retired&session_id=";
+    long sessionId = session.get("session_id").asLong();
+
+    api.send("DELETE", log + "/sessions/import?reason=retired", "").assertFailure(400, "INVALID_ARGUMENT");
+    api.send("DELETE", deletion + (sessionId + 1), "").assertFailure(404, "UNKNOWN_SESSION");
+    api.send("DELETE", deletion + sessionId, "").assertSuccess();
+
+    assertThat(api.get(log + "/sessions").getJson()).isEmpty();
+    assertThat(api.get(log + "/decisions").text()).contains("session deleted at number 1: retired");
+    api.send("POST", log + "/records?session=import&first_number=2", "{}").assertFailure(409, "NUMBER_GAP");
+    assertThat(api.send("POST", append, "{}").getJson().at("/records/0/offset").asLong()).isEqualTo(2);
+  }
+
+  @Test
   void cutsOnlyBelowCheckpointsAndSnapshotsAndExplainsIt() {
     api.send("POST", log + "/records", "{}".repeat(10)).assertSuccess();
     api.send("POST", log + "/consumers", "{'name':'indexer','from':'floor','owner':'search team'}").assertSuccess();

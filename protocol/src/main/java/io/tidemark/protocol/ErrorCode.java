@@ -55,7 +55,9 @@ public enum ErrorCode {
   /** The reader has records that the log does not have, because the log was restored from an older copy. */
   HISTORY_DIVERGED,
   /** The state that the request names has changed, so the request had no effect. */
-  CONDITION_FAILED;
+  CONDITION_FAILED,
+  /** The log has no session of that name. */
+  UNKNOWN_SESSION;
 
   /** Returns whether the same request may succeed later or on another node. */
   public boolean isRetriable() {

@@ -193,9 +193,14 @@ final class LogState implements StateMachine {
     return switch (request.command()) {
       case Command.SessionCommand command -> {
         Response response =
-            sessions.applyCommand(header, request.token(), command, retention.getSettings().maxRecordBytes(),
-                retention.getFormatVersion());
-        if (command instanceof Command.OpenSession open && !open.name().isEmpty()) {
+            sessions.applyCommand(header, request.token(), request.actor(), command,
+                retention.getSettings().maxRecordBytes(), retention.getFormatVersion());
+        if (command instanceof Command.DeleteSession delete && response instanceof Response.SessionDeleted deleted) {
+          response = new Response.SessionDeleted(deleted.session(),
+              retention.recordSessionDeletion(header, request.actor(), deleted.session(), delete.reason()));
+        }
+        if (command instanceof Command.DeleteSession
+            || command instanceof Command.OpenSession open && !open.name().isEmpty()) {
           // A copy of the numbers in every answer would multiply the size of a state checkpoint.
           trimsAndSessions.addAnswer(request.token(),
               response instanceof Response.SessionOpened opened ? opened.withNumbers(NumberHistory.EMPTY) : response,

@@ -83,6 +83,11 @@ public final class Replica {
     return state.getVersion(raft.getWatermarks().getVisible().getOffset());
   }
 
+  /** Returns one page of the applied named sessions. */
+  public Response.SessionList listSessions(String afterName) {
+    return new Response.SessionList(state.getSessions().listSessions(afterName));
+  }
+
   /** Returns whether the command with this token has been applied, so that proposing it gives its first answer. */
   public boolean remembersToken(long token) {
     return state.remembersToken(token);

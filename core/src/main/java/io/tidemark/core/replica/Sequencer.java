@@ -332,7 +332,8 @@ final class Sequencer {
       attempts.forEach(attempt -> attempt.accept(addHistoryId(request, response)));
     }));
     if (request != null && request.command() instanceof Command.SessionCommand command) {
-      sessions.applyCommand(header, request.token(), command, 0, state.getRetention().getFormatVersion());
+      sessions.applyCommand(header, request.token(), request.actor(), command, 0,
+          state.getRetention().getFormatVersion());
     }
   }
 

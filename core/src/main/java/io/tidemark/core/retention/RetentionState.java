@@ -15,8 +15,10 @@ import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.EpochUse;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.SessionInfo;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -125,6 +127,12 @@ public final class RetentionState {
         ? Optional.empty()
         : Optional.of(Failure.of(ErrorCode.OVERLOADED,
             "the consumers with snapshot kind '" + kind + "' changed during this command; retry it"));
+  }
+
+  /** Adds the decision that deleted a session name, and returns its id. Its type is one that every client decodes. */
+  public long recordSessionDeletion(EntryHeader entry, String actor, SessionInfo session, String reason) {
+    return new DecisionWriter(data, entry, actor).addDecision(Decision.Type.POLICY_CHANGE, session.name(),
+        "session deleted" + session.lastNumber().map(number -> " at number " + number).orElse("") + ": " + reason);
   }
 
   /** Applies a committed entry of records. The first one dates the lag of holders in the first segment. */
@@ -310,6 +318,13 @@ public final class RetentionState {
 
   /** Returns why the leader may not add a client's command to a log that ends at {@code endBytePosition}, if so. */
   public Optional<Failure> checkCommand(SegmentTable segments, long endBytePosition, Command command) {
+    if (command instanceof Command.DeleteSession && data.deleted) {
+      return Optional.of(createDeletedFailure());
+    }
+    if (command instanceof Command.DeleteSession && data.formatVersion < FormatVersion.V3) {
+      return Optional.of(Failure.of(ErrorCode.UNSUPPORTED_VERSION,
+          "log '" + data.getLogName() + "' cannot delete a session until every node is upgraded"));
+    }
     if (command instanceof Command.RecordLogDeletion && data.formatVersion < FormatVersion.V2) {
       return Optional
           .of(Failure.of(ErrorCode.OVERLOADED, "log '" + data.getLogName() + "' still has format version 1"));

@@ -8,21 +8,30 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NumberHistory;
+import io.tidemark.protocol.model.SessionInfo;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one session. */
 final class Session {
-  /** The stored form. {@code baseOffsets} is a ring indexed by sequence. */
+  /**
+   * The stored form.
+   *
+   * @param baseOffsets a ring indexed by sequence
+   * @param deleted whether the name was deleted since, so that the session only answers its last holder
+   */
   record Image(long sessionId, long token, String name, boolean fenced, long nextSequence, long lastNumber,
-      long lastUseOffset, List<Long> baseOffsets, NumberHistory numbers) {}
+      long lastUseOffset, List<Long> baseOffsets, NumberHistory numbers, String owner, boolean deleted) {}
 
   private final long sessionId;
   private final long token;
   private final String name;
   private final long[] baseOffsets = new long[Limits.SESSION_WINDOW_BATCHES];
+  private final String owner;
   private boolean fenced;
+  private boolean deleted;
   private long nextSequence;
   private long lastNumber;
   private long lastUseOffset;
@@ -34,7 +43,9 @@ final class Session {
     sessionId = image.sessionId();
     token = image.token();
     name = image.name();
+    owner = image.owner();
     fenced = image.fenced();
+    deleted = image.deleted();
     nextSequence = image.nextSequence();
     lastNumber = image.lastNumber();
     lastUseOffset = image.lastUseOffset();
@@ -46,7 +57,12 @@ final class Session {
 
   Image toImage() {
     return new Image(sessionId, token, name, fenced, nextSequence, lastNumber, lastUseOffset,
-        Arrays.stream(baseOffsets).limit(nextSequence).boxed().toList(), numbers);
+        Arrays.stream(baseOffsets).limit(nextSequence).boxed().toList(), numbers, owner, deleted);
+  }
+
+  SessionInfo toInfo() {
+    return new SessionInfo(name, sessionId, owner, !fenced,
+        Optional.of(lastNumber).filter(number -> number != LogRequest.NO_NUMBER));
   }
 
   long getSessionId() {
@@ -100,6 +116,16 @@ final class Session {
     return fenced;
   }
 
+  boolean isDeleted() {
+    return deleted;
+  }
+
+  void markDeleted() {
+    fenced = true;
+    deleted = true;
+    numbers = NumberHistory.EMPTY;
+  }
+
   void fence() {
     fenced = true;
   }
@@ -113,6 +139,10 @@ final class Session {
           ? new Response.Appended(baseOffsets[(int) (sequence % baseOffsets.length)])
           : Failure.of(ErrorCode.OUTCOME_UNKNOWN, "batch " + sequence + " of session " + sessionId
               + " is older than the last " + baseOffsets.length + " batches, whose offsets the log remembers");
+    }
+    if (deleted) {
+      return Failure.of(ErrorCode.SESSION_FENCED, "session " + Names.quote(name) + " was deleted with its numbers;"
+          + " the record was not stored. See 'tidemark retention decisions' for the reason");
     }
     if (fenced) {
       return Failure.of(ErrorCode.SESSION_FENCED, "session " + Names.quote(name) + " was closed, or reopened by another"

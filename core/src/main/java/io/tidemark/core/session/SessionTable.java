@@ -10,6 +10,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NumberHistory;
+import io.tidemark.protocol.model.SessionInfo;
 import io.tidemark.protocol.record.ProducerHeader;
 import io.tidemark.protocol.record.RecordDigests;
 import java.nio.charset.StandardCharsets;
@@ -19,20 +20,24 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sessions of a log. A session's id is the index of the entry that opened it, so only a restore reuses an id, and
- * an unknown one is refused. The current session of each name is kept forever. Anonymous and replaced sessions expire
- * by count, least recently used first, and never by time. Negative ids belong to {@link ProducerTable}.
+ * an unknown one is refused. The current session of each name is kept until the name is deleted. Anonymous and
+ * replaced sessions expire by count, least recently used first, and never by time. Negative ids belong to
+ * {@link ProducerTable}.
  */
 public final class SessionTable {
   static final int MAX_EXPIRABLE_SESSIONS = 4096;
   static final int MAX_NAMED_SESSIONS = 16_384;
+  private static final int MAX_LISTED_SESSIONS = 1024;
 
   private static final Codec<Image> CODEC = Codec.of(Image.class);
 
@@ -41,7 +46,7 @@ public final class SessionTable {
   /** In the order of opening, which makes the encoding the same on every replica. */
   private final Map<Long, Session> sessionsById = new LinkedHashMap<>();
   private final Map<Long, Session> sessionsByToken = new HashMap<>();
-  private final Map<String, Session> sessionsByName = new HashMap<>();
+  private final NavigableMap<String, Session> sessionsByName = new TreeMap<>();
   private final ProducerTable producers = new ProducerTable();
 
   public static SessionTable decode(byte[] encoded) {
@@ -59,11 +64,12 @@ public final class SessionTable {
   }
 
   /** Applies the command of {@code entry}. {@code maxRecordBytes} only goes into the response. */
-  public Response applyCommand(EntryHeader entry, long token, Command.SessionCommand command, int maxRecordBytes,
-      int formatVersion) {
+  public Response applyCommand(EntryHeader entry, long token, String actor, Command.SessionCommand command,
+      int maxRecordBytes, int formatVersion) {
     return switch (command) {
-      case Command.OpenSession open -> openSession(entry, token, open.name(), maxRecordBytes, formatVersion);
+      case Command.OpenSession open -> openSession(entry, token, actor, open.name(), maxRecordBytes, formatVersion);
       case Command.CloseSession close -> closeSession(close.sessionId());
+      case Command.DeleteSession delete -> deleteSession(delete);
     };
   }
 
@@ -110,6 +116,12 @@ public final class SessionTable {
     return session == null ? NumberHistory.EMPTY : session.getNumbers();
   }
 
+  /** Returns the current sessions of the first names after {@code afterName}. */
+  public List<SessionInfo> listSessions(String afterName) {
+    return sessionsByName.tailMap(afterName, false).values().stream().limit(MAX_LISTED_SESSIONS).map(Session::toInfo)
+        .toList();
+  }
+
   /** Data entries store the result, so the function is a disk format. */
   public static long computeNameDigest(String name) {
     return RecordDigests.computeDigest(0, null, name.getBytes(StandardCharsets.UTF_8), List.of());
@@ -142,7 +154,8 @@ public final class SessionTable {
         lastNumber, baseOffset);
   }
 
-  private Response openSession(EntryHeader entry, long token, String name, int maxRecordBytes, int formatVersion) {
+  private Response openSession(EntryHeader entry, long token, String actor, String name, int maxRecordBytes,
+      int formatVersion) {
     Session session = token == 0 ? null : sessionsByToken.get(token);
     if (session == null) {
       Session previous = sessionsByName.get(name);
@@ -152,12 +165,14 @@ public final class SessionTable {
           && !(formatVersion >= FormatVersion.V2 && removeUnusedName())) {
         return Failure.of(ErrorCode.LIMIT_EXCEEDED,
             "cannot open session " + Names.quote(name) + ": the log already has "
-                + MAX_NAMED_SESSIONS + " session names. Reuse a name, or open an anonymous session");
+                + MAX_NAMED_SESSIONS + " session names. Reuse a name, open an anonymous session, or release"
+                + " a name with 'tidemark session delete'");
       }
       long lastNumber = previous == null ? LogRequest.NO_NUMBER : previous.getLastNumber();
       session = new Session(
           new Session.Image(entry.index(), token, name, false, 0, lastNumber, entry.firstOffset(), List.of(),
-              previous == null ? NumberHistory.EMPTY : previous.takeNumbers()));
+              previous == null ? NumberHistory.EMPTY : previous.takeNumbers(),
+              formatVersion >= FormatVersion.V3 && !name.isEmpty() ? actor : "", false));
       addSession(session);
       // From format 2 on, replaced and anonymous sessions have a limit each, so neither kind displaces the other.
       expireSessions(
@@ -178,6 +193,24 @@ public final class SessionTable {
       session.fence();
     }
     return Response.DONE;
+  }
+
+  /** The caller adds the decision to the response. */
+  private Response deleteSession(Command.DeleteSession command) {
+    Session session = sessionsByName.get(command.name());
+    if (session == null || command.sessionId() != 0 && command.sessionId() != session.getSessionId()) {
+      return Failure.of(ErrorCode.UNKNOWN_SESSION, "session " + Names.quote(command.name())
+          + (session == null ? " does not exist" : " has id " + session.getSessionId() + ", not " + command.sessionId())
+          + "; see 'tidemark session list'");
+    }
+    var response = new Response.SessionDeleted(session.toInfo(), 0);
+    sessionsByName.remove(command.name());
+    // Replaced sessions are marked too, because decode() takes the last unmarked session of a name as its current one.
+    sessionsById.values().stream().filter(other -> other.getName().equals(command.name()))
+        .forEach(Session::markDeleted);
+    // The session itself is the likeliest to have a running holder, however long ago that last appended.
+    expireSessions(other -> isExpirable(other) && !other.getName().isEmpty() && !other.equals(session));
+    return response;
   }
 
   private void expireSessions(Predicate<Session> isCandidate) {
@@ -212,7 +245,7 @@ public final class SessionTable {
   private void addSession(Session session) {
     sessionsById.put(session.getSessionId(), session);
     sessionsByToken.put(session.getToken(), session);
-    if (!session.getName().isEmpty()) {
+    if (!session.getName().isEmpty() && !session.isDeleted()) {
       sessionsByName.put(session.getName(), session);
     }
   }

@@ -1,7 +1,6 @@
 package io.tidemark.core.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
@@ -49,7 +48,7 @@ class SessionTableTest {
     for (int index = 0; index < SessionTable.MAX_NAMED_SESSIONS; index++) {
       long sessionId = openSession("pod-" + index, 0).sessionId();
       table.recordBatch(sessionId, 0, index == 0 ? 7 : LogRequest.NO_NUMBER, index);
-      table.applyCommand(new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0), 0,
+      table.applyCommand(new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0), 0, "",
           new Command.CloseSession(sessionId, 0), 1024, FormatVersion.CURRENT);
     }
 
@@ -130,7 +129,7 @@ class SessionTableTest {
     }
     EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0);
 
-    assertRefused(table.applyCommand(entry, 0, new Command.OpenSession("extra"), 1024, FormatVersion.CURRENT),
+    assertRefused(table.applyCommand(entry, 0, "alice", new Command.OpenSession("extra"), 1024, FormatVersion.CURRENT),
         ErrorCode.LIMIT_EXCEEDED);
     assertThat(checkBatch(openSession("name-0", 0).sessionId(), 0)).isNull();
   }
@@ -160,29 +159,65 @@ class SessionTableTest {
     assertThat(openSession("import", 8).numbers().findRun(3)).isPresent();
   }
 
-  /** A known issue: nothing removes a name that has stored a number. */
   @Test
-  void expectedToFailClosedNamesWithANumberLeaveRoomForANewOne() {
+  void deletedNameWithANumberLeavesRoomForANewOne() {
     for (int index = 0; index < SessionTable.MAX_NAMED_SESSIONS; index++) {
-      long sessionId = openSession("pod-" + index, 0).sessionId();
-      table.recordBatch(sessionId, 0, 0, index);
-      applyCommand(new Command.CloseSession(sessionId, 0));
+      table.recordBatch(openSession("pod-" + index, 0).sessionId(), 0, 0, index);
+    }
+    assertRefused(applyCommand(new Command.OpenSession("new-service")), ErrorCode.LIMIT_EXCEEDED);
+
+    applyCommand(new Command.DeleteSession("pod-7", "retired", 0));
+
+    assertThat(applyCommand(new Command.OpenSession("new-service"))).isInstanceOf(Response.SessionOpened.class);
+  }
+
+  @Test
+  void deletionFencesTheHolderButStillAnswersItsRetries() {
+    long sessionId = openSession("outbox", 7).sessionId();
+    table.recordBatch(sessionId, 0, 900, 12);
+
+    applyCommand(new Command.DeleteSession("outbox", "retired", sessionId));
+    table = SessionTable.decode(table.captureState().get());
+
+    assertThat(table.listSessions("")).isEmpty();
+    assertThat(openSession("outbox", 8).lastNumber()).isEqualTo(LogRequest.NO_NUMBER);
+    assertThat(checkBatch(sessionId, 0)).isEqualTo(new Response.Appended(12));
+    assertRefused(checkBatch(sessionId, 1), ErrorCode.SESSION_FENCED);
+  }
+
+  @Test
+  void decodedTableRevivesNoReplacedSessionOfADeletedName() {
+    openSession("outbox", 7);
+    long sessionId = openSession("outbox", 8).sessionId();
+
+    applyCommand(new Command.DeleteSession("outbox", "retired", 0));
+    applyCommand(new Command.CloseSession(sessionId, 8));
+
+    assertThat(SessionTable.decode(table.captureState().get()).listSessions("")).isEmpty();
+  }
+
+  @Test
+  void sessionsOfDeletedNamesExpire() {
+    long firstId = nextIndex;
+    for (int index = 0; index < SessionTable.MAX_EXPIRABLE_SESSIONS + 2; index++) {
+      openSession("pod-" + index, 0);
+    }
+    for (int index = 0; index < SessionTable.MAX_EXPIRABLE_SESSIONS + 2; index++) {
+      applyCommand(new Command.DeleteSession("pod-" + index, "retired", 0));
     }
 
-    Response response = applyCommand(new Command.OpenSession("new-service"));
-
-    assertThatThrownBy(() -> assertThat(response).isInstanceOf(Response.SessionOpened.class))
-        .isInstanceOf(AssertionError.class);
+    assertRefused(checkBatch(firstId, 0), ErrorCode.SESSION_EXPIRED);
+    assertRefused(checkBatch(firstId + 1, 0), ErrorCode.SESSION_FENCED);
   }
 
   private Response applyCommand(Command.SessionCommand command) {
     EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0);
-    return table.applyCommand(entry, 0, command, 1024, FormatVersion.CURRENT);
+    return table.applyCommand(entry, 0, "alice", command, 1024, FormatVersion.CURRENT);
   }
 
   private Response.SessionOpened openSession(String name, long token) {
     EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0);
-    return (Response.SessionOpened) table.applyCommand(entry, token, new Command.OpenSession(name), 1024,
+    return (Response.SessionOpened) table.applyCommand(entry, token, "alice", new Command.OpenSession(name), 1024,
         FormatVersion.CURRENT);
   }
 

@@ -53,7 +53,7 @@ public final class FailureResponses {
       case "MALFORMED_REQUEST", "INVALID_ARGUMENT", "OFFSET_OUT_OF_RANGE", "IO_ERROR" -> HttpResponseStatus.BAD_REQUEST;
       case "UNAUTHENTICATED" -> HttpResponseStatus.UNAUTHORIZED;
       case "ACCESS_DENIED" -> HttpResponseStatus.FORBIDDEN;
-      case "UNKNOWN_LOG", "UNKNOWN_CONSUMER", "UNKNOWN_SNAPSHOT", "UNKNOWN_NODE", "NOT_DELETED" ->
+      case "UNKNOWN_LOG", "UNKNOWN_CONSUMER", "UNKNOWN_SESSION", "UNKNOWN_SNAPSHOT", "UNKNOWN_NODE", "NOT_DELETED" ->
           HttpResponseStatus.NOT_FOUND;
       case "BELOW_FLOOR", "CONSUMER_EVICTED", "DECISION_EXPIRED" -> HttpResponseStatus.GONE;
       case "RECORD_TOO_LARGE" -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;

@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /** A change to a log's replicated state. Commands are stored in the log, so their encoding is a disk format. */
 public sealed interface Command {
-  /** Opens or closes a session. */
+  /** Opens, closes or deletes a session. */
   sealed interface SessionCommand extends Command {}
 
   /** Changes consumers, snapshots, settings or the floor. */
@@ -34,6 +34,15 @@ public sealed interface Command {
   /** Fences a session. Answered with {@link Response.Done}. */
   @WireTag(2)
   record CloseSession(long sessionId, long sessionToken) implements SessionCommand {}
+
+  /**
+   * Releases a session name with its numbers, and fences its holder. Needs format 3. Answered with
+   * {@link Response.SessionDeleted}.
+   *
+   * @param sessionId the id that the name's session must have, or 0 for any
+   */
+  @WireTag(133)
+  record DeleteSession(String name, String reason, long sessionId) implements SessionCommand {}
 
   /**
    * Registers a new or evicted consumer. Answered with {@link Response.ConsumerResult}.

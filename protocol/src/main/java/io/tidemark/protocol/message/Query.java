@@ -32,6 +32,10 @@ public sealed interface Query {
   @WireTag(3)
   record ListNumberedBatches(String sessionName, long fromOffset) implements Query {}
 
+  /** Answered with {@link Response.SessionList}: some names after {@code afterName} in order, or none at the end. */
+  @WireTag(133)
+  record ListSessions(String afterName) implements Query {}
+
   /** Answered with {@link Response.Settings}. */
   @WireTag(10)
   record GetSettings() implements RetentionQuery {}

@@ -16,6 +16,7 @@ import io.tidemark.protocol.model.NodeSummary;
 import io.tidemark.protocol.model.NumberHistory;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.RetentionExplanation;
+import io.tidemark.protocol.model.SessionInfo;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +31,7 @@ public sealed interface Response extends Message
     Response.Settings,
     Response.ConsumerResult, Response.ConsumerList, Response.Eviction, Response.UploadOpened,
     Response.SnapshotPublished, Response.SnapshotList, Response.Trimmed, Response.DecisionList, Response.Explanation,
-    Response.NumberedBatches {
+    Response.NumberedBatches, Response.SessionList, Response.SessionDeleted {
   Done DONE = new Done();
 
   @WireTag(101)
@@ -115,6 +116,13 @@ public sealed interface Response extends Message
       return new SessionOpened(sessionId, lastNumber, maxRecordBytes, newNumbers, sessionToken, listsBatches);
     }
   }
+
+  @WireTag(133)
+  record SessionList(List<SessionInfo> sessions) implements Response {}
+
+  /** {@code session} is as it was before the deletion. */
+  @WireTag(134)
+  record SessionDeleted(SessionInfo session, long decisionId) implements Response {}
 
   /**
    * The start of a subscription.

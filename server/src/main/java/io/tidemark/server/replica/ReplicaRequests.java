@@ -117,6 +117,12 @@ final class ReplicaRequests {
     if (control.command() instanceof Command.OpenSession(String name) && !name.isEmpty()) {
       Names.requireValidName("session name", name);
     }
+    if (control.command() instanceof Command.DeleteSession delete) {
+      Names.requireValidName("session name", delete.name());
+      if (Names.requireValidText("reason", delete.reason()).isBlank()) {
+        throw new IllegalArgumentException("reason is blank; the decision record of a deletion needs one");
+      }
+    }
     if (control.logId() == LogDescriptor.METADATA_LOG_ID && !control.actor().startsWith(Shard.NODE_ACTOR_PREFIX)
         && !(control.command() instanceof Command.RecordTrustedDisk)) {
       throw new IllegalArgumentException("only nodes write to log " + context.descriptor().name());
@@ -155,6 +161,7 @@ final class ReplicaRequests {
           responder.respond(new Response.Offsets(watermarks.getFloor().offset(), watermarks.getVisible().getOffset()));
       case Query.FindOffset find -> findOffset(find.timeMillis(), responder);
       case Query.ListNumberedBatches list -> listNumberedBatches(list, responder);
+      case Query.ListSessions list -> responder.respond(replica.listSessions(list.afterName()));
       case Query.RetentionQuery _ -> delegateRequest(inspect, Unpooled.EMPTY_BUFFER, responder);
     }
   }

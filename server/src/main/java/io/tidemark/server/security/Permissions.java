@@ -26,6 +26,7 @@ public final class Permissions {
   public static Permission forCommand(Command command, String logName) {
     Permission admin = Permission.of(Right.ADMIN, logName);
     return switch (command) {
+      case Command.DeleteSession _ -> admin;
       case Command.SessionCommand _ -> Permission.of(Right.APPEND, logName);
       case Command.RegisterConsumer register -> Permission.ofCheckpoint(logName, register.name());
       case Command.OpenConsumer open -> Permission.ofCheckpoint(logName, open.name());

@@ -294,6 +294,7 @@ class AccessControlTest {
           createControl(new Command.PublishExternalSnapshot(0, "kind", "file:/snapshot", 1, "")),
           new LogRequest.FinishSnapshot(logId, 1, SHA_256));
       case ADMIN -> List.of(createControl(new Command.Trim(1)), createControl(new Command.UpdateSettings(Map.of())),
+          createControl(new Command.DeleteSession("name", "why", 0)),
           createControl(new Command.EvictConsumer("reader", "why")), new LogRequest.TrustDisk(logId, "actor", "why"),
           new LogRequest.TransferLeadership(logId, 0), new NodeRequest.DeleteLog(logId, "actor", 1, 0),
           new NodeRequest.CreateLog("new", Map.of(), 1, "actor"),

@@ -39,7 +39,8 @@ public final class CheckedSession {
   }
 
   public CompletableFuture<Long> append(long number, byte[] value) {
-    SessionsAreExactlyOnce.Submission submission = invariant.addSubmission(name, number, lastSubmission);
+    SessionsAreExactlyOnce.Submission submission =
+        invariant.addSubmission(name, session.getSessionId(), number, lastSubmission);
     lastSubmission = submission;
     CompletableFuture<Long> result = session.append(number, client.getAsyncClient().getEventLoop().getTimeMillis(),
         submission.encodeKey(), value, List.of());

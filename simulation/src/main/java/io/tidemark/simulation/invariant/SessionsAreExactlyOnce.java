@@ -2,6 +2,8 @@ package io.tidemark.simulation.invariant;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryType;
+import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What producers are told agrees with the log. The records of a session are committed in order, without gaps and at
- * most once; one that is reported as absent never is; and the numbers under a session name only increase.
+ * most once; one that is reported as absent never is; and the numbers under a session name only increase until the
+ * name is deleted, which fences its sessions.
  */
 public final class SessionsAreExactlyOnce extends Invariant {
   private static final long NOT_COMMITTED = -1;
@@ -27,14 +30,17 @@ public final class SessionsAreExactlyOnce extends Invariant {
   public static final class Submission {
     private final int submissionId;
     private final String sessionName;
+    private final long sessionId;
     private final long number;
     private final @Nullable Submission predecessor;
     private long offset = NOT_COMMITTED;
     private boolean reportedAbsent;
 
-    private Submission(int submissionId, String sessionName, long number, @Nullable Submission predecessor) {
+    private Submission(int submissionId, String sessionName, long sessionId, long number,
+        @Nullable Submission predecessor) {
       this.submissionId = submissionId;
       this.sessionName = sessionName;
+      this.sessionId = sessionId;
       this.number = number;
       this.predecessor = predecessor;
     }
@@ -54,13 +60,15 @@ public final class SessionsAreExactlyOnce extends Invariant {
 
   private static final int KEY_BYTES = 2 * Integer.BYTES;
   private static final int KEY_PREFIX = 0xF1ED_5EED;
+  private static final Codec<LogRequest.Control> CONTROL_CODEC = Codec.of(LogRequest.Control.class);
 
   private final List<Submission> submissions = new ArrayList<>();
   private final Map<SessionName, NavigableMap<Long, Long>> lastNumbersByIndex = new HashMap<>();
+  private final Map<SessionName, Long> deletionIndexes = new HashMap<>();
 
   /** Registers a record. {@code predecessor} is the previous one of the same session. */
-  public Submission addSubmission(String sessionName, long number, @Nullable Submission predecessor) {
-    submissions.add(new Submission(submissions.size(), sessionName, number, predecessor));
+  public Submission addSubmission(String sessionName, long sessionId, long number, @Nullable Submission predecessor) {
+    submissions.add(new Submission(submissions.size(), sessionName, sessionId, number, predecessor));
     return submissions.getLast();
   }
 
@@ -75,6 +83,12 @@ public final class SessionsAreExactlyOnce extends Invariant {
 
   @Override
   void onEntryCommitted(CommittedLog log, Entry entry) {
+    if (entry.header().type() == EntryType.CLIENT_COMMAND
+        && CONTROL_CODEC.decode(entry.slicePayload()).command() instanceof Command.DeleteSession delete
+        && delete.sessionId() == 0) {
+      getLastNumbers(log, delete.name()).put(entry.getIndex(), LogRequest.NO_NUMBER);
+      deletionIndexes.put(new SessionName(log.getLogId(), delete.name()), entry.getIndex());
+    }
     for (ByteBuf batch : log.getBatches(entry)) {
       for (RecordCursor cursor = new RecordCursor(batch.nioBuffer()); cursor.advance();) {
         if (cursor.getKeyLength() == KEY_BYTES && cursor.getBuffer().getInt(cursor.getKeyIndex()) == KEY_PREFIX) {
@@ -102,6 +116,8 @@ public final class SessionsAreExactlyOnce extends Invariant {
     require(!submission.reportedAbsent, "%s is committed after it was reported as definitely absent", submission);
     require(submission.predecessor == null || submission.predecessor.offset != NOT_COMMITTED,
         "%s is committed before its predecessor %s", submission, submission.predecessor);
+    long deletionIndex = deletionIndexes.getOrDefault(new SessionName(log.getLogId(), submission.sessionName), 0L);
+    require(submission.sessionId > deletionIndex, "%s is committed after the deletion of its session", submission);
     if (submission.number != LogRequest.NO_NUMBER) {
       NavigableMap<Long, Long> lastNumbers = getLastNumbers(log, submission.sessionName);
       require(submission.number > lastNumbers.lastEntry().getValue(), "%s is committed after number %s", submission,

@@ -31,6 +31,8 @@ final class Operator extends Actor {
     addAction(1, () -> commitCommand(new Command.RewindConsumer(drawConsumerName(), context.drawOffset())));
     addAction(1, () -> commitCommand(new Command.EvictConsumer(drawConsumerName(), "simulation")));
     addAction(1, () -> commitCommand(new Command.UnregisterConsumer(drawConsumerName())));
+    addAction(1, () -> commitCommand(
+        new Command.DeleteSession(random.drawElement(List.of("orders", "payments")), "simulation", 0)));
     addAction(1, this::changeSettings);
     addAction(2, this::commitOrResumeKafkaReader);
     addAction(2, () -> client.getAsyncClient().callLeader(context.log(),

@@ -52,6 +52,23 @@ class LateCommandTest extends ControllerScenario {
   }
 
   @Test
+  void sessionDeletionFencesItsHolderAndALateAttemptNoSuccessor() {
+    Response.LogLocation log = cluster.createLog("orders", Map.of());
+    CheckedSession holder = cluster.awaitResult(cluster.getClient().openSession(log, "outbox"));
+    cluster.awaitResult(holder.append(5, new byte[1]));
+    Response first = commitCommand(log, new Command.DeleteSession("outbox", "retired", 0));
+    Message deletion = getLastRequest(LogRequest.Control.class);
+    CheckedSession successor = cluster.awaitResult(cluster.getClient().openSession(log, "outbox"));
+
+    assertThat(deliverLate(cluster.awaitLeader(log.logId()), deletion)).isEqualTo(first);
+
+    assertThatThrownBy(() -> cluster.awaitResult(holder.append(6, new byte[1]))).hasMessageContaining("was deleted");
+    assertThat(cluster.awaitResult(successor.append(0, new byte[1]))).isEqualTo(1);
+    assertThat(cluster.getCommittedLog(log.logId()).getDecisions()).extracting(Decision::reason)
+        .containsExactly("session deleted at number 5: retired");
+  }
+
+  @Test
   void lateTrimGetsItsFirstAnswerAndCutsNoNewerRecord() {
     Response.LogLocation log = cluster.createLog("orders", POSITION_POLICY);
     appendBytes(log, 1);
