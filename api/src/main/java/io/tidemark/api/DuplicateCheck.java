@@ -2,14 +2,10 @@ package io.tidemark.api;
 
 import io.tidemark.client.NewRecord;
 import io.tidemark.client.NumberLookup;
-import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NumberHistory;
 import io.tidemark.protocol.record.RecordDigests;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-
 /**
  * Confirms that consecutive records whose numbers a session has passed were stored, before they are reported as
  * duplicates. A record is confirmed by an equal one in the log, or, with its whole run, by the run's digest. Input
@@ -21,8 +17,6 @@ public final class DuplicateCheck implements AutoCloseable {
   private final NumberHistory history;
   private final long lastNumber;
   private final RecordSearch search;
-  private final Supplier<Response.Offsets> getOffsets;
-  private Response.@Nullable Offsets offsets;
   /** Follows the last record that was found, or is 0. */
   private long foundEndOffset;
   private long digest;
@@ -36,15 +30,13 @@ public final class DuplicateCheck implements AutoCloseable {
   private int deferredCount;
   private long currentNumber;
   private long currentLine;
-  private boolean hasFoundDeferred;
 
   /**
    * {@code history}, {@code lastNumber} and {@code numbers} are those of a session that has stored nothing since it was
-   * opened; {@code getOffsets} returns the bounds of its log.
+   * opened.
    */
   public DuplicateCheck(NumberHistory history, long lastNumber, Optional<NumberLookup> numbers,
-      RecordSearch.Source source, Supplier<Response.Offsets> getOffsets) {
-    this.getOffsets = getOffsets;
+      RecordSearch.Source source) {
     this.history = history;
     this.lastNumber = lastNumber;
     search = new RecordSearch(source, numbers);
@@ -61,10 +53,13 @@ public final class DuplicateCheck implements AutoCloseable {
     }
     currentNumber = number;
     currentLine = lineNumber;
-    boolean isConfirmed = history.isTracked(number)
-        ? checkTracked(number, record)
-        : deferRecord(record, getLastUntrackedNumber());
-    return isConfirmed ? takePendingCount() : 0;
+    if (!history.isTracked(number) || history.findRun(number).filter(run -> run.digest() == 0).isPresent()) {
+      // Such entries name neither their session nor their gaps, so an equal record in them proves nothing.
+      throw createFailure("NUMBER_UNVERIFIED", "the session passed number " + number + " without a digest, as under "
+          + "release 0.1.0, so the log cannot tell whether it stored this record. Continue above its last number "
+          + lastNumber);
+    }
+    return checkTracked(number, record) ? takePendingCount() : 0;
   }
 
   /** Returns whether records wait to be searched for together with later ones. */
@@ -78,7 +73,11 @@ public final class DuplicateCheck implements AutoCloseable {
    * @throws OperationFailure if a record is not a duplicate
    */
   public long confirmDeferred() {
-    return hasDeferredRecords() && matchDeferred() ? takePendingCount() : 0;
+    if (!hasDeferredRecords()) {
+      return 0;
+    }
+    requireDeferredRecords();
+    return takePendingCount();
   }
 
   /**
@@ -87,10 +86,10 @@ public final class DuplicateCheck implements AutoCloseable {
    * @throws OperationFailure if one of them is not confirmed
    */
   public long confirmRemaining() {
-    if (pendingCount > 0 && (deferredCount == 0 || !matchDeferred())) {
+    if (pendingCount > 0 && !hasDeferredRecords()) {
       throw createUnverified();
     }
-    return takePendingCount();
+    return confirmDeferred();
   }
 
   @Override
@@ -102,10 +101,6 @@ public final class DuplicateCheck implements AutoCloseable {
     long count = pendingCount;
     pendingCount = 0;
     return count;
-  }
-
-  private long getLastUntrackedNumber() {
-    return history.runs().isEmpty() ? lastNumber : history.firstTrackedNumber() - 1;
   }
 
   private boolean checkTracked(long number, NewRecord record) {
@@ -128,13 +123,13 @@ public final class DuplicateCheck implements AutoCloseable {
     if (result == RecordSearch.Result.ABSENT) {
       throw createConflict("another record under number " + number);
     }
-    if (run.digest() != 0 && result == RecordSearch.Result.UNKNOWN) {
+    if (result == RecordSearch.Result.UNKNOWN) {
       if (!coversRunStart) {
         throw createUnverified();
       }
       awaitsDigest = true;
     }
-    if (run.digest() != 0 && coversRunStart && number == run.lastNumber()) {
+    if (coversRunStart && number == run.lastNumber()) {
       if (digest != run.digest()) {
         throw createConflict("other records under the numbers " + run.firstNumber() + " to " + number);
       }
@@ -162,53 +157,30 @@ public final class DuplicateCheck implements AutoCloseable {
       deferredDigests = Arrays.copyOf(deferredDigests, 2 * deferredCount);
     }
     deferredDigests[deferredCount++] = RecordSearch.computeDigest(record);
-    return (currentNumber == lastDeferredNumber || deferredCount == MAX_DEFERRED_COUNT) && matchDeferred();
+    if (currentNumber != lastDeferredNumber && deferredCount < MAX_DEFERRED_COUNT) {
+      return false;
+    }
+    requireDeferredRecords();
+    return true;
   }
 
-  /** Returns whether the deferred records are confirmed. Deleted ones without a digest are, by a later record. */
-  private boolean matchDeferred() {
+  private void requireDeferredRecords() {
     long[] digests = Arrays.copyOf(deferredDigests, deferredCount);
     deferredCount = 0;
-    NumberHistory.Run run = history.findRun(currentNumber).orElse(null);
-    RecordSearch.Match match = run == null
-        ? matchUntracked(digests)
-        : search.matchBackward(digests, currentNumber, run.getMinOffset(currentNumber - digests.length + 1),
-            run.getMaxOffset(currentNumber) + 1);
-    int foundCount = digests.length - match.missingCount();
-    if (match.missingCount() > 0) {
-      if (match.isTruncated() && run != null && run.digest() != 0) {
-        // The missing records may be deleted, whatever equal records of other numbers or sessions the log has.
-        throw createUnverified();
-      }
-      if (!match.isTruncated() || hasFoundDeferred || search.hasOnlyMissingRecord(digests, match)) {
-        if (match.storedPrefixCount() > 0) {
-          firstPendingLine = currentLine - digests.length + 1 + match.storedPrefixCount();
-        }
-        long number = currentNumber - foundCount;
-        if (run == null) {
-          throw createGap(number);
-        }
-        throw match.isTruncated() ? createUnverified() : createConflict("another record under number " + number);
-      }
+    NumberHistory.Run run = history.findRun(currentNumber).orElseThrow();
+    RecordSearch.Match match = search.matchBackward(digests, currentNumber,
+        run.getMinOffset(currentNumber - digests.length + 1), run.getMaxOffset(currentNumber) + 1);
+    if (match.missingCount() == 0) {
+      return;
     }
-    hasFoundDeferred = foundCount > 0;
-    return hasFoundDeferred;
-  }
-
-  /** Format 1 recorded no offsets. Each later number has taken an offset, unless the session skipped it. */
-  private RecordSearch.Match matchUntracked(long[] digests) {
-    if (offsets == null) {
-      offsets = getOffsets.get();
+    if (match.isTruncated()) {
+      // The missing records may be deleted, whatever equal records of other numbers or sessions the log has.
+      throw createUnverified();
     }
-    long endOffset = history.runs().isEmpty() ? offsets.endOffset() : history.runs().getFirst().firstOffset();
-    long likelyEndOffset = endOffset - (getLastUntrackedNumber() - currentNumber);
-    if (offsets.floorOffset() > 0 && likelyEndOffset <= offsets.floorOffset()) {
-      return new RecordSearch.Match(digests.length, offsets.floorOffset(), true, 0);
+    if (match.storedPrefixCount() > 0) {
+      firstPendingLine = currentLine - digests.length + 1 + match.storedPrefixCount();
     }
-    RecordSearch.Match match = search.matchBackward(digests, currentNumber, 0, likelyEndOffset);
-    return match.missingCount() == 0 || likelyEndOffset == endOffset
-        ? match
-        : search.matchBackward(digests, currentNumber, 0, endOffset);
+    throw createConflict("another record under number " + (currentNumber - digests.length + match.missingCount()));
   }
 
   private RecordSearch.Result findRecord(long number, NewRecord record, long minOffset, long maxOffset) {

@@ -54,11 +54,10 @@ public final class RecordSearch implements AutoCloseable {
    * The result of a backward search.
    *
    * @param missingCount the length of the prefix that was not found
-   * @param firstOffset the offset of the first record that was found, or the end of the range
    * @param isTruncated whether the start of the range is deleted or may not be read
    * @param storedPrefixCount the length of the prefix that is known to be stored under its numbers nevertheless
    */
-  record Match(int missingCount, long firstOffset, boolean isTruncated, int storedPrefixCount) {}
+  record Match(int missingCount, boolean isTruncated, int storedPrefixCount) {}
 
   private final Source source;
   private final Optional<NumberLookup> numbers;
@@ -114,7 +113,6 @@ public final class RecordSearch implements AutoCloseable {
     long firstNumber = lastNumber - digests.length + 1;
     BitSet storedIndexes = new BitSet();
     int missingCount = digests.length;
-    long firstOffset = endOffset;
     long upperOffset = endOffset;
     int windowSize = Math.max(MIN_WINDOW_RECORDS, digests.length);
     while (missingCount > 0 && upperOffset > Math.max(minOffset, firstReadableOffset)) {
@@ -136,23 +134,12 @@ public final class RecordSearch implements AutoCloseable {
         if (stored[index] == digests[missingCount - 1]
             && (numbers.isEmpty() || number == firstNumber + missingCount - 1)) {
           missingCount--;
-          firstOffset = lowerOffset + index;
         }
       }
       upperOffset = lowerOffset;
       windowSize = Math.min(MAX_WINDOW_RECORDS, 2 * windowSize);
     }
-    return new Match(missingCount, firstOffset, minOffset < firstReadableOffset, storedIndexes.nextClearBit(0));
-  }
-
-  /** Returns whether the log has a record that equals only a missing one, so that the cut does not explain all. */
-  boolean hasOnlyMissingRecord(long[] digests, Match match) {
-    long[] missing = Arrays.stream(digests, 0, match.missingCount()).sorted().toArray();
-    long[] found = Arrays.stream(digests, match.missingCount(), digests.length).sorted().toArray();
-    return found.length > 0 && scanForward(stored -> {
-      long digest = computeDigest(stored);
-      return Arrays.binarySearch(missing, digest) >= 0 && Arrays.binarySearch(found, digest) < 0;
-    }, firstReadableOffset, match.firstOffset() - 1) == Result.FOUND;
+    return new Match(missingCount, minOffset < firstReadableOffset, storedIndexes.nextClearBit(0));
   }
 
   @Override

@@ -28,8 +28,7 @@ record RepeatedRecords(IdlePool<String, TidemarkClient> nodeClients, RecordMemor
     }
     try (var lease = nodeClients.acquireLease("");
         var check = new DuplicateCheck(opened.getNumberHistory(), opened.getLastNumber(), opened.createNumberLookup(),
-            createSource(lease.getValue(), logName, exchange),
-            () -> lease.getValue().getAdmin().getOffsets(logName))) {
+            createSource(lease.getValue(), logName, exchange))) {
       for (int index = 0; index < records.size(); index++) {
         check.checkRecord(firstNumber + index, records.get(index), index + 1L);
       }
