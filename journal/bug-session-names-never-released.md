@@ -11,4 +11,7 @@
 - The decision is a `policy_change`. A new type would make clients of 0.2.0 fail to decode the list, and the type is part of the hash, so it
   cannot be translated for them.
 
+**Missed at first.** In 3 of 1,500 seeds, a repeated opening got its old last number without the runs, which the deletion had dropped. It now
+gets `OUTCOME_UNKNOWN`.
+
 **Tests.** `SessionTableTest`, `LateCommandTest`, and the simulator's operator with `SessionsAreExactlyOnce`.

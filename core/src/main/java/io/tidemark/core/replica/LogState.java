@@ -81,8 +81,14 @@ final class LogState implements StateMachine {
     return findStoredAnswer(request)
         .map(answer -> answer instanceof Response.SessionOpened opened
             && request.command() instanceof Command.OpenSession(String name)
-                ? opened.withNumbers(sessions.getNumbers(name))
+                ? repeatOpening(name, opened)
                 : answer);
+  }
+
+  private Response repeatOpening(String name, Response.SessionOpened opened) {
+    return opened.lastNumber() == LogRequest.NO_NUMBER || sessions.remembersNumber(name, opened.lastNumber())
+        ? opened.withNumbers(sessions.getNumbers(name))
+        : CommandHistory.createExpiry("session '" + name + "' was deleted after this command had opened it");
   }
 
   private Optional<Response> findStoredAnswer(LogRequest.Control request) {

@@ -116,6 +116,13 @@ public final class SessionTable {
     return session == null ? NumberHistory.EMPTY : session.getNumbers();
   }
 
+  /** Returns whether {@code name} still knows a number that it has stored, which only its deletion ends. */
+  public boolean remembersNumber(String name, long number) {
+    Session session = sessionsByName.get(name);
+    return session != null && number <= session.getLastNumber()
+        && (!session.getNumbers().isTracked(number) || session.getNumbers().findRun(number).isPresent());
+  }
+
   /** Returns the current sessions of the first names after {@code afterName}. */
   public List<SessionInfo> listSessions(String afterName) {
     return sessionsByName.tailMap(afterName, false).values().stream().limit(MAX_LISTED_SESSIONS).map(Session::toInfo)

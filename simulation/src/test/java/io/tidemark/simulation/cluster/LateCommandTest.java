@@ -69,6 +69,17 @@ class LateCommandTest extends ControllerScenario {
   }
 
   @Test
+  void lateOpeningOfADeletedSessionGetsNoLastNumberWithoutItsRuns() {
+    Response.LogLocation log = cluster.createLog("orders", Map.of());
+    cluster.awaitResult(cluster.awaitResult(cluster.getClient().openSession(log, "outbox")).append(5, new byte[1]));
+    cluster.awaitResult(cluster.getClient().openSession(log, "outbox"));
+    Message opening = getLastRequest(LogRequest.Control.class);
+    commitCommand(log, new Command.DeleteSession("outbox", "retired", 0));
+
+    assertOutcomeUnknown(deliverLate(cluster.awaitLeader(log.logId()), opening));
+  }
+
+  @Test
   void lateTrimGetsItsFirstAnswerAndCutsNoNewerRecord() {
     Response.LogLocation log = cluster.createLog("orders", POSITION_POLICY);
     appendBytes(log, 1);
