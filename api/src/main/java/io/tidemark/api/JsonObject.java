@@ -1,7 +1,6 @@
 package io.tidemark.api;
 
 import io.tidemark.protocol.model.Address;
-import io.tidemark.protocol.model.ConsumerInfo;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -32,11 +31,6 @@ public final class JsonObject {
       } catch (ReflectiveOperationException e) {
         throw new IllegalStateException("cannot read " + component + " of " + record.getClass().getName(), e);
       }
-    }
-    if (record instanceof ConsumerInfo) {
-      // The schema in openapi.json lacks these keys.
-      object.fields.remove("kafka_suspension");
-      object.fields.remove("awaits_resume");
     }
     return object;
   }

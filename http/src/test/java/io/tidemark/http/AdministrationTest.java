@@ -43,6 +43,20 @@ class AdministrationTest {
   }
 
   @Test
+  void resumesOnlyTheSuspensionThatTheRequestNames() {
+    api.send("POST", log + "/consumers", "{'name':'indexer','from':'floor'}").assertSuccess();
+    JsonNode rewound = api.send("POST", log + "/consumers/indexer/rewind", "{'offset':0}").getJson();
+    assertThat(rewound.get("notice").asString()).contains("tidemark consumer resume");
+    long suspensionId = rewound.at("/kafka_suspension/id").asLong();
+
+    String path = log + "/consumers/indexer/resume";
+    api.send("POST", path, "{'suspension_id':" + (suspensionId - 1) + "}").assertFailure(409, "CONSUMER_FENCED");
+    for (String body : List.of("{'suspension_id':" + suspensionId + "}", "{}")) {
+      assertThat(api.send("POST", path, body).getJson().get("kafka_suspension").isNull()).isTrue();
+    }
+  }
+
+  @Test
   void cutsOnlyBelowCheckpointsAndSnapshotsAndExplainsIt() {
     api.send("POST", log + "/records", "{}".repeat(10)).assertSuccess();
     api.send("POST", log + "/consumers", "{'name':'indexer','from':'floor','owner':'search team'}").assertSuccess();

@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "consumer", description = "Manage the consumers whose checkpoints keep records from being deleted.",
     subcommands = {ConsumerCommands.Register.class, ConsumerCommands.ListConsumers.class,
         ConsumerCommands.Checkpoint.class, ConsumerCommands.Rewind.class, ConsumerCommands.Evict.class,
-        ConsumerCommands.Unregister.class})
+        ConsumerCommands.Resume.class, ConsumerCommands.Unregister.class})
 public final class ConsumerCommands {
   private ConsumerCommands() {}
 
@@ -72,7 +72,8 @@ public final class ConsumerCommands {
       getOutput().printList(client.getAdmin().listConsumers(logName), JsonObject::fromRecord,
           new Table("NAME", "STATE", "CHECKPOINT", "LAG RECORDS", "LAG SIZE", "LAG TIME", "CLASS", "SNAPSHOT KIND",
               "OWNER"),
-          (table, consumer) -> table.addRow(consumer.name(), consumer.state(), consumer.checkpointOffset(),
+          (table, consumer) -> table.addRow(consumer.name(),
+              consumer.awaitsResume() ? "awaits resume" : consumer.state(), consumer.checkpointOffset(),
               consumer.lagRecords(), Units.formatSize(consumer.lagBytes()), Formats.formatMillis(consumer.lagMillis()),
               describeProtection(consumer), consumer.snapshotKind(), consumer.owner()));
     }
@@ -103,8 +104,21 @@ public final class ConsumerCommands {
 
     @Override
     protected void run(TidemarkClient client) {
-      getOutput().printResult(convertConsumer(client.getAdmin().rewindConsumer(logName, consumerName, offset)),
-          "Rewound " + consumerName + " to offset " + offset + ".");
+      ConsumerInfo consumer = client.getAdmin().rewindConsumer(logName, consumerName, offset);
+      getOutput().printResult(Results.convertRewind(logName, consumer),
+          "Rewound " + consumerName + " to offset " + offset + "." + consumer.kafkaSuspension()
+              .map(suspension -> "\nThe " + suspension.formatDescription(logName, consumerName) + ".").orElse(""));
+    }
+  }
+
+  @Command(name = "resume", description = "Accept Kafka commits without a generation again, after a rewind or a "
+      + "restore. Stop the consumer's readers with assign first.")
+  static final class Resume extends ConsumerCommand {
+    @Override
+    protected void run(TidemarkClient client) {
+      ConsumerInfo consumer = client.getAdmin().resumeConsumer(logName, consumerName);
+      getOutput().printResult(convertConsumer(consumer), "Consumer " + consumerName
+          + " accepts Kafka commits without a generation. Its checkpoint is " + consumer.checkpointOffset() + ".");
     }
   }
 

@@ -351,6 +351,10 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
 
   private Response storeConsumer(ConsumerRecord consumer) {
     data.putConsumer(consumer);
+    return createResult(data, entry, consumer);
+  }
+
+  static Response createResult(RetentionData data, EntryHeader entry, ConsumerRecord consumer) {
     return new Response.ConsumerResult(
         consumer.toInfo(LogExtent.approximateAt(entry, data.descriptor.firstOffset()), data.originTimeMillis));
   }

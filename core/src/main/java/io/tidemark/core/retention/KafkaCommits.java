@@ -39,7 +39,9 @@ record KafkaCommits(RetentionData data, EntryHeader entry) {
     data.putConsumer(consumer.withKafkaState(
         findRewindCause(command).filter(_ -> isRewind).map(this::createSuspension).or(() -> suspension),
         command.kafkaCommit().map(KafkaCommit::metadata).or(consumer::kafkaMetadata)));
-    return response;
+    return response instanceof Response.ConsumerResult
+        ? ConsumerCommands.createResult(data, entry, ConsumerCommands.requireRegistered(data, command.name()))
+        : response;
   }
 
   void suspendAfterRestore() {

@@ -67,6 +67,20 @@ class RetentionCommandsTest {
   }
 
   @Test
+  void rewindAndExplainNameTheCommandThatResumesKafkaCommits() throws IOException {
+    cluster.createLog("suspended", 10);
+    cluster.getClient().getAdmin().registerConsumer("suspended", ConsumerRegistration.fromOffset("indexer", 5));
+    String command = "consumer resume suspended indexer";
+    assertThat(cluster.runCommand("consumer rewind suspended indexer 0").expectSuccess()).contains(command);
+    assertThat(cluster.runCommand("retention explain suspended").expectSuccess()).contains(command);
+    assertThat(cluster.runCommand("consumer list suspended").expectSuccess()).contains("awaits resume");
+
+    assertThat(cluster.runCommand(command + " --json").expectObject().get("kafka_suspension").isNull()).isTrue();
+    assertThat(cluster.runCommand("retention explain suspended").expectSuccess()).doesNotContain(command);
+    cluster.runCommand("consumer resume suspended absent --json").expectError("UNKNOWN_CONSUMER");
+  }
+
+  @Test
   void consumerHoldsTheFloorUntilAnAuditedEviction() throws IOException {
     cluster.createLog("search", 100);
     cluster.getClient().getAdmin().registerConsumer("search", ConsumerRegistration.fromOffset("indexer", 10));

@@ -26,6 +26,8 @@ public final class ConsumerRoutes {
             .withFields("offset", "position_token", "log_id", "epoch"),
         Route.of("POST /api/v1/logs/{log}/consumers/{name}/rewind", ConsumerRoutes::rewindConsumer)
             .withFields("offset"),
+        Route.of("POST /api/v1/logs/{log}/consumers/{name}/resume", ConsumerRoutes::resumeConsumer)
+            .withFields("suspension_id"),
         Route.of("POST /api/v1/logs/{log}/consumers/{name}/evict", ConsumerRoutes::evictConsumer)
             .withFields("reason", "dry_run", "position_token", "log_id", "epoch"));
   }
@@ -59,8 +61,15 @@ public final class ConsumerRoutes {
 
   private static void rewindConsumer(Call call) {
     long offset = call.getArguments().requireNumber("offset");
-    call.sendObject(Results.convertLogResult(call.getLogName(),
+    call.sendObject(Results.convertRewind(call.getLogName(),
         call.getAdmin().rewindConsumer(call.getLogName(), getConsumerName(call), offset)));
+  }
+
+  private static void resumeConsumer(Call call) {
+    String name = getConsumerName(call);
+    call.sendObject(Results.convertLogResult(call.getLogName(), call.getArguments().findNumber("suspension_id")
+        .map(suspensionId -> call.getAdmin().resumeConsumer(call.getLogName(), name, suspensionId))
+        .orElseGet(() -> call.getAdmin().resumeConsumer(call.getLogName(), name))));
   }
 
   private static void evictConsumer(Call call) {
