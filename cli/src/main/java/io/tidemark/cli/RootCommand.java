@@ -10,6 +10,7 @@ import io.tidemark.cli.bench.BenchCommand;
 import io.tidemark.cli.bench.DemoCommand;
 import io.tidemark.cli.bench.RetentionDayCommand;
 import io.tidemark.cli.bench.ScaleCommands;
+import io.tidemark.cli.bench.StallShimCommand;
 import io.tidemark.cli.cluster.ClusterCommands;
 import io.tidemark.cli.cluster.FormatCommand;
 import io.tidemark.cli.cluster.ServerCommand;
@@ -49,6 +50,7 @@ final class RootCommand {
       TokenCommands.class,
       CertificateCommands.class,
       BenchCommand.class,
+      StallShimCommand.class,
       ScaleCommands.class,
       RetentionDayCommand.class,
       DemoCommand.class,

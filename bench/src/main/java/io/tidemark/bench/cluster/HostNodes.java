@@ -1,6 +1,5 @@
 package io.tidemark.bench.cluster;
 
-import io.tidemark.bench.fault.DirectoryTrees;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.config.ConfigFile;

@@ -1,5 +1,6 @@
 package io.tidemark.bench.fault;
 
+import io.tidemark.bench.cluster.DirectoryTrees;
 import io.tidemark.bench.cluster.LocalCluster;
 import io.tidemark.bench.cluster.LocalNode;
 import io.tidemark.bench.workload.Fault;
@@ -89,13 +90,8 @@ public final class FaultInjector {
 
   /** Blocks the flushes of the node's current process, if it has one. */
   public Stall stallFlushes(int nodeId) throws IOException {
-    FlushStallShim control = Objects.requireNonNull(shim, "the cluster was started without flush stalls");
-    long initialCount = control.getBlockedFlushCount(nodeId);
-    control.beginStall(nodeId, cluster.getNode(nodeId).findProcess().map(ProcessHandle::pid).orElse(0L));
-    return () -> {
-      control.endStall(nodeId);
-      return control.getBlockedFlushCount(nodeId) > initialCount;
-    };
+    return Objects.requireNonNull(shim, "the cluster was started without flush stalls").stallFlushes(nodeId,
+        cluster.getNode(nodeId).findProcess().map(ProcessHandle::pid).orElse(0L));
   }
 
   /** Deletes the data directory of a killed node. */
@@ -123,7 +119,7 @@ public final class FaultInjector {
 
   /** Damages a file of a killed node, chosen in proportion to its size, and returns where. */
   public String corruptFile(int nodeId, RandomGenerator random) throws IOException {
-    return DirectoryTrees.corruptRandomBytes(getDataDirectory(nodeId), random);
+    return FileCorruption.corruptRandomBytes(getDataDirectory(nodeId), random);
   }
 
   /** Returns a description of each exit that this object did not cause, since the last call. */

@@ -1,30 +1,44 @@
 package io.tidemark.bench.fault;
 
+import io.tidemark.bench.group.RunAbortedException;
 import io.tidemark.bench.load.LoadRun;
 import io.tidemark.bench.load.RunClock;
 import io.tidemark.bench.load.TaskGroup;
 import io.tidemark.bench.workload.Fault;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.model.NodeInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Injects the faults of a workload at their times. Every fault ends when the load stops, if not before. */
+/**
+ * Injects the faults of a workload at their times. Every fault ends when the load stops, if not before. On an existing
+ * cluster each process derives the same schedule of stalls from the seed, and applies it to the nodes of its machine.
+ */
 public final class FaultSchedule {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final FaultInjector injector;
+  /** Null on an existing cluster. */
+  private final @Nullable FaultInjector localInjector;
+  private final Optional<StallableNodes> stallableNodes;
+  private final Workload workload;
   private final LoadRun run;
   private final RunClock clock;
   private final Consumer<String> notices;
@@ -32,21 +46,57 @@ public final class FaultSchedule {
   private final TaskGroup tasks;
   private final Map<String, Long> injectedCounts = new TreeMap<>();
   private final StallStatistics stalls = new StallStatistics();
+  /** The nodes that the schedule has chosen for a stall, but this process cannot stall. */
+  private final Set<Integer> skippedNodeIds = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> controlledNodeIds = new HashSet<>();
 
-  public FaultSchedule(TemporaryCluster cluster, LoadRun run, Consumer<String> notices) throws IOException {
+  private FaultSchedule(@Nullable FaultInjector localInjector, Optional<StallableNodes> stallableNodes,
+      Workload workload, LoadRun run, Consumer<String> notices) {
+    this.localInjector = localInjector;
+    this.stallableNodes = stallableNodes;
+    this.workload = workload;
     this.run = run;
     this.notices = notices;
-    injector = cluster.getFaults();
     clock = run.getClock();
-    selector = new TargetSelector(cluster.getCluster().getStatus(), this::findLeader);
+    selector = new TargetSelector(run.getClient().getAdmin().describeCluster().nodes().stream()
+        .sorted(Comparator.comparingInt(NodeInfo::nodeId)).toList(), this::findLeader);
     tasks = TaskGroup.ofPlatformThreads("fault", run::recordFailure);
   }
 
+  public static FaultSchedule forTemporaryCluster(TemporaryCluster cluster, Workload workload, LoadRun run,
+      Consumer<String> notices) {
+    return new FaultSchedule(cluster.getFaults(), Optional.empty(), workload, run, notices);
+  }
+
+  /** Returns a schedule that injects only stalls. Every process of the run must call it. */
+  public static FaultSchedule forExistingCluster(Optional<StallableNodes> nodes, Workload workload, LoadRun run,
+      Consumer<String> notices) throws IOException, InterruptedException {
+    FaultSchedule schedule = new FaultSchedule(null, nodes, workload, run, notices);
+    Integer[] ownIds = nodes.map(StallableNodes::getNodeIds).orElse(Set.of()).toArray(Integer[]::new);
+    for (Integer[] nodeIds : run.getGroup().exchangeValues("stallable-nodes", ownIds, Integer[].class)) {
+      for (Integer nodeId : nodeIds) {
+        if (!schedule.controlledNodeIds.add(nodeId)) {
+          throw new RunAbortedException("two processes would stall node " + nodeId + ": only one needs --stall-shim");
+        }
+      }
+    }
+    if (workload.hasFault(Fault.Kind.FLUSH_STALL) && schedule.controlledNodeIds.isEmpty()) {
+      notices.accept("warning: no process has --stall-shim, so a run with flush_stall cannot be verified");
+    }
+    if (!schedule.listIgnoredKinds().isEmpty()) {
+      notices.accept("warning: the 'faults' " + schedule.listIgnoredKinds() + " are ignored on an existing cluster");
+    }
+    return schedule;
+  }
+
   /** Starts the schedule after the run has started, and returns at once. */
-  public void start(Workload workload) {
+  public void start() {
     SplittableRandom seeds = new SplittableRandom(workload.seed());
     for (Fault fault : workload.faults()) {
       SplittableRandom random = seeds.split();
+      if (isIgnored(fault)) {
+        continue;
+      }
       tasks.start(() -> {
         if (fault.independent()) {
           repeatOnEachNode(fault, random);
@@ -58,17 +108,45 @@ public final class FaultSchedule {
   }
 
   /** Waits until every node runs again. Call it after the load has stopped. */
-  public void finish(Duration timeout) throws InterruptedException {
+  public void finish(Duration timeout) throws IOException, InterruptedException {
     tasks.join(timeout);
-    if (stalls.isIneffective()) {
+    stalls.mergeProcesses(run.getGroup());
+    if (run.getGroup().getIndex() > 0) {
+      return;
+    }
+    List<Integer> missedIds = skippedNodeIds.stream().filter(id -> !controlledNodeIds.contains(id)).sorted().toList();
+    if (!missedIds.isEmpty()) {
+      run.recordFailure("flush_stall did not reach nodes " + missedIds
+          + "; start them under 'tidemark stall-shim', and run a process with --stall-shim on their machines");
+    } else if (!stalls.hasBlockedFlush() && workload.faults().stream()
+        .anyMatch(fault -> fault.kind() == Fault.Kind.FLUSH_STALL && fault.startNanos() < workload.durationNanos())) {
       run.recordFailure("no flush_stall blocked a flush, so the stalls did not reach the storage path");
     }
   }
 
   public synchronized void addToResult(ObjectNode result) {
-    ObjectNode counts = result.putObject("faults");
-    injectedCounts.forEach(counts::put);
-    stalls.addToResult(result);
+    if (stalls.getInjectedCount() > 0) {
+      injectedCounts.put("flush_stall", (long) stalls.getInjectedCount());
+    }
+    injectedCounts.forEach(result.putObject("faults")::put);
+    if (workload.hasFault(Fault.Kind.FLUSH_STALL)) {
+      stalls.addToResult(result);
+    }
+    if (!listIgnoredKinds().isEmpty()) {
+      listIgnoredKinds().forEach(result.putArray("ignored_faults")::add);
+    }
+  }
+
+  private boolean isIgnored(Fault fault) {
+    return localInjector == null && fault.kind() != Fault.Kind.FLUSH_STALL;
+  }
+
+  private List<String> listIgnoredKinds() {
+    return workload.faults().stream().filter(this::isIgnored).map(FaultSchedule::getKindName).distinct().toList();
+  }
+
+  private static String getKindName(Fault fault) {
+    return fault.kind().name().toLowerCase(Locale.ROOT);
   }
 
   private void repeatOnTarget(Fault fault, SplittableRandom random) throws IOException, InterruptedException {
@@ -112,20 +190,21 @@ public final class FaultSchedule {
 
   private void injectFault(Fault fault, List<Integer> nodeIds, SplittableRandom random)
       throws IOException, InterruptedException {
-    if (nodeIds.isEmpty()) {
+    if (nodeIds.isEmpty() || clock.getNanos() >= workload.durationNanos()) {
       return;
-    }
-    if (fault.kind() == Fault.Kind.RESTART) {
-      restartInTurn(fault, nodeIds);
-      return;
-    }
-    String kindName = fault.kind().name().toLowerCase(Locale.ROOT);
-    synchronized (this) {
-      injectedCounts.merge(kindName, 1L, Long::sum);
     }
     if (fault.kind() == Fault.Kind.FLUSH_STALL) {
       stallFlushes(fault, nodeIds);
       return;
+    }
+    FaultInjector injector = Objects.requireNonNull(localInjector);
+    if (fault.kind() == Fault.Kind.RESTART) {
+      restartInTurn(injector, fault, nodeIds);
+      return;
+    }
+    String kindName = getKindName(fault);
+    synchronized (this) {
+      injectedCounts.merge(kindName, 1L, Long::sum);
     }
     printNotice(kindName + " begins on nodes " + nodeIds);
     if (fault.kind() == Fault.Kind.PARTITION) {
@@ -136,13 +215,15 @@ public final class FaultSchedule {
       run.getClient().getAdmin().transferLeadership(run.getFirstLogName(), nodeIds.getFirst());
     } else {
       long seed = random.nextLong();
-      TaskGroup.runForEach(nodeIds, nodeId -> () -> stopProcess(fault, nodeId, new SplittableRandom(seed + nodeId)));
+      TaskGroup.runForEach(nodeIds,
+          nodeId -> () -> stopProcess(injector, fault, nodeId, new SplittableRandom(seed + nodeId)));
     }
     printNotice(kindName + " has ended on nodes " + nodeIds);
   }
 
   /** Counts each node that became ready again while the load ran. */
-  private void restartInTurn(Fault fault, List<Integer> nodeIds) throws IOException, InterruptedException {
+  private void restartInTurn(FaultInjector injector, Fault fault, List<Integer> nodeIds)
+      throws IOException, InterruptedException {
     var restart = new PlannedRestart(run.getClient().getClusterAdmin(), injector, clock, this::printNotice);
     for (int nodeId : nodeIds) {
       if (!restart.restartNode(nodeId, fault.durationNanos())) {
@@ -157,18 +238,26 @@ public final class FaultSchedule {
   }
 
   private void stallFlushes(Fault fault, List<Integer> nodeIds) throws IOException, InterruptedException {
-    List<FaultInjector.Stall> active = new ArrayList<>();
+    Map<Integer, FaultInjector.Stall> active = new TreeMap<>();
     for (int nodeId : nodeIds) {
-      active.add(injector.stallFlushes(nodeId));
-      stalls.recordBegin(nodeId, clock.getNanos());
+      if (localInjector != null) {
+        active.put(nodeId, localInjector.stallFlushes(nodeId));
+      } else if (stallableNodes.isPresent() && stallableNodes.get().getNodeIds().contains(nodeId)) {
+        active.put(nodeId, stallableNodes.get().stallFlushes(nodeId));
+      } else {
+        skippedNodeIds.add(nodeId);
+      }
     }
-    waitFor(fault.durationNanos());
-    for (int index = 0; index < nodeIds.size(); index++) {
-      stalls.recordEnd(nodeIds.get(index), clock.getNanos(), active.get(index).end());
+    long startNanos = clock.getNanos();
+    try {
+      waitFor(fault.durationNanos());
+    } finally {
+      active.forEach((nodeId, stall) -> stalls.recordStall(nodeId, startNanos, clock.getNanos(), stall.end()));
     }
   }
 
-  private void stopProcess(Fault fault, int nodeId, RandomGenerator random) throws IOException, InterruptedException {
+  private void stopProcess(FaultInjector injector, Fault fault, int nodeId, RandomGenerator random)
+      throws IOException, InterruptedException {
     if (fault.kind() == Fault.Kind.PAUSE) {
       injector.pauseNode(nodeId);
       waitFor(fault.durationNanos());

@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,11 +21,16 @@ import java.util.Optional;
  * shim and this class share a memory-mapped control file with one slot per node. Thread-safe.
  */
 public final class FlushStallShim {
-  // The slot layout of flush-stall.c: the stalled process id or 0, then the number of blocked flushes.
-  private static final int SLOT_BYTES = 2 * Long.BYTES;
+  /** The number of slots of a shim for an existing cluster. */
+  public static final int MAX_NODE_ID = 1_024;
+
+  // The slot layout of flush-stall.c: the stalled process id or 0, the number of blocked flushes, the controller's id.
+  private static final int SLOT_BYTES = 3 * Long.BYTES;
+  private static final String LIBRARY_FILE = "flush-stall.so";
+  private static final String CONTROL_FILE = "flush-stall.control";
   private static final VarHandle FIELD = ValueLayout.JAVA_LONG.varHandle();
 
-  private final Map<String, String> environment;
+  private final Path controlFile;
   private final MemorySegment control;
   private final int[] openStallCounts;
 
@@ -37,39 +43,73 @@ public final class FlushStallShim {
     }
   }
 
-  private FlushStallShim(Map<String, String> environment, MemorySegment control, int nodeCount) {
-    this.environment = environment;
-    this.control = control;
-    openStallCounts = new int[nodeCount];
+  private FlushStallShim(Path controlFile, FileChannel channel, int slotCount) throws IOException {
+    this.controlFile = controlFile;
+    control = channel.map(FileChannel.MapMode.READ_WRITE, 0, (long) slotCount * SLOT_BYTES, Arena.ofAuto());
+    openStallCounts = new int[slotCount];
   }
 
-  /** Compiles the shim into {@code directory}, for node ids from 1 to {@code nodeCount}. */
+  /** Compiles the shim into {@code directory} unless it is there, for node ids from 1 to {@code nodeCount}. */
   public static FlushStallShim build(Path directory, int nodeCount) throws IOException, InterruptedException {
     if (!System.getProperty("os.name", "").equals("Linux")) {
       throw new UnavailableException("os.name is " + System.getProperty("os.name"));
     }
-    Path library = directory.toAbsolutePath().resolve("flush-stall.so");
+    Path library = directory.toRealPath().resolve(LIBRARY_FILE);
     if (library.toString().contains(" ") || library.toString().contains(":")) {
       throw new UnavailableException("LD_PRELOAD cannot name " + library + ", which contains a space or a colon");
     }
-    compile(library);
-    Path controlFile = library.resolveSibling("flush-stall.control");
-    Files.write(controlFile, new byte[nodeCount * SLOT_BYTES]);
-    String preload = library + Optional.ofNullable(System.getenv("LD_PRELOAD")).map(other -> ":" + other).orElse("");
+    Path controlFile = library.resolveSibling(CONTROL_FILE);
+    try (FileChannel channel = FileChannel.open(controlFile, StandardOpenOption.CREATE, StandardOpenOption.READ,
+        StandardOpenOption.WRITE); FileLock _ = channel.lock()) {
+      if (!Files.exists(library)) {
+        compile(library);
+      }
+      return new FlushStallShim(controlFile, channel, nodeCount);
+    }
+  }
+
+  /** Opens the shim that {@link #build} has left in {@code directory}. */
+  static FlushStallShim open(Path directory) throws IOException {
+    Path controlFile = directory.resolve(CONTROL_FILE);
+    if (!Files.exists(controlFile)) {
+      throw new IllegalArgumentException(directory + " holds no shim; create it with 'tidemark stall-shim', and start "
+          + "the nodes with the variables that it prints");
+    }
     try (FileChannel channel = FileChannel.open(controlFile, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-      return new FlushStallShim(Map.of("LD_PRELOAD", preload, "TIDEMARK_STALL_CONTROL", controlFile.toString()),
-          channel.map(FileChannel.MapMode.READ_WRITE, 0, channel.size(), Arena.ofAuto()), nodeCount);
+      return new FlushStallShim(controlFile.toRealPath(), channel, (int) (channel.size() / SLOT_BYTES));
     }
   }
 
   /** Returns the variables with which a process must start to load the shim. */
   public Map<String, String> getEnvironment() {
-    return environment;
+    String inherited = Optional.ofNullable(System.getenv("LD_PRELOAD")).map(other -> ":" + other).orElse("");
+    return Map.of("LD_PRELOAD", controlFile.resolveSibling(LIBRARY_FILE) + inherited, "TIDEMARK_STALL_CONTROL",
+        controlFile.toString());
+  }
+
+  /** Returns false also if the process has exited or belongs to another user. */
+  boolean isLoadedBy(long pid) {
+    try {
+      return new String(Files.readAllBytes(Path.of("/proc/" + pid + "/maps")), StandardCharsets.UTF_8)
+          .contains(" " + controlFile + "\n");
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  FaultInjector.Stall stallFlushes(int nodeId, long pid) {
+    long initialCount = getBlockedFlushCount(nodeId);
+    beginStall(nodeId, pid);
+    return () -> {
+      endStall(nodeId);
+      return getBlockedFlushCount(nodeId) > initialCount;
+    };
   }
 
   /** Blocks the flushes of a node's process until each call of this method has its {@link #endStall}. */
   public synchronized void beginStall(int nodeId, long pid) {
     openStallCounts[nodeId - 1]++;
+    FIELD.setVolatile(control, getSlotOffset(nodeId) + 2 * Long.BYTES, ProcessHandle.current().pid());
     FIELD.setVolatile(control, getSlotOffset(nodeId), pid);
   }
 

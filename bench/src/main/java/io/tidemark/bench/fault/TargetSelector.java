@@ -1,7 +1,7 @@
 package io.tidemark.bench.fault;
 
-import io.tidemark.bench.cluster.NodeStatus;
 import io.tidemark.bench.workload.Fault;
+import io.tidemark.protocol.model.NodeInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,12 +16,12 @@ import java.util.stream.Stream;
 
 /** Chooses the nodes of a fault. A node is in at most one fault that stops its process at a time. Thread-safe. */
 final class TargetSelector {
-  private final List<NodeStatus> nodes;
+  private final List<NodeInfo> nodes;
   private final IntSupplier leaderFinder;
   private final Set<Integer> stoppedNodeIds = new HashSet<>();
 
   /** {@code leaderFinder} returns 0 if there is no leader. */
-  TargetSelector(List<NodeStatus> nodes, IntSupplier leaderFinder) {
+  TargetSelector(List<NodeInfo> nodes, IntSupplier leaderFinder) {
     this.nodes = nodes;
     this.leaderFinder = leaderFinder;
   }
@@ -31,14 +31,14 @@ final class TargetSelector {
     boolean needsLeader = fault.target() == Fault.Target.LEADER || fault.target() == Fault.Target.FOLLOWER;
     int leaderId = needsLeader ? leaderFinder.getAsInt() : 0;
     synchronized (this) {
-      List<NodeStatus> available = new ArrayList<>(nodes);
+      List<NodeInfo> available = new ArrayList<>(nodes);
       available.removeIf(node -> node.nodeId() > fault.maxNodeId() || stoppedNodeIds.contains(node.nodeId()));
-      Collections.shuffle(available, random);
-      List<Integer> availableIds = available.stream().map(NodeStatus::nodeId).toList();
-      if (needsLeader && !availableIds.contains(leaderId)) {
+      // A failed attempt draws no random number, so processes that retry differently still choose the same nodes.
+      if (needsLeader && available.stream().noneMatch(node -> node.nodeId() == leaderId)) {
         return List.of();
       }
-      Stream<Integer> others = availableIds.stream().filter(nodeId -> nodeId != leaderId);
+      Collections.shuffle(available, random);
+      Stream<Integer> others = available.stream().map(NodeInfo::nodeId).filter(nodeId -> nodeId != leaderId);
       List<Integer> chosen = (switch (fault.target()) {
         case LEADER -> Stream.concat(Stream.of(leaderId), others).limit(fault.count());
         case FOLLOWER, ANY -> others.limit(fault.count());
@@ -58,10 +58,10 @@ final class TargetSelector {
     }
   }
 
-  private static Stream<Integer> selectLargestRacks(List<NodeStatus> available, int rackCount) {
-    return available.stream().collect(Collectors.groupingBy(NodeStatus::rack, LinkedHashMap::new, Collectors.toList()))
+  private static Stream<Integer> selectLargestRacks(List<NodeInfo> available, int rackCount) {
+    return available.stream().collect(Collectors.groupingBy(NodeInfo::rack, LinkedHashMap::new, Collectors.toList()))
         .values().stream().sorted(Comparator.comparingInt(rack -> -rack.size())).limit(rackCount).flatMap(List::stream)
-        .map(NodeStatus::nodeId);
+        .map(NodeInfo::nodeId);
   }
 
   private static boolean stopsProcess(Fault fault) {

@@ -1,6 +1,7 @@
 package io.tidemark.bench.fault;
 
 import io.tidemark.bench.cluster.ClusterOptions;
+import io.tidemark.bench.cluster.DirectoryTrees;
 import io.tidemark.bench.cluster.LocalCluster;
 import io.tidemark.bench.cluster.LocalNode;
 import io.tidemark.bench.cluster.NodeStatus;

@@ -1,6 +1,9 @@
 package io.tidemark.bench.load;
 
+import io.tidemark.bench.group.ProcessGroup;
 import io.tidemark.bench.workload.Workload;
+import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
@@ -18,9 +21,12 @@ public final class AppendStatistics {
   private final LongAdder acknowledgedCount = new LongAdder();
   private final LongAdder measuredAcknowledgedCount = new LongAdder();
   private final LongAdder failedCount = new LongAdder();
-  private final AtomicLong lastAcknowledgementNanos = new AtomicLong();
-  private final AtomicLong longestGapNanos = new AtomicLong();
+  private final AcknowledgementTimes acknowledgementTimes = new AcknowledgementTimes();
   private final AtomicLong newestAcknowledgedSendNanos = new AtomicLong(-1);
+
+  private record Report(long scheduledCount, long measuredScheduledCount, long acknowledgedCount,
+      long measuredAcknowledgedCount, long failedCount, byte[] latencies, byte[] sendDelays,
+      List<byte[]> latenciesByLog, byte[] acknowledgementTimes, List<Timeline.Second> seconds) {}
 
   AppendStatistics(Workload workload, Timeline timeline) {
     this.workload = workload;
@@ -84,10 +90,26 @@ public final class AppendStatistics {
 
   /** Ends the current interval without acknowledgements. It counts if it overlaps the measured interval. */
   void endGap(long nowNanos) {
-    long startNanos = lastAcknowledgementNanos.getAndAccumulate(nowNanos, Math::max);
-    if (nowNanos - startNanos > longestGapNanos.get() && nowNanos >= workload.warmupNanos()
-        && startNanos < workload.durationNanos()) {
-      longestGapNanos.accumulateAndGet(nowNanos - startNanos, Math::max);
+    acknowledgementTimes.recordTime(nowNanos);
+  }
+
+  /** Adds the figures and the timelines of the other processes to this one's. Call it after the load. */
+  void mergeProcesses(ProcessGroup group) throws IOException, InterruptedException {
+    Report own = new Report(scheduledCount.sum(), measuredScheduledCount.sum(), acknowledgedCount.sum(),
+        measuredAcknowledgedCount.sum(), failedCount.sum(), Latencies.encodeHistogram(latencies),
+        Latencies.encodeHistogram(sendDelays), latenciesByLog.encodeHistograms(), acknowledgementTimes.encodeTimes(),
+        timeline.encodeSeconds());
+    for (Report other : group.exchangeWithOthers("appends", own, Report.class)) {
+      scheduledCount.add(other.scheduledCount);
+      measuredScheduledCount.add(other.measuredScheduledCount);
+      acknowledgedCount.add(other.acknowledgedCount);
+      measuredAcknowledgedCount.add(other.measuredAcknowledgedCount);
+      failedCount.add(other.failedCount);
+      latencies.add(Latencies.decodeHistogram(other.latencies));
+      sendDelays.add(Latencies.decodeHistogram(other.sendDelays));
+      latenciesByLog.addHistograms(other.latenciesByLog);
+      acknowledgementTimes.addTimes(other.acknowledgementTimes);
+      timeline.addSeconds(other.seconds);
     }
   }
 
@@ -96,7 +118,8 @@ public final class AppendStatistics {
     result.put("achieved_rate", Math.round(measuredAcknowledgedCount.sum() / workload.getMeasuredSeconds()));
     result.set("ack_ms", Latencies.summarize(latencies));
     latenciesByLog.addToResult(result);
-    result.put("longest_ack_gap_ms", Latencies.round(longestGapNanos.get() / 1e6));
+    result.put("longest_ack_gap_ms", Latencies
+        .round(acknowledgementTimes.findLongestGapNanos(workload.warmupNanos(), workload.durationNanos()) / 1e6));
     result.set("send_delay_ms", Latencies.summarize(sendDelays));
   }
 }

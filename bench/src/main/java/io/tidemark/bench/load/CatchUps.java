@@ -4,11 +4,13 @@ import io.tidemark.client.LogStatus;
 import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.model.ReplicaStatus;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import tools.jackson.databind.node.ArrayNode;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Measures the readers and replicas of the first log that start behind its end, until they reach it. Thread-safe. */
@@ -16,6 +18,10 @@ final class CatchUps {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private final RunContext context;
   private final List<CatchUp> catchUps = new ArrayList<>();
+  /** The end that replicas have reported to readers. It includes the appends of other processes. */
+  private final AtomicLong reportedEndOffset = new AtomicLong();
+
+  private record Report(String subject, boolean finished, long startNanos, long endNanos, long recordCount) {}
 
   /** The progress of one reader or replica. */
   final class CatchUp {
@@ -45,12 +51,8 @@ final class CatchUps {
       return finished || context.clock.isStopped();
     }
 
-    private synchronized void addToResult(ObjectNode result) {
-      double seconds = Math.max(1, lastNanos - startNanos) / 1e9;
-      result.put("subject", subject).put("finished", finished).put("start_s", Latencies.round(startNanos / 1e9))
-          .put("seconds", Latencies.round(seconds)).put("records", lastOffset - startOffset)
-          .put("records_per_s", Math.round((lastOffset - startOffset) / seconds))
-          .set("ack_ms", context.timeline.summarizeAcknowledgements(startNanos, lastNanos));
+    private synchronized Report createReport() {
+      return new Report(subject, finished, startNanos, lastNanos, lastOffset - startOffset);
     }
   }
 
@@ -88,14 +90,26 @@ final class CatchUps {
     }
   }
 
-  synchronized void addToResult(ObjectNode result) {
-    if (!catchUps.isEmpty()) {
-      ArrayNode array = result.putArray("catch_ups");
-      catchUps.forEach(catchUp -> catchUp.addToResult(array.addObject()));
+  void raiseEndOffset(long endOffset) {
+    reportedEndOffset.accumulateAndGet(endOffset, Math::max);
+  }
+
+  /** Adds the catch-ups of all processes. Call it after the timelines are merged. */
+  synchronized void addToResult(ObjectNode result) throws IOException, InterruptedException {
+    List<Report> reports = context.group
+        .exchangeValues("catch-ups", catchUps.stream().map(CatchUp::createReport).toArray(Report[]::new),
+            Report[].class)
+        .stream().flatMap(Stream::of).toList();
+    for (Report report : reports) {
+      double seconds = Math.max(1, report.endNanos - report.startNanos) / 1e9;
+      result.withArrayProperty("catch_ups").addObject().put("subject", report.subject).put("finished", report.finished)
+          .put("start_s", Latencies.round(report.startNanos / 1e9)).put("seconds", Latencies.round(seconds))
+          .put("records", report.recordCount).put("records_per_s", Math.round(report.recordCount / seconds))
+          .set("ack_ms", context.timeline.summarizeAcknowledgements(report.startNanos, report.endNanos));
     }
   }
 
   private long getEndOffset() {
-    return context.logs.getFirst().history().getAcknowledgedEndOffset();
+    return Math.max(context.logs.getFirst().history().getAcknowledgedEndOffset(), reportedEndOffset.get());
   }
 }

@@ -1,7 +1,10 @@
 package io.tidemark.bench.load;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import java.util.zip.DataFormatException;
 import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
 import tools.jackson.databind.JsonNode;
@@ -29,6 +32,25 @@ public final class Latencies {
     Histogram total = createHistogram();
     histograms.forEach(total::add);
     return total;
+  }
+
+  /** Returns the form in which processes exchange a histogram. It has no bytes if the histogram is empty. */
+  public static byte[] encodeHistogram(Histogram histogram) {
+    if (histogram.getTotalCount() == 0) {
+      return new byte[0];
+    }
+    ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+    // A histogram keeps the buffers with which it was encoded, so a copy is encoded.
+    return Arrays.copyOf(buffer.array(), histogram.copy().encodeIntoCompressedByteBuffer(buffer));
+  }
+
+  public static Histogram decodeHistogram(byte[] encoded) {
+    try {
+      return encoded.length == 0 ? new Histogram(1)
+          : Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(encoded), 0);
+    } catch (DataFormatException e) {
+      throw new IllegalArgumentException("a process reported an invalid histogram", e);
+    }
   }
 
   /** Returns the percentiles in milliseconds, or a JSON null if the histogram is empty. */

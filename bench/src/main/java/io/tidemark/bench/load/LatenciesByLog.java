@@ -25,6 +25,16 @@ final class LatenciesByLog {
     }
   }
 
+  List<byte[]> encodeHistograms() {
+    return histograms.stream().map(Latencies::encodeHistogram).toList();
+  }
+
+  void addHistograms(List<byte[]> encoded) {
+    for (int index = 0; index < encoded.size(); index++) {
+      histograms.get(index).add(Latencies.decodeHistogram(encoded.get(index)));
+    }
+  }
+
   void addToResult(ObjectNode result) {
     if (histograms.isEmpty()) {
       return;

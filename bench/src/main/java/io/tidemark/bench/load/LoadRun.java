@@ -1,7 +1,8 @@
 package io.tidemark.bench.load;
 
-import io.tidemark.bench.verify.LogVerifier;
-import io.tidemark.bench.verify.Violation;
+import io.tidemark.bench.group.ClockOffset;
+import io.tidemark.bench.group.ProcessGroup;
+import io.tidemark.bench.verify.HistoryComparison;
 import io.tidemark.bench.verify.Violations;
 import io.tidemark.bench.workload.WeightedSampler;
 import io.tidemark.bench.workload.Workload;
@@ -11,17 +12,22 @@ import io.tidemark.protocol.model.SnapshotInfo;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
+import java.util.TreeMap;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** One run of a workload's traffic: {@link #prepare}, {@link #start}, {@link #finish}, {@link #close}. */
+/**
+ * One process's share of a workload's traffic: {@link #prepare}, {@link #start}, {@link #finish}, {@link #close}. The
+ * first three wait for the other processes of the run.
+ */
 public final class LoadRun implements AutoCloseable {
-  private static final Duration START_DELAY = Duration.ofMillis(200);
+  private static final Duration START_DELAY = Duration.ofMillis(500);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(5);
 
   private final RunContext context;
@@ -35,10 +41,16 @@ public final class LoadRun implements AutoCloseable {
   private final TaskGroup readerTasks;
   private final TaskGroup retentionTasks;
   private volatile boolean appendsDone;
+  private volatile boolean finished;
+  private List<ClockOffset> clockOffsets = List.of();
 
   /** Snapshots are published only if the workload sets them. Its disk and faults are the caller's job. */
   public LoadRun(Workload workload, LoadOptions options) {
-    context = new RunContext(workload, options);
+    this(workload, options, Assignment.WHOLE);
+  }
+
+  public LoadRun(Workload workload, LoadOptions options, Assignment assignment) {
+    context = new RunContext(workload, options, assignment);
     client = context.createClient("");
     logs = new RunLogs(context, client);
     retention = new RetentionDriver(context);
@@ -49,19 +61,25 @@ public final class LoadRun implements AutoCloseable {
 
   /** Creates the logs, opens the sessions and opens the reads that start with the run. */
   public void prepare() throws IOException, InterruptedException {
-    logs.createLogs();
-    SplittableRandom random = new SplittableRandom(context.workload.seed());
-    List<Producer> producers = IntStream.range(0, context.workload.producers().count())
-        .mapToObj(index -> new Producer(context, index)).toList();
-    pacers.addAll(Pacer.createPacers(context, producers, random));
-    createReaders(random);
-    TaskGroup.runForEach(producers, producer -> producer::openSessions);
+    logs.prepareLogs();
+    SortedMap<Integer, Producer> producers = new TreeMap<>();
+    context.assignment.selectProducers(context.workload)
+        .forEach(index -> producers.put(index, new Producer(context, index)));
+    // Equal seeds would give all processes the same arrival times and payloads.
+    long pacerSeed = context.workload.seed() + ((long) context.group.getIndex() << Integer.SIZE);
+    pacers.addAll(Pacer.createPacers(context, producers, new SplittableRandom(pacerSeed)));
+    createReaders(new SplittableRandom(context.workload.seed()));
+    TaskGroup.runForEach(producers.values(), producer -> producer::openSessions);
     TaskGroup.runForEach(subscriptions, subscription -> subscription::prepare);
+    clockOffsets = context.group.measureClockOffsets("initial-clocks");
   }
 
-  /** Starts the clock and the load, and returns at once. */
-  public void start() {
-    context.clock.startAfter(START_DELAY);
+  /** Starts the clocks of all processes at the same instant, and the load in the background. */
+  public void start() throws IOException, InterruptedException {
+    ProcessGroup group = context.group;
+    long offsetNanos = clockOffsets.get(group.getIndex()).getEstimateNanos();
+    long latestNanos = Collections.max(group.exchangeValues("start", group.getClockNanos() - offsetNanos, Long.class));
+    context.clock.startAfter(START_DELAY.plusNanos(latestNanos + offsetNanos - group.getClockNanos()));
     subscriptions.forEach(subscription -> readerTasks.start(() -> subscription.readRecords(() -> appendsDone)));
     retention.startTasks(retentionTasks);
     pacers.forEach(pacer -> pacerTasks.start(pacer::submitRecords));
@@ -73,38 +91,53 @@ public final class LoadRun implements AutoCloseable {
   }
 
   /**
-   * Stops the load, waits for the backlog, reads the logs again and returns the result keys.
+   * Stops the load, waits for the backlog, reads the logs again and returns the result keys of all processes.
    *
    * @param finalCheck runs last, and may call {@link #recordFailure}
    */
   public ObjectNode finish(TaskGroup.Task finalCheck) throws IOException, InterruptedException {
     stopLoad();
     drainBacklog();
+    ProcessGroup group = context.group;
+    ObjectNode logKeys = JsonNodeFactory.instance.objectNode();
+    BenchLog.exchangeOffsets(group, "read", context.logs);
+    if (context.assignment.isCoordinator()) {
+      logs.verifyLogs(logKeys.put("snapshots", retention.getSnapshotCount()));
+    }
+    BenchLog.exchangeOffsets(group, "final-read", context.logs);
+    logs.checkEvictions();
+    long unreadCount = checkHistories();
+    finalCheck.run();
+    List<RunReport> reports = group.exchangeValues("reports", createReport(logKeys), RunReport.class);
+    context.appends.mergeProcesses(group);
+
     ObjectNode result = JsonNodeFactory.instance.objectNode();
     context.appends.addToResult(result);
-    ObjectNode groups = result.putObject("reader_groups");
-    context.workload.readerGroups().forEach(group -> groups.set(group.name(),
-        Reader.summarize(findReaders(group.name()), context.workload.getMeasuredSeconds())));
+    RunReport.addReaders(reports, context.workload, result);
     context.catchUps.addToResult(result);
-    result.put("checkpoints", readers.stream().mapToLong(reader -> reader.checkpointCount.sum()).sum());
-    result.put("snapshots", retention.getSnapshotCount());
-    result.put("create_logs_s", Latencies.round(logs.getCreationTime().toMillis() / 1e3));
-    logs.verifyLogs(result);
-    finalCheck.run();
-    addOutcome(result);
+    result.setAll(reports.get(context.assignment.getCoordinatorIndex()).logKeys());
+    if (group.getCount() > 1) {
+      RunReport.addProcesses(reports, clockOffsets, group.measureClockOffsets("final-clocks"), result);
+    }
+    RunReport.addOutcome(reports, context.appends.getUnacknowledgedCount(), unreadCount, result);
+    finished = true;
     return result;
   }
 
   /** Unregisters the run's consumers and deletes its logs. Any thread may call it at any time. */
   public void deleteLogs() {
     stopTasks();
-    logs.deleteLogs();
+    logs.deleteLogs(!finished);
   }
 
   @Override
   public void close() {
     stopTasks();
     context.closeClients();
+  }
+
+  public ProcessGroup getGroup() {
+    return context.group;
   }
 
   public RunClock getClock() {
@@ -135,8 +168,7 @@ public final class LoadRun implements AutoCloseable {
 
   /** Returns the end of all that was acknowledged or read in the first log. */
   public long getEndOffset() {
-    LogVerifier history = context.logs.getFirst().history();
-    return Math.max(history.getAcknowledgedEndOffset(), history.getReadEndOffset());
+    return context.logs.getFirst().history().getEndOffset();
   }
 
   /** Returns the latest intended send time of any record that a reader has received. */
@@ -164,15 +196,21 @@ public final class LoadRun implements AutoCloseable {
     context.recordFailure(message);
   }
 
-  private void createReaders(SplittableRandom random) {
+  private void createReaders(SplittableRandom seeds) {
     List<String> racks = client.getAdmin().describeCluster().nodes().stream().map(NodeInfo::rack).distinct().toList();
     double[] logWeights = context.workload.logs().computeWeights();
+    Set<Integer> ownIndexes = Set.copyOf(context.assignment.selectReaders(context.workload));
+    int readerIndex = 0;
     for (Workload.ReaderGroup group : context.workload.readerGroups()) {
       int logCount = group.logsPerReader() == 0 ? logWeights.length : group.logsPerReader();
-      for (int index = 0; index < group.count(); index++) {
+      for (int index = 0; index < group.count(); index++, readerIndex++) {
+        SplittableRandom random = seeds.split();
+        if (!ownIndexes.contains(readerIndex)) {
+          continue;
+        }
         // A group's name is free text, and the reader's number keeps the cleaned names distinct.
-        String consumerName = "reader" + readers.size() + "-" + group.name().replaceAll("\\W", "-");
-        Reader reader = new Reader(context, group, consumerName, racks.get(readers.size() % racks.size()));
+        String consumerName = "reader" + readerIndex + "-" + group.name().replaceAll("\\W", "-");
+        Reader reader = new Reader(context, group, consumerName, racks.get(readerIndex % racks.size()));
         readers.add(reader);
         WeightedSampler.drawDistinctIndexes(logWeights, logCount, random).forEach(logIndex -> subscriptions
             .add(new Subscription(context, reader, context.logs.get(logIndex), random.nextDouble())));
@@ -180,7 +218,7 @@ public final class LoadRun implements AutoCloseable {
     }
   }
 
-  private void drainBacklog() throws InterruptedException {
+  private void drainBacklog() throws IOException, InterruptedException {
     Duration timeout = context.options.timeout();
     long deadlineNanos = context.clock.getNanos() + timeout.toNanos();
     pacerTasks.join(timeout);
@@ -190,27 +228,27 @@ public final class LoadRun implements AutoCloseable {
     if (context.appends.getUnacknowledgedCount() > 0) {
       context.appends.endGap(context.clock.getNanos());
     }
+    BenchLog.exchangeOffsets(context.group, "appended", context.logs);
     appendsDone = true;
     readerTasks.join(timeout);
     retentionTasks.join(timeout);
   }
 
-  private void addOutcome(ObjectNode result) {
-    int producerCount = context.workload.producers().count();
-    long unreadCount = context.logs.stream().mapToLong(log -> log.history().checkHistory(producerCount)).sum();
-    long unacknowledgedCount = context.appends.getUnacknowledgedCount();
-    long unfinishedCount = subscriptions.stream().filter(subscription -> !subscription.isFinished()).count();
-    result.put("acknowledged", context.appends.getAcknowledgedCount()).put("unacknowledged", unacknowledgedCount)
-        .put("unread", unreadCount).put("unfinished_readers", unfinishedCount);
-    context.addErrorCounts(result.putObject("client_errors"));
-    ObjectNode violations = result.putObject("violations");
-    for (Violation violation : Violation.values()) {
-      violations.put(violation.name().toLowerCase(Locale.ROOT), context.violations.getCount(violation));
+  /** Returns the number of acknowledged records that no process has read. */
+  private long checkHistories() throws IOException, InterruptedException {
+    HistoryComparison.Outcome outcome = HistoryComparison.checkHistories(context.group,
+        context.logs.stream().map(BenchLog::history).toList(), context.workload.producers().count());
+    if (outcome.uncheckedCount() > 0 && context.assignment.isCoordinator()) {
+      recordFailure(outcome.uncheckedCount() + " further offsets lack matching acknowledgements and reads");
     }
-    List<String> failures = context.getFailures();
-    failures.forEach(result.putArray("failures")::add);
-    boolean complete = failures.isEmpty() && unreadCount + unacknowledgedCount + unfinishedCount == 0;
-    result.put("result", context.violations.getTotalCount() > 0 ? "violation" : complete ? "verified" : "incomplete");
+    return outcome.unreadCount();
+  }
+
+  private RunReport createReport(ObjectNode logKeys) {
+    return new RunReport(context.assignment.selectProducers(context.workload).size(),
+        context.appends.getAcknowledgedCount(), readers.stream().map(Reader::createReport).toList(),
+        subscriptions.stream().filter(subscription -> !subscription.isFinished()).count(), logKeys,
+        context.getErrorCounts(), context.violations.getCounts(), context.getFailures());
   }
 
   private List<Reader> findReaders(String groupName) {

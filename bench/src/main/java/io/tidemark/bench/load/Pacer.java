@@ -4,9 +4,9 @@ import io.tidemark.bench.workload.WeightedSampler;
 import io.tidemark.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -36,23 +36,31 @@ final class Pacer {
     generator = new RecordGenerator(context.workload, keys, random);
   }
 
-  /** Divides the producers, which are in the order of falling rates, among pacers with similar total rates. */
-  static List<Pacer> createPacers(RunContext context, List<Producer> producers, SplittableRandom random) {
+  /** Divides the producers, whose keys are their indexes, among pacers with similar total rates. */
+  static List<Pacer> createPacers(RunContext context, SortedMap<Integer, Producer> producers, SplittableRandom random) {
+    if (producers.isEmpty()) {
+      return List.of();
+    }
     Workload workload = context.workload;
-    double peakRate = workload.rateSteps().stream().mapToDouble(Workload.RateStep::recordsPerSecond).max().orElse(0);
+    double[] weights = workload.producers().computeWeights();
+    double totalWeight = Arrays.stream(weights).sum();
+    double ownShare = producers.keySet().stream().mapToDouble(index -> weights[index]).sum() / totalWeight;
+    double peakRate =
+        ownShare * workload.rateSteps().stream().mapToDouble(Workload.RateStep::recordsPerSecond).max().orElse(0);
     int pacerCount = Math.clamp((long) Math.ceil(peakRate / RECORDS_PER_SECOND_PER_THREAD), 1,
         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, producers.size()));
     WeightedSampler logs = new WeightedSampler(workload.logs().computeWeights());
     WeightedSampler keys = new WeightedSampler(workload.keys().computeWeights());
     List<Pacer> pacers = Stream.generate(() -> new Pacer(context, logs, keys, random.split())).limit(pacerCount)
         .toList();
-    double[] weights = workload.producers().computeWeights();
-    double totalWeight = Arrays.stream(weights).sum();
-    for (int index = 0; index < weights.length; index++) {
-      Pacer pacer = Collections.min(pacers, Comparator.comparingDouble(candidate -> candidate.totalShare));
-      pacer.producers.add(producers.get(index));
-      pacer.shares.add(weights[index] / totalWeight);
-      pacer.totalShare += weights[index] / totalWeight;
+    List<List<Integer>> parts = workload.producers().divideByWeight(List.copyOf(producers.keySet()), pacerCount);
+    for (int part = 0; part < pacerCount; part++) {
+      Pacer pacer = pacers.get(part);
+      for (int index : parts.get(part)) {
+        pacer.producers.add(Objects.requireNonNull(producers.get(index)));
+        pacer.shares.add(weights[index] / totalWeight);
+        pacer.totalShare += weights[index] / totalWeight;
+      }
     }
     return pacers;
   }

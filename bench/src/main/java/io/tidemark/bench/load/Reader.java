@@ -33,6 +33,9 @@ final class Reader {
   private double nextRecordNanos;
   private volatile boolean paused;
 
+  /** What a reader has measured. */
+  record Report(String groupName, long measuredReadCount, long evictionCount, long checkpointCount, byte[] latencies) {}
+
   Reader(RunContext context, Workload.ReaderGroup group, String consumerName, String rack) {
     this.context = context;
     this.group = group;
@@ -72,14 +75,19 @@ final class Reader {
     return newestSendNanos;
   }
 
-  /** Returns the result keys of a group. Call it after the readers have ended. */
-  static ObjectNode summarize(List<Reader> readers, double measuredSeconds) {
+  synchronized Report createReport() {
+    return new Report(group.name(), measuredReadCount, evictionCount.sum(), checkpointCount.sum(),
+        Latencies.encodeHistogram(latencies));
+  }
+
+  /** Returns the result keys of a group. */
+  static ObjectNode summarize(List<Report> readers, double measuredSeconds) {
     ObjectNode result = JsonNodeFactory.instance.objectNode().put("count", readers.size())
         .put("total_read_rate",
-            Math.round(readers.stream().mapToLong(reader -> reader.measuredReadCount).sum() / measuredSeconds))
-        .put("evictions", readers.stream().mapToLong(reader -> reader.evictionCount.sum()).sum());
+            Math.round(readers.stream().mapToLong(Report::measuredReadCount).sum() / measuredSeconds))
+        .put("evictions", readers.stream().mapToLong(Report::evictionCount).sum());
     return result.set("append_to_read_ms",
-        Latencies.summarize(Latencies.merge(readers.stream().map(reader -> reader.latencies))));
+        Latencies.summarize(Latencies.merge(readers.stream().map(Report::latencies).map(Latencies::decodeHistogram))));
   }
 
   private void recordLatency(long intendedNanos) {

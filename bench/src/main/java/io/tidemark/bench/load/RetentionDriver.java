@@ -21,7 +21,7 @@ final class RetentionDriver {
   }
 
   void startTasks(TaskGroup tasks) {
-    long intervalNanos = context.snapshots.intervalNanos();
+    long intervalNanos = context.assignment.isCoordinator() ? context.snapshots.intervalNanos() : 0;
     for (int index = 0; intervalNanos > 0 && index < context.logs.size(); index++) {
       BenchLog log = context.logs.get(index);
       long firstNanos = intervalNanos + intervalNanos / context.logs.size() * index;

@@ -1,5 +1,6 @@
 package io.tidemark.bench.load;
 
+import io.tidemark.bench.group.ProcessGroup;
 import io.tidemark.bench.verify.Violations;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.client.ClientOptions;
@@ -10,15 +11,13 @@ import io.tidemark.transport.netty.NettyNetwork;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import tools.jackson.databind.node.ObjectNode;
-
+import java.util.stream.Collectors;
 /** What the producers, readers and monitors of one run share. Thread-safe. */
 final class RunContext {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
@@ -28,6 +27,8 @@ final class RunContext {
   private static final int TLS_READERS_PER_LOOP = 4;
   final Workload workload;
   final LoadOptions options;
+  final Assignment assignment;
+  final ProcessGroup group;
   final Workload.Snapshots snapshots;
   final RunClock clock = new RunClock();
   final Timeline timeline;
@@ -45,14 +46,16 @@ final class RunContext {
   private final List<String> failures = new CopyOnWriteArrayList<>();
   private volatile boolean closed;
 
-  RunContext(Workload workload, LoadOptions options) {
+  RunContext(Workload workload, LoadOptions options, Assignment assignment) {
+    this.assignment = assignment;
+    group = assignment.group();
     this.workload = workload;
     this.options = options;
     snapshots = workload.snapshots().orElse(new Workload.Snapshots(0, 0));
     timeline = new Timeline(workload.durationNanos());
     appends = new AppendStatistics(workload, timeline);
     violations = new Violations(options.notices());
-    int readerCount = workload.readerGroups().stream().mapToInt(Workload.ReaderGroup::count).sum();
+    int readerCount = assignment.selectReaders(workload).size();
     int readersPerLoop = options.credentials().tls().isPresent() ? TLS_READERS_PER_LOOP : READERS_PER_LOOP;
     readerNetwork = NettyNetwork.create("bench-reader",
         Math.clamp(Math.ceilDiv(readerCount, readersPerLoop), 1, Runtime.getRuntime().availableProcessors()));
@@ -101,8 +104,9 @@ final class RunContext {
     return List.copyOf(failures);
   }
 
-  void addErrorCounts(ObjectNode counts) {
-    new TreeMap<>(errorCounts).forEach((name, count) -> counts.put(name, count.sum()));
+  Map<String, Long> getErrorCounts() {
+    return errorCounts.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, count -> count.getValue().sum()));
   }
 
   /** Suppresses the reports of errors that the cleanup itself causes. */

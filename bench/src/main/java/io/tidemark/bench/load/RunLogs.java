@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.node.ObjectNode;
@@ -32,21 +33,38 @@ final class RunLogs {
   private long initialTermSum;
   private boolean deleted;
 
+  /** What the coordinator chooses for all processes. */
+  private record Identity(String logPrefix, long tagSeed) {}
+
   RunLogs(RunContext context, TidemarkClient client) {
     this.context = context;
     this.client = client;
     admin = client.getAdmin();
   }
 
-  void createLogs() {
+  /** Returns once the coordinator has created the logs. */
+  void prepareLogs() throws IOException, InterruptedException {
+    Identity identity = context.group
+        .exchangeValues("logs", new Identity(context.options.logPrefix(), new SecureRandom().nextLong()),
+            Identity.class)
+        .get(context.assignment.getCoordinatorIndex());
+    boolean isCoordinator = context.assignment.isCoordinator();
     LogSettings settings = LogSettings.DEFAULTS.withChanges(context.options.logSettings());
-    RandomGenerator random = new SecureRandom();
+    RandomGenerator random = new SplittableRandom(identity.tagSeed);
     for (int index = 0; index < context.workload.logs().count(); index++) {
-      String name = context.options.logPrefix() + "-" + index;
+      String name = identity.logPrefix + "-" + index;
       LogVerifier history = new LogVerifier(name, random.nextInt(), context.violations);
       context.logs.add(new BenchLog(name, history,
-          new RetentionVerifier(history, settings.snapshotPolicy() == LogSettings.SnapshotPolicy.REQUIRED)));
+          new RetentionVerifier(history,
+              isCoordinator && settings.snapshotPolicy() == LogSettings.SnapshotPolicy.REQUIRED)));
     }
+    if (isCoordinator) {
+      createLogs();
+    }
+    context.group.waitForAll("created");
+  }
+
+  private void createLogs() {
     long startNanos = System.nanoTime();
     createLogs(context.logs.stream().map(BenchLog::name).toList());
     creationTime = Duration.ofNanos(System.nanoTime() - startNanos);
@@ -57,12 +75,9 @@ final class RunLogs {
     initialTermSum = sumTerms();
   }
 
-  Duration getCreationTime() {
-    return creationTime;
-  }
-
   /** Reads each log again, and adds what the cluster reports about the logs to {@code result}. */
   void verifyLogs(ObjectNode result) throws InterruptedException {
+    result.put("create_logs_s", Latencies.round(creationTime.toMillis() / 1e3));
     try {
       result.put("elections", sumTerms() - initialTermSum);
       AtomicLong floorAdvanceCount = new AtomicLong();
@@ -79,18 +94,46 @@ final class RunLogs {
     }
   }
 
-  synchronized void deleteLogs() {
+  void checkEvictions() {
+    try {
+      context.logs.forEach(log -> log.retention().checkEvictions(name -> log.isEvicted(admin, name)));
+    } catch (TidemarkException e) {
+      context.recordFailure("the consumers could not be listed: " + e);
+    }
+  }
+
+  /** The coordinator deletes the logs. If the run was {@code aborted} it may be dead, so every process does. */
+  synchronized void deleteLogs(boolean aborted) {
+    if (aborted && !context.assignment.isCoordinator()) {
+      context.logs.forEach(log -> createdNames.add(log.name()));
+    }
     deleted = true;
     try {
       for (; !createdNames.isEmpty(); createdNames.removeFirst()) {
-        String name = createdNames.getFirst();
-        admin.listConsumers(name).forEach(consumer -> admin.unregisterConsumer(name, consumer.name()));
-        admin.deleteLog(name);
+        deleteLog(createdNames.getFirst());
       }
     } catch (TidemarkException e) {
-      context.options.notices().accept("warning: " + createdNames.size() + " logs named " + context.options.logPrefix()
-          + "-N remain; unregister their consumers and run 'tidemark log delete'. Cause: " + e.getMessage());
+      context.options.notices().accept("warning: " + createdNames.size() + " logs such as " + createdNames.getFirst()
+          + " remain; unregister their consumers and run 'tidemark log delete'. Cause: " + e.getMessage());
       createdNames.clear();
+    }
+  }
+
+  private void deleteLog(String name) {
+    ignoreIfRemoved(() -> {
+      admin.listConsumers(name)
+          .forEach(consumer -> ignoreIfRemoved(() -> admin.unregisterConsumer(name, consumer.name())));
+      admin.deleteLog(name);
+    });
+  }
+
+  private static void ignoreIfRemoved(Runnable removal) {
+    try {
+      removal.run();
+    } catch (TidemarkException e) {
+      if (e.getCode() != ErrorCode.UNKNOWN_LOG && e.getCode() != ErrorCode.UNKNOWN_CONSUMER) {
+        throw e;
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.bench.load;
 
 import io.tidemark.bench.verify.Violation;
+import io.tidemark.client.ConsumerEvictedException;
 import io.tidemark.client.LogReader;
 import io.tidemark.client.MissingRangeException;
 import io.tidemark.client.ReadOptions;
@@ -30,7 +31,10 @@ final class SnapshotChecker {
    * @throws IllegalStateException after reporting a violation that leaves the reader no way to continue
    */
   Optional<SnapshotInfo> restoreSnapshot(long readOffset, MissingRangeException error) {
-    if (!log.retention().checkBelowFloor(readOffset, error.getFloorOffset(), error.getSnapshot())) {
+    boolean usable = error instanceof ConsumerEvictedException
+        ? log.retention().checkNamedSnapshot(readOffset, error.getFloorOffset(), error.getSnapshot())
+        : log.retention().checkBelowFloor(readOffset, error.getFloorOffset(), error.getSnapshot());
+    if (!usable) {
       throw new IllegalStateException("the error names no usable snapshot", error);
     }
     SnapshotInfo snapshot = error.getSnapshot().orElseThrow();

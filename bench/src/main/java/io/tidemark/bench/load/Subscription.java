@@ -83,22 +83,40 @@ final class Subscription {
       poll();
     } catch (MissingRangeException e) {
       close();
-      long readOffset = verifier == null ? 0 : verifier.getNextOffset();
-      if (registered) {
-        log.history().report(Violation.READER_EVICTED, readOffset, reader.consumerName + " got " + e.getMessage());
-        throw new IllegalStateException("consumer " + reader.consumerName + " cannot continue", e);
-      }
-      snapshots.restoreSnapshot(readOffset, e).ifPresent(snapshot -> {
-        reader.evictionCount.increment();
-        verifier = new ReadVerifier(log.history(), snapshot.offset());
-      });
+      recoverFrom(e);
     }
+  }
+
+  /** Continues at the snapshot that {@code error} names. An evicted consumer registers there when it next opens. */
+  private void recoverFrom(MissingRangeException error) {
+    long readOffset = verifier == null ? 0 : verifier.getNextOffset();
+    if (registered) {
+      if (!reader.group.evictable() || !log.isEvicted(reader.client.getAdmin(), reader.consumerName)) {
+        log.history().report(Violation.READER_EVICTED, readOffset, reader.consumerName + " got " + error.getMessage());
+        throw new IllegalStateException("consumer " + reader.consumerName + " cannot continue", error);
+      }
+      log.retention().noteEviction(reader.consumerName);
+      reader.evictionCount.increment();
+      registered = false;
+      // An operator's eviction need not name a snapshot.
+      if (error.getSnapshot().isEmpty() && readOffset >= error.getFloorOffset()) {
+        return;
+      }
+    }
+    snapshots.restoreSnapshot(readOffset, error).ifPresent(snapshot -> {
+      reader.evictionCount.add(reader.group.isRegistered() ? 0 : 1);
+      verifier = new ReadVerifier(log.history(), snapshot.offset());
+    });
   }
 
   private void poll() throws InterruptedException {
     // A poll that finds records does not block, and so would not notice the interrupt.
     if (Thread.interrupted()) {
       throw new InterruptedException();
+    }
+    if (isColdReader()) {
+      context.catchUps.raiseEndOffset(
+          consumer != null ? consumer.getEndOffset() : Objects.requireNonNull(logReader).getEndOffset());
     }
     if (catchUp == null && isColdReader()) {
       catchUp = context.catchUps.startCatchUp(reader.consumerName, Objects.requireNonNull(verifier).getNextOffset());
@@ -138,6 +156,10 @@ final class Subscription {
       registerConsumer(fromFloor);
       consumer = reader.client.openConsumer(log.name(), reader.consumerName);
       checkpointOffset = consumer.getNextOffset();
+      if (verifier != null && checkpointOffset > verifier.getNextOffset()) {
+        log.history().report(Violation.OFFSET_GAP, checkpointOffset,
+            reader.consumerName + " resumes here, but has only read to " + verifier.getNextOffset());
+      }
       log.retention().noteCheckpoint(reader.consumerName, checkpointOffset);
       verifier = new ReadVerifier(log.history(), checkpointOffset);
     } else if (verifier == null) {
@@ -154,9 +176,14 @@ final class Subscription {
       return;
     }
     String name = reader.consumerName;
+    ConsumerRegistration registration =
+        verifier != null ? ConsumerRegistration.fromOffset(name, verifier.getNextOffset())
+            : fromFloor ? ConsumerRegistration.fromFloor(name) : ConsumerRegistration.fromEnd(name);
+    if (reader.group.evictable()) {
+      log.retention().noteEvictable(name);
+    }
     try {
-      reader.client.getAdmin().registerConsumer(log.name(),
-          fromFloor ? ConsumerRegistration.fromFloor(name) : ConsumerRegistration.fromEnd(name));
+      reader.client.getAdmin().registerConsumer(log.name(), registration.withEvictable(reader.group.evictable()));
     } catch (TidemarkException e) {
       // The name is unique, so it exists only if an earlier attempt with an unknown outcome succeeded.
       if (e.getCode() != ErrorCode.CONSUMER_EXISTS) {

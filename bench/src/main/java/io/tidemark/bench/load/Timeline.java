@@ -1,5 +1,6 @@
 package io.tidemark.bench.load;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -16,6 +17,9 @@ public final class Timeline {
 
   private final AtomicReferenceArray<AtomicHistogram> acknowledgementLatencies;
   private final AtomicLongArray maxReadLatencies;
+
+  /** One process's figures of one second. */
+  record Second(byte[] latencies, long maxReadLatencyNanos) {}
 
   Timeline(long durationNanos) {
     int secondCount = (int) Math.ceilDiv(durationNanos, SECOND_NANOS);
@@ -51,6 +55,20 @@ public final class Timeline {
     int second = (int) (intendedNanos / SECOND_NANOS);
     if (latencyNanos > maxReadLatencies.get(second)) {
       maxReadLatencies.accumulateAndGet(second, latencyNanos, Math::max);
+    }
+  }
+
+  List<Second> encodeSeconds() {
+    return IntStream.range(0, getSecondCount())
+        .mapToObj(second -> new Second(acknowledgementLatencies.get(second) == null ? new byte[0]
+            : Latencies.encodeHistogram(getHistogram(second)), maxReadLatencies.get(second)))
+        .toList();
+  }
+
+  void addSeconds(List<Second> seconds) {
+    for (int second = 0; second < seconds.size(); second++) {
+      getHistogram(second).add(Latencies.decodeHistogram(seconds.get(second).latencies));
+      maxReadLatencies.accumulateAndGet(second, seconds.get(second).maxReadLatencyNanos, Math::max);
     }
   }
 

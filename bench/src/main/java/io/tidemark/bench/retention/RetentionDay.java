@@ -1,9 +1,9 @@
 package io.tidemark.bench.retention;
 
 import io.tidemark.bench.cluster.ClusterOptions;
+import io.tidemark.bench.cluster.DirectoryTrees;
 import io.tidemark.bench.cluster.LocalCluster;
 import io.tidemark.bench.cluster.LocalNode;
-import io.tidemark.bench.fault.DirectoryTrees;
 import io.tidemark.bench.fault.TemporaryCluster;
 import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.client.TidemarkAdmin;

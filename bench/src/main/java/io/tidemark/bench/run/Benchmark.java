@@ -6,15 +6,26 @@ import io.tidemark.bench.cluster.LocalNode;
 import io.tidemark.bench.fault.ExitAction;
 import io.tidemark.bench.fault.FaultSchedule;
 import io.tidemark.bench.fault.TemporaryCluster;
+import io.tidemark.bench.group.ProcessGroup;
+import io.tidemark.bench.group.ProcessId;
+import io.tidemark.bench.group.Rendezvous;
+import io.tidemark.bench.group.RunAbortedException;
+import io.tidemark.bench.group.SingleProcess;
+import io.tidemark.bench.load.Assignment;
 import io.tidemark.bench.load.LoadOptions;
 import io.tidemark.bench.load.LoadRun;
+import io.tidemark.bench.load.Role;
 import io.tidemark.bench.load.RunClock;
 import io.tidemark.bench.load.TaskGroup;
 import io.tidemark.bench.workload.Fault;
 import io.tidemark.bench.workload.Workload;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.server.config.NodeSetting;
 import io.tidemark.transport.Credentials;
+import io.tidemark.transport.Network;
+import io.tidemark.transport.netty.NettyNetwork;
 import io.tidemark.transport.tls.TlsContext;
 import java.io.IOException;
 import java.io.Writer;
@@ -52,26 +63,34 @@ public record Benchmark(Workload workload, Map<String, String> logSettings, Dura
     }
   }
 
-  /**
-   * Creates logs on a running cluster, runs the load, and deletes them.
-   *
-   * @param localNodes the cluster's nodes if they are on this machine, for their resource use
-   */
-  public ObjectNode runOnExistingCluster(String bootstrap, Credentials credentials, List<LocalNode> localNodes)
+  /** Creates logs on a running cluster, runs the whole load, and deletes them. */
+  public ObjectNode runOnExistingCluster(ExistingCluster cluster) throws IOException, InterruptedException {
+    return runShare(cluster, new SingleProcess(), Role.BOTH);
+  }
+
+  /** Runs the share of one of several processes, and returns the result of all. */
+  public ObjectNode runInGroup(ExistingCluster cluster, ProcessId process, Role role)
       throws IOException, InterruptedException {
-    if (workload.diskCapacityBytes().isPresent()) {
-      notices.accept("warning: the workload field 'disk' is ignored on an existing cluster");
-    }
-    if (!workload.faults().isEmpty()) {
-      notices.accept("warning: the workload field 'faults' is ignored on an existing cluster");
-    }
-    try (LoadRun run = new LoadRun(workload, createLoadOptions(bootstrap, credentials, false));
-        ExitAction _ = new ExitAction(run::deleteLogs).register()) {
-      ResourceMonitor resources = new ResourceMonitor(localNodes);
-      run.prepare();
-      run.start();
-      monitorLoad(run, resources, () -> {});
-      return completeResult(run, resources, run.finish(() -> {}));
+    try (Network network = NettyNetwork.create("bench-group", 1);
+        TidemarkClient client = TidemarkClient.connect(cluster.bootstrap(), ClientOptions.builder().actor("bench")
+            .network(network.withCredentials(cluster.credentials())).requestTimeout(timeout).appendTimeout(timeout)
+            .build());
+        Rendezvous group = new Rendezvous(client, process, timeout);
+        ExitAction _ = new ExitAction(group::close).register()) {
+      notices.accept("process " + process.index() + " of " + process.count() + " waits for the others");
+      try {
+        ObjectNode result = runShare(cluster, group, role);
+        group.leaveGroup();
+        return result;
+      } catch (RunAbortedException e) {
+        group.abortRun(String.valueOf(e.getMessage()));
+        throw e;
+      } catch (IOException | RuntimeException e) {
+        // If another process has failed, that is the cause.
+        group.checkProcesses();
+        group.abortRun("process " + process.index() + " failed: " + e.getMessage());
+        throw e;
+      }
     }
   }
 
@@ -90,19 +109,41 @@ public record Benchmark(Workload workload, Map<String, String> logSettings, Dura
     notices.accept("started " + options.nodeCount() + " nodes in " + nodes.getDirectory() + " (" + fileSystem + ")");
     LoadOptions loadOptions = createLoadOptions(nodes.getBootstrap(), nodes.loadAdminCredentials(), true);
     try (LoadRun run = new LoadRun(workload.withDefaultSnapshots(), loadOptions)) {
-      ResourceMonitor resources = new ResourceMonitor(nodes.getNodes());
-      FaultSchedule faults = new FaultSchedule(cluster, run, notices);
-      TaskGroup.Task exitCheck = () -> cluster.getFaults().takeUnexpectedExits().forEach(run::recordFailure);
-      run.prepare();
-      run.start();
-      faults.start(workload);
-      monitorLoad(run, resources, exitCheck);
-      faults.finish(timeout);
-      ObjectNode result = run.finish(exitCheck).put("file_system", fileSystem)
-          .put("tls", options.tls() ? TlsContext.getProviderName() : "off");
-      faults.addToResult(result);
-      return completeResult(run, resources, result);
+      ObjectNode result = runLoad(run, FaultSchedule.forTemporaryCluster(cluster, workload, run, notices),
+          nodes.getNodes(), () -> cluster.getFaults().takeUnexpectedExits().forEach(run::recordFailure));
+      return moveVerdictToEnd(
+          result.put("file_system", fileSystem).put("tls", options.tls() ? TlsContext.getProviderName() : "off"));
     }
+  }
+
+  private ObjectNode runShare(ExistingCluster cluster, ProcessGroup group, Role role)
+      throws IOException, InterruptedException {
+    if (workload.diskCapacityBytes().isPresent()) {
+      notices.accept("warning: the workload field 'disk' is ignored on an existing cluster");
+    }
+    LoadOptions options = createLoadOptions(cluster.bootstrap(), cluster.credentials(), false);
+    try (LoadRun run = new LoadRun(workload, options, Assignment.exchangeRoles(group, role, workload, options));
+        ExitAction _ = new ExitAction(run::deleteLogs).register()) {
+      FaultSchedule faults = FaultSchedule.forExistingCluster(cluster.stallableNodes(), workload, run, notices);
+      return moveVerdictToEnd(runLoad(run, faults, cluster.localNodes(), group::checkProcesses));
+    }
+  }
+
+  /** {@code check} runs every second and at the end. */
+  private ObjectNode runLoad(LoadRun run, FaultSchedule faults, List<LocalNode> localNodes, TaskGroup.Task check)
+      throws IOException, InterruptedException {
+    ResourceMonitor resources = new ResourceMonitor(localNodes);
+    run.prepare();
+    run.start();
+    faults.start();
+    monitorLoad(run, resources, check);
+    faults.finish(timeout);
+    ObjectNode result = run.finish(check);
+    faults.addToResult(result);
+    resources.mergeProcesses(run.getGroup());
+    resources.addToResult(workload, result);
+    writeLatencyFile(run, resources);
+    return result;
   }
 
   private LoadOptions createLoadOptions(String bootstrap, Credentials credentials, boolean readEveryReplica) {
@@ -129,14 +170,16 @@ public record Benchmark(Workload workload, Map<String, String> logSettings, Dura
     run.stopLoad();
   }
 
-  private ObjectNode completeResult(LoadRun run, ResourceMonitor resources, ObjectNode result) throws IOException {
+  private void writeLatencyFile(LoadRun run, ResourceMonitor resources) throws IOException {
     for (int second = 0; second < run.getTimeline().getSecondCount(); second++) {
       ObjectNode line = run.getTimeline().describeSecond(second);
       resources.addToLine(second, line);
       latencyOutput.write(line + "\n");
     }
-    resources.addToResult(workload, result);
-    // The verdict is the last key, where a reader of the line looks for it.
+  }
+
+  /** The verdict is the last key, where a reader of the line looks for it. */
+  private static ObjectNode moveVerdictToEnd(ObjectNode result) {
     return result.set("result", result.remove("result"));
   }
 }

@@ -1,7 +1,8 @@
 package io.tidemark.bench.run;
 
+import io.tidemark.bench.cluster.DirectoryTrees;
 import io.tidemark.bench.cluster.LocalNode;
-import io.tidemark.bench.fault.DirectoryTrees;
+import io.tidemark.bench.group.ProcessGroup;
 import io.tidemark.bench.load.Latencies;
 import io.tidemark.bench.workload.Workload;
 import java.io.IOException;
@@ -30,7 +31,11 @@ final class ResourceMonitor {
   private final List<Sample> samples = new ArrayList<>();
 
   private record Sample(long timeNanos, long serverCpuNanos, long ownCpuNanos, List<Long> residentMebibytes,
-      List<Long> diskMebibytes) {}
+      List<Long> diskMebibytes) {
+    boolean hasNodes() {
+      return !residentMebibytes.isEmpty();
+    }
+  }
 
   /** {@code nodes} is empty if the cluster is not local. */
   ResourceMonitor(List<LocalNode> nodes) {
@@ -50,9 +55,24 @@ final class ResourceMonitor {
         getCpuNanos(ProcessHandle.current()), resident, disk));
   }
 
+  /** Sums the CPU time of all processes of the run, and takes the nodes' figures from the first that has any. */
+  void mergeProcesses(ProcessGroup group) throws IOException, InterruptedException {
+    List<Sample[]> all = group.exchangeValues("resources", samples.toArray(Sample[]::new), Sample[].class);
+    Sample[] source = all.stream().filter(series -> series[0].hasNodes()).findFirst().orElse(all.getFirst());
+    for (int second = 0; second < source.length; second++) {
+      long cpuNanos = 0;
+      for (Sample[] series : all) {
+        cpuNanos += series[second].ownCpuNanos;
+      }
+      Sample sample = source[second];
+      samples.set(second, new Sample(sample.timeNanos, sample.serverCpuNanos, cpuNanos, sample.residentMebibytes,
+          sample.diskMebibytes));
+    }
+  }
+
   /** Adds the values of each node at the start of {@code second} to a line of the latency file. */
   void addToLine(int second, ObjectNode line) {
-    if (!nodes.isEmpty() && second < samples.size()) {
+    if (second < samples.size() && samples.get(second).hasNodes()) {
       samples.get(second).residentMebibytes().forEach(line.putArray("rss_mib")::add);
       samples.get(second).diskMebibytes().forEach(line.putArray("disk_mib")::add);
     }
@@ -68,7 +88,7 @@ final class ResourceMonitor {
     Sample last = measured.getLast();
     double elapsedNanos = (double) (last.timeNanos() - first.timeNanos());
     result.put("loadgen_cpu_cores", Latencies.round((last.ownCpuNanos() - first.ownCpuNanos()) / elapsedNanos));
-    if (nodes.isEmpty()) {
+    if (!last.hasNodes()) {
       return;
     }
     double serverCores = (last.serverCpuNanos() - first.serverCpuNanos()) / elapsedNanos;

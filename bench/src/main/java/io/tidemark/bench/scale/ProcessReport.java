@@ -1,10 +1,6 @@
 package io.tidemark.bench.scale;
 
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
-import java.util.zip.DataFormatException;
-import org.HdrHistogram.Histogram;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -16,17 +12,4 @@ import tools.jackson.databind.JsonNode;
  * @param idle their use after the load
  */
 record ProcessReport(int logCount, JsonNode result, byte[] latencies, List<NodeMeter.Usage> loaded,
-    List<NodeMeter.Usage> idle) {
-  static byte[] encodeHistogram(Histogram histogram) {
-    ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
-    return Arrays.copyOf(buffer.array(), histogram.encodeIntoCompressedByteBuffer(buffer));
-  }
-
-  Histogram decodeLatencies() {
-    try {
-      return Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(latencies), 0);
-    } catch (DataFormatException e) {
-      throw new IllegalArgumentException("a process reported an invalid histogram", e);
-    }
-  }
-}
+    List<NodeMeter.Usage> idle) {}

@@ -1,6 +1,9 @@
 package io.tidemark.bench.scale;
 
 import io.tidemark.bench.cluster.LocalNode;
+import io.tidemark.bench.group.ProcessId;
+import io.tidemark.bench.group.Rendezvous;
+import io.tidemark.bench.load.Latencies;
 import io.tidemark.bench.load.LoadOptions;
 import io.tidemark.bench.load.LoadRun;
 import io.tidemark.bench.workload.Workload;
@@ -41,12 +44,6 @@ public record ScaleRun(String bootstrap, String name, int processIndex, int proc
   private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
   private static final Duration IDLE_TIME = Duration.ofSeconds(10);
 
-  public ScaleRun {
-    if (processIndex < 0 || processIndex >= processCount) {
-      throw new IllegalArgumentException("process index " + processIndex + " is outside [0, " + processCount + ")");
-    }
-  }
-
   /**
    * Returns the summary of all processes.
    *
@@ -55,10 +52,11 @@ public record ScaleRun(String bootstrap, String name, int processIndex, int proc
    */
   public ObjectNode run(Workload workload, Map<String, String> logSettings, boolean generatesLoad,
       List<LocalNode> localNodes) throws IOException, InterruptedException {
+    ProcessId process = new ProcessId(name, processIndex, processCount);
     try (TidemarkClient client = TidemarkClient.connect(bootstrap,
         ClientOptions.builder().actor("bench").requestTimeout(timeout).build())) {
       prepareCluster(client);
-      try (Rendezvous rendezvous = new Rendezvous(client, name, processIndex, processCount)) {
+      try (Rendezvous rendezvous = new Rendezvous(client, process, timeout)) {
         reachPhase(rendezvous, "create");
         ProcessReport report = runLoad(rendezvous, workload, logSettings, generatesLoad, localNodes);
         reachPhase(rendezvous, "idle");
@@ -67,12 +65,12 @@ public record ScaleRun(String bootstrap, String name, int processIndex, int proc
         Thread.sleep(IDLE_TIME);
         report = new ProcessReport(report.logCount(), report.result(), report.latencies(), report.loaded(),
             meter.measureUsage());
-        List<ProcessReport> reports = rendezvous.exchangeValues("report", report, timeout).stream()
-            .map(value -> Rendezvous.MAPPER.treeToValue(value, ProcessReport.class)).toList();
+        List<ProcessReport> reports = rendezvous.exchangeValues("report", report, ProcessReport.class);
         // One list serves all processes, so that they print the same summary and do not load the controller.
-        Object ownRoles = processIndex == 0 ? NodeRoles.of(client.getClusterAdmin().listNodes()) : true;
-        return ScaleSummary.summarizeReports(reports, Rendezvous.MAPPER
-            .treeToValue(rendezvous.exchangeValues("roles", ownRoles, timeout).getFirst(), NodeRoles.class));
+        NodeRoles[] ownRoles = processIndex == 0 ? new NodeRoles[]{NodeRoles.of(client.getClusterAdmin().listNodes())}
+            : new NodeRoles[0];
+        return ScaleSummary.summarizeReports(reports,
+            rendezvous.exchangeValues("roles", ownRoles, NodeRoles[].class).getFirst()[0]);
       }
     }
   }
@@ -126,7 +124,7 @@ public record ScaleRun(String bootstrap, String name, int processIndex, int proc
       }
       latencyOutput.flush();
       return new ProcessReport(workload.logs().count(), result,
-          ProcessReport.encodeHistogram(run.getAppends().copyLatencies()), loaded, List.of());
+          Latencies.encodeHistogram(run.getAppends().copyLatencies()), loaded, List.of());
     }
   }
 
@@ -139,8 +137,8 @@ public record ScaleRun(String bootstrap, String name, int processIndex, int proc
     return meter.measureUsage();
   }
 
-  private void reachPhase(Rendezvous rendezvous, String phase) throws IOException {
-    rendezvous.exchangeValues(phase, true, timeout);
+  private void reachPhase(Rendezvous rendezvous, String phase) throws IOException, InterruptedException {
+    rendezvous.waitForAll(phase);
     notices.accept("phase '" + phase + "' begins at " + Instant.now());
   }
 

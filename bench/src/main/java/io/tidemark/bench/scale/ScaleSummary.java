@@ -24,7 +24,8 @@ final class ScaleSummary {
         .put("offered_rate", sumValues(results, "offered_rate")).put("achieved_rate", achievedRate)
         .put("rate_per_node", achievedRate / Math.max(1, roles.dataNodeIds().size()));
     summary.set("ack_ms",
-        Latencies.summarize(Latencies.merge(generators.stream().map(ProcessReport::decodeLatencies))));
+        Latencies.summarize(
+            Latencies.merge(generators.stream().map(ProcessReport::latencies).map(Latencies::decodeHistogram))));
     summary.put("worst_quietest_logs_p99_ms", findMaximum(results, "/quietest_logs_ack_ms/p99"))
         .put("elections", sumValues(results, "elections")).put("floor_advances", sumValues(results, "floor_advances"))
         .put("controller_id", roles.controllerId());

@@ -41,6 +41,17 @@ public final class LogVerifier {
     return readEndOffset.get();
   }
 
+  /** Returns the end of all that was acknowledged or read. */
+  public long getEndOffset() {
+    return Math.max(getAcknowledgedEndOffset(), getReadEndOffset());
+  }
+
+  /** Includes the ends that another process has observed. */
+  public void raiseEndOffsets(long acknowledgedEnd, long readEnd) {
+    raise(acknowledgedEndOffset, acknowledgedEnd);
+    raise(readEndOffset, readEnd);
+  }
+
   public void checkAcknowledgement(long offset, long recordId) {
     if (offset < 0 || offset >= OffsetTable.MAX_OFFSET) {
       report(Violation.ACKNOWLEDGED_LOST, offset, "the offset was acknowledged but is out of range");
@@ -48,7 +59,7 @@ public final class LogVerifier {
     }
     long previous = markOffset(offset, recordId, ACKNOWLEDGED);
     if (isConflict(previous, recordId)) {
-      reportConflict((previous & ACKNOWLEDGED) != 0 ? Violation.OFFSET_REUSED : Violation.ACKNOWLEDGED_MISMATCH, offset,
+      reportConflict(isAcknowledged(previous) ? Violation.OFFSET_REUSED : Violation.ACKNOWLEDGED_MISMATCH, offset,
           previous, recordId);
     }
     raise(acknowledgedEndOffset, offset + 1);
@@ -79,13 +90,13 @@ public final class LogVerifier {
     BitSet[] sequences = new BitSet[producerCount];
     Arrays.setAll(sequences, _ -> new BitSet());
     long unreadCount = 0;
-    long endOffset = Math.max(getAcknowledgedEndOffset(), getReadEndOffset());
+    long endOffset = getEndOffset();
     for (long offset = 0; offset < endOffset; offset++) {
       long entry = table.get(offset);
       if (entry == 0) {
         continue;
       }
-      long recordId = entry >>> FLAG_BITS;
+      long recordId = getRecordId(entry);
       BitSet seen = sequences[RecordLayout.getProducerIndex(recordId)];
       int sequence = RecordLayout.getSequence(recordId);
       if (sequence < seen.length()) {
@@ -93,7 +104,7 @@ public final class LogVerifier {
             RecordLayout.describeRecord(recordId) + " follows record " + (seen.length() - 1));
       }
       seen.set(sequence);
-      unreadCount += (entry & READ) == 0 ? 1 : 0;
+      unreadCount += isRead(entry) ? 0 : 1;
     }
     return unreadCount;
   }
@@ -105,9 +116,37 @@ public final class LogVerifier {
   void checkRead(long offset, long recordId) {
     long previous = markOffset(offset, recordId, READ);
     if (isConflict(previous, recordId)) {
-      reportConflict((previous & ACKNOWLEDGED) != 0 ? Violation.ACKNOWLEDGED_MISMATCH : Violation.READER_DISAGREEMENT,
+      reportConflict(isAcknowledged(previous) ? Violation.ACKNOWLEDGED_MISMATCH : Violation.READER_DISAGREEMENT,
           offset, previous, recordId);
     }
+  }
+
+  /** Returns what this process knows about {@code offset}, or 0. */
+  long getEntry(long offset) {
+    return table.get(offset);
+  }
+
+  /** Checks the acknowledgement and the read in another process's {@code entry}. */
+  void checkEntry(long offset, long entry) {
+    if (isAcknowledged(entry)) {
+      checkAcknowledgement(offset, getRecordId(entry));
+    }
+    if (isRead(entry)) {
+      checkRead(offset, getRecordId(entry));
+      raiseReadEndOffset(offset + 1);
+    }
+  }
+
+  static boolean isAcknowledged(long entry) {
+    return (entry & ACKNOWLEDGED) != 0;
+  }
+
+  static boolean isRead(long entry) {
+    return (entry & READ) != 0;
+  }
+
+  static long getRecordId(long entry) {
+    return entry >>> FLAG_BITS;
   }
 
   void raiseReadEndOffset(long endOffset) {
@@ -128,12 +167,12 @@ public final class LogVerifier {
 
   private void reportConflict(Violation violation, long offset, long entry, long recordId) {
     report(violation, offset,
-        "first " + RecordLayout.describeRecord(entry >>> FLAG_BITS) + ", then "
+        "first " + RecordLayout.describeRecord(getRecordId(entry)) + ", then "
             + RecordLayout.describeRecord(recordId));
   }
 
   private static boolean isConflict(long entry, long recordId) {
-    return entry != 0 && entry >>> FLAG_BITS != recordId;
+    return entry != 0 && getRecordId(entry) != recordId;
   }
 
   private static void raise(AtomicLong maximum, long value) {

@@ -2,11 +2,15 @@ package io.tidemark.bench.verify;
 
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /**
  * Checks the floor of one log against the checkpoints and snapshots that the run has submitted. Callers note each one
@@ -18,8 +22,12 @@ public final class RetentionVerifier {
   private final Map<String, Long> checkpoints = new ConcurrentHashMap<>();
   private final AtomicLong snapshotOffset = new AtomicLong();
   private final boolean snapshotRequired;
+  private final Set<String> evictableNames = new HashSet<>();
+  /** The floors that have passed evictable consumers, until an eviction explains them. */
+  private final Map<String, Long> unexplainedFloors = new HashMap<>();
+  private long highestFloorOffset;
 
-  /** {@code snapshotRequired} is false if the log publishes its own position snapshots. */
+  /** {@code snapshotRequired} is false if the log publishes its own snapshots, or another process does. */
   public RetentionVerifier(LogVerifier log, boolean snapshotRequired) {
     this.log = log;
     this.snapshotRequired = snapshotRequired;
@@ -35,10 +43,37 @@ public final class RetentionVerifier {
     snapshotOffset.accumulateAndGet(offset, Math::max);
   }
 
+  /** Lets the floor pass the consumer, provided that it turns out to be evicted. */
+  public synchronized void noteEvictable(String consumerName) {
+    evictableNames.add(consumerName);
+  }
+
+  /** Call it once the log lists the consumer as evicted, and before it registers again. */
+  public synchronized void noteEviction(String consumerName) {
+    checkpoints.remove(consumerName);
+    unexplainedFloors.remove(consumerName);
+  }
+
+  /** After the run, checks that each evictable consumer that the floor has passed is evicted. */
+  public synchronized void checkEvictions(Predicate<String> isEvicted) {
+    unexplainedFloors.forEach((name, floorOffset) -> {
+      if (!isEvicted.test(name)) {
+        log.report(Violation.FLOOR_ABOVE_CHECKPOINT, floorOffset, "consumer " + name + " was passed but not evicted");
+      }
+    });
+  }
+
+  public synchronized long getHighestFloorOffset() {
+    return highestFloorOffset;
+  }
+
   /** Checks a floor that a node has reported. */
-  public void checkFloor(long floorOffset) {
+  public synchronized void checkFloor(long floorOffset) {
+    highestFloorOffset = Math.max(highestFloorOffset, floorOffset);
     checkpoints.forEach((name, checkpoint) -> {
-      if (floorOffset > checkpoint) {
+      if (floorOffset > checkpoint && evictableNames.contains(name)) {
+        unexplainedFloors.put(name, floorOffset);
+      } else if (floorOffset > checkpoint) {
         log.report(Violation.FLOOR_ABOVE_CHECKPOINT, floorOffset, "consumer " + name + " is at " + checkpoint);
       }
     });
@@ -49,10 +84,15 @@ public final class RetentionVerifier {
 
   /** Checks a below-floor error for a read at {@code readOffset}, and returns whether it names a valid snapshot. */
   public boolean checkBelowFloor(long readOffset, long floorOffset, Optional<SnapshotInfo> snapshot) {
-    checkFloor(floorOffset);
     if (readOffset >= floorOffset) {
       log.report(Violation.OFFSET_GAP, readOffset, "the read was refused although the floor is " + floorOffset);
     }
+    return checkNamedSnapshot(readOffset, floorOffset, snapshot);
+  }
+
+  /** Like {@link #checkBelowFloor} for an evicted consumer, whose {@code readOffset} may be above the floor. */
+  public boolean checkNamedSnapshot(long readOffset, long floorOffset, Optional<SnapshotInfo> snapshot) {
+    checkFloor(floorOffset);
     if (snapshot.isEmpty() || snapshot.get().offset() < floorOffset) {
       log.report(Violation.SNAPSHOT_UNUSABLE, readOffset, "the floor is " + floorOffset + ", but the error names "
           + snapshot.map(named -> "a snapshot at " + named.offset()).orElse("no snapshot"));

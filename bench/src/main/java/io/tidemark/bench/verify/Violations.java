@@ -2,8 +2,10 @@ package io.tidemark.bench.verify;
 
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Counts the violations of a run and reports the first few of each kind. Thread-safe. */
 public final class Violations {
@@ -28,5 +30,9 @@ public final class Violations {
 
   public long getTotalCount() {
     return Arrays.stream(Violation.values()).mapToLong(this::getCount).sum();
+  }
+
+  public Map<Violation, Long> getCounts() {
+    return Arrays.stream(Violation.values()).collect(Collectors.toMap(violation -> violation, this::getCount));
   }
 }

@@ -1,10 +1,14 @@
 package io.tidemark.bench.workload;
 
 import io.tidemark.protocol.record.Compression;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The traffic and the faults of one run. Times are in nanoseconds since the start of the run.
@@ -29,6 +33,20 @@ public record Workload(long seed, long durationNanos, long warmupNanos, PayloadK
       Arrays.setAll(weights, index -> Math.pow(index + 1, -zipfExponent));
       return weights;
     }
+
+    /** Divides {@code indexes}, which are ascending, into {@code partCount} lists with similar total weights. */
+    public List<List<Integer>> divideByWeight(List<Integer> indexes, int partCount) {
+      double[] weights = computeWeights();
+      double[] totals = new double[partCount];
+      List<List<Integer>> parts = Stream.<List<Integer>>generate(ArrayList::new).limit(partCount).toList();
+      for (int index : indexes) {
+        int lightest = IntStream.range(0, partCount).boxed().min(Comparator.comparingDouble(part -> totals[part]))
+            .orElseThrow();
+        parts.get(lightest).add(index);
+        totals[lightest] += weights[index];
+      }
+      return parts;
+    }
   }
 
   /** The total append rate from {@code startNanos} until the next step. */
@@ -51,9 +69,10 @@ public record Workload(long seed, long durationNanos, long warmupNanos, PayloadK
    * @param checkpointIntervalNanos 0 for readers that are not registered as consumers
    * @param maxRecordsPerSecond the limit of each reader, or 0 for none
    * @param logsPerReader 0 for all logs
+   * @param evictable whether the log may evict the registered readers
    */
   public record ReaderGroup(String name, int count, long startNanos, StartPosition from, long checkpointIntervalNanos,
-      List<Pause> pauses, double maxRecordsPerSecond, int logsPerReader) {
+      List<Pause> pauses, double maxRecordsPerSecond, int logsPerReader, boolean evictable) {
     public boolean isRegistered() {
       return checkpointIntervalNanos > 0;
     }
@@ -81,5 +100,9 @@ public record Workload(long seed, long durationNanos, long warmupNanos, PayloadK
 
   public boolean hasFault(Fault.Kind kind) {
     return faults.stream().anyMatch(fault -> fault.kind() == kind);
+  }
+
+  public int countReaders() {
+    return readerGroups.stream().mapToInt(ReaderGroup::count).sum();
   }
 }

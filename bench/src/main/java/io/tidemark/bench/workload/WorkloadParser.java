@@ -123,13 +123,18 @@ public final class WorkloadParser {
       if (!names.add(name) || name.length() > MAX_GROUP_NAME_LENGTH) {
         throw group.createException("name", "unique and at most " + MAX_GROUP_NAME_LENGTH + " characters long");
       }
-      return new ReaderGroup(name, group.getInt("count", 0, 0, MAX_CLIENTS), group.getNanos("start_at_s", 0, 0),
-          group.getEnum("from", StartPosition.LATEST),
-          Math.round(group.getNumber("checkpoint_interval_ms", 0, 0, 86_400_000) * 1e6),
-          group.getList("pause", WorkloadParser::parsePause), group.getNumber("max_records_per_s", 0, 0, MAX_RATE),
-          group.getInt("logs_per_reader", 0, 0, MAX_LOGS));
+      ReaderGroup parsed =
+          new ReaderGroup(name, group.getInt("count", 0, 0, MAX_CLIENTS), group.getNanos("start_at_s", 0, 0),
+              group.getEnum("from", StartPosition.LATEST),
+              Math.round(group.getNumber("checkpoint_interval_ms", 0, 0, 86_400_000) * 1e6),
+              group.getList("pause", WorkloadParser::parsePause), group.getNumber("max_records_per_s", 0, 0, MAX_RATE),
+              group.getInt("logs_per_reader", 0, 0, MAX_LOGS), group.getBoolean("evictable"));
+      if (parsed.evictable() && !parsed.isRegistered()) {
+        throw group.createException("checkpoint_interval_ms", "positive if evictable is true");
+      }
+      return parsed;
     });
-    return groups.isEmpty() ? List.of(new ReaderGroup("readers", 3, 0, StartPosition.LATEST, 0, List.of(), 0, 0))
+    return groups.isEmpty() ? List.of(new ReaderGroup("readers", 3, 0, StartPosition.LATEST, 0, List.of(), 0, 0, false))
         : groups;
   }
 

@@ -6,6 +6,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdlib.h>
@@ -18,6 +19,7 @@
 struct slot {
   _Atomic int64_t stalled_pid;
   _Atomic int64_t blocked_flush_count;
+  _Atomic int64_t controller_pid;
 };
 
 static struct slot *slots;
@@ -44,11 +46,16 @@ __attribute__((constructor)) static void map_control_file(void) {
   close(descriptor);
 }
 
+/* A stall ends with its controller, so that a killed benchmark does not block a node forever. */
+static int is_stalled(struct slot *slot) {
+  return slot->stalled_pid == own_pid && (kill((pid_t)slot->controller_pid, 0) == 0 || errno != ESRCH);
+}
+
 static void wait_while_stalled(void) {
   for (struct slot *slot = slots; slot < slots + slot_count; slot++) {
-    if (slot->stalled_pid == own_pid) {
+    if (is_stalled(slot)) {
       slot->blocked_flush_count++;
-      while (slot->stalled_pid == own_pid) {
+      while (is_stalled(slot)) {
         usleep(POLL_INTERVAL_MICROS);
       }
     }

@@ -2,22 +2,18 @@ package io.tidemark.bench.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.bench.cluster.NodeStatus;
 import io.tidemark.bench.workload.Fault;
 import io.tidemark.protocol.model.Address;
-import java.nio.file.Path;
+import io.tidemark.protocol.model.NodeInfo;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TargetSelectorTest {
-  private static final List<NodeStatus> NODES = IntStream.rangeClosed(1, 5)
-      .mapToObj(nodeId -> new NodeStatus(nodeId, "rack-" + nodeId % 3, OptionalLong.empty(), Path.of("data"),
-          new Address("127.0.0.1", nodeId), Optional.empty(), Optional.empty(), Path.of("node.log")))
+  private static final List<NodeInfo> NODES = IntStream.rangeClosed(1, 5)
+      .mapToObj(nodeId -> new NodeInfo(nodeId, "rack-" + nodeId % 3, new Address("127.0.0.1", nodeId)))
       .toList();
 
   private final TargetSelector selector = new TargetSelector(NODES, () -> 2);

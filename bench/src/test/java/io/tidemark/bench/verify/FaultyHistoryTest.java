@@ -166,6 +166,24 @@ class FaultyHistoryTest {
   }
 
   @Test
+  void acceptsFloorAboveEvictableConsumerOnlyWithEviction() {
+    retention.noteSnapshot(20);
+    retention.noteEvictable("indexer");
+    retention.noteCheckpoint("indexer", 10);
+    retention.checkFloor(11);
+    retention.checkEvictions(_ -> true);
+    retention.noteEviction("indexer");
+    retention.checkFloor(15);
+    retention.noteCheckpoint("indexer", 15);
+    retention.checkEvictions(_ -> false);
+    assertViolations();
+
+    retention.checkFloor(16);
+    retention.checkEvictions(_ -> false);
+    assertViolations(Violation.FLOOR_ABOVE_CHECKPOINT);
+  }
+
+  @Test
   void detectsFloorAboveSnapshot() {
     retention.noteSnapshot(20);
     retention.checkFloor(21);

@@ -59,6 +59,7 @@ class WorkloadParserTest {
       {"record_bytes": 8}                             | record_bytes must be an integer in [32,
       {"record_bytes": [{"size": 99, "weight": 0}]}   | at least one must be positive
       {"readers": [{"count": 1, "from": "start"}]}    | readers[0].from must be one of [latest, earliest]
+      {"readers": [{"count": 1, "evictable": true}]}  | readers[0].checkpoint_interval_ms must be positive
       {"faults": [{"kind": "reboot"}]}                | faults[0].kind must be one of [kill,
       {"faults": [{"kind": "kill", "every_s": 5}]}    | faults[0].for_s must be less than every_s=5.0
       """)

@@ -2,10 +2,16 @@ package io.tidemark.cli.bench;
 
 import io.tidemark.bench.cluster.ClusterOptions;
 import io.tidemark.bench.cluster.LocalCluster;
+import io.tidemark.bench.fault.StallableNodes;
+import io.tidemark.bench.group.ProcessId;
+import io.tidemark.bench.group.RunAbortedException;
+import io.tidemark.bench.load.Role;
 import io.tidemark.bench.run.Benchmark;
+import io.tidemark.bench.run.ExistingCluster;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.bench.workload.WorkloadParser;
 import io.tidemark.cli.CommandFailure;
+import io.tidemark.protocol.Names;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -52,11 +58,30 @@ public final class BenchCommand extends TemporaryClusterCommand {
       description = "Read replicas of each log, on nodes without a voter. Default: 0.")
   private int readReplicaCount;
 
+  @Option(names = "--name", paramLabel = "RUN",
+      description = "Run as one of several processes on an existing cluster. They meet in the log bench-RUN.")
+  private @Nullable String runName;
+
+  @Option(names = "--index", paramLabel = "INDEX", description = "With --name, this process's number, from 0.")
+  private @Nullable Integer processIndex;
+
+  @Option(names = "--count", paramLabel = "COUNT", description = "With --name, the number of processes.")
+  private @Nullable Integer processCount;
+
+  @Option(names = "--role", paramLabel = "both|producer|reader|none",
+      description = "With --name, the clients of which this process runs a share. Default: both.")
+  private @Nullable Role role;
+
+  @Option(names = "--stall-shim", paramLabel = "DIRECTORY", description = "Apply the workload's flush stalls to the "
+      + "nodes on this machine that were started under 'tidemark stall-shim DIRECTORY'.")
+  private @Nullable Path shimDirectory;
+
   @Override
   protected void run() throws IOException, InterruptedException {
     if (readReplicaCount < 0) {
       throw new IllegalArgumentException("--read-replicas " + readReplicaCount + " is negative");
     }
+    Optional<ProcessId> process = findProcessId();
     Workload workload = readWorkload(workloadFile, this::printNotice);
     Map<String, String> logSettings = parseAssignments(logAssignments);
     Benchmark.checkLogSettings(workload, logSettings);
@@ -65,7 +90,11 @@ public final class BenchCommand extends TemporaryClusterCommand {
       Benchmark benchmark = new Benchmark(workload, logSettings, getTimeout(DEFAULT_TIMEOUT), latencyOutput,
           this::printNotice, readReplicaCount);
       Optional<String> bootstrap = findBootstrap();
-      result = bootstrap.isPresent() ? runOnExistingCluster(benchmark, bootstrap.get()) : runOnNewCluster(benchmark);
+      if (bootstrap.isEmpty() && (process.isPresent() || shimDirectory != null)) {
+        throw createUsageError("--name and --stall-shim need an existing cluster; pass --bootstrap or --cluster");
+      }
+      result = bootstrap.isPresent() ? runOnExistingCluster(benchmark, bootstrap.get(), process)
+          : runOnNewCluster(benchmark);
     }
     getOutput().printLine(result.toString());
     requireVerified(result);
@@ -92,7 +121,18 @@ public final class BenchCommand extends TemporaryClusterCommand {
     }
   }
 
-  private ObjectNode runOnExistingCluster(Benchmark benchmark, String bootstrap)
+  private Optional<ProcessId> findProcessId() {
+    if (runName == null && processIndex == null && processCount == null && role == null) {
+      return Optional.empty();
+    }
+    if (runName == null || processIndex == null || processCount == null) {
+      throw createUsageError("a run with several processes needs all of --name, --index and --count");
+    }
+    return Optional
+        .of(new ProcessId("bench-" + Names.requireValidLogName("--name", runName), processIndex, processCount));
+  }
+
+  private ObjectNode runOnExistingCluster(Benchmark benchmark, String bootstrap, Optional<ProcessId> process)
       throws IOException, InterruptedException {
     if (hasClusterOptions() || nodeCount != null || tls || !nodeAssignments.isEmpty()) {
       throw createUsageError("--directory, --base-port, --keep, --nodes, --tls and --set apply to a new local "
@@ -100,8 +140,18 @@ public final class BenchCommand extends TemporaryClusterCommand {
     }
     Optional<Path> directory = findClusterDirectory().filter(LocalCluster::exists);
     boolean isLocal = directory.isPresent() && LocalCluster.open(directory.get()).getBootstrap().equals(bootstrap);
-    return benchmark.runOnExistingCluster(bootstrap, loadCredentials(),
-        isLocal ? LocalCluster.open(directory.get()).getNodes() : List.of());
+    ExistingCluster cluster = new ExistingCluster(bootstrap, loadCredentials(),
+        isLocal ? LocalCluster.open(directory.get()).getNodes() : List.of(),
+        shimDirectory == null ? Optional.empty() : Optional.of(new StallableNodes(shimDirectory)));
+    if (process.isEmpty()) {
+      return benchmark.runOnExistingCluster(cluster);
+    }
+    try {
+      return benchmark.runInGroup(cluster, process.get(), Objects.requireNonNullElse(role, Role.BOTH));
+    } catch (RunAbortedException e) {
+      throw new CommandFailure("INCOMPLETE", "run " + runName + " has no result: " + e.getMessage()
+          + ". Repeat it with a new --name, or after 'tidemark log delete " + process.get().logName() + "'");
+    }
   }
 
   private ObjectNode runOnNewCluster(Benchmark benchmark) throws IOException, InterruptedException {

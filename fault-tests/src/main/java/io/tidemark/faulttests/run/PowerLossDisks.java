@@ -1,7 +1,7 @@
 package io.tidemark.faulttests.run;
 
+import io.tidemark.bench.cluster.DirectoryTrees;
 import io.tidemark.bench.cluster.LocalNode;
-import io.tidemark.bench.fault.DirectoryTrees;
 import io.tidemark.bench.fault.ExitAction;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package io.tidemark.faulttests.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.bench.cluster.DirectoryTrees;
 import io.tidemark.bench.cluster.LocalCluster;
 import io.tidemark.bench.cluster.LocalNode;
-import io.tidemark.bench.fault.DirectoryTrees;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

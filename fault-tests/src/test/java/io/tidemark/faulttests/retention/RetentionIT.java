@@ -6,8 +6,8 @@ import static io.tidemark.faulttests.retention.RetentionCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidemark.bench.cluster.DirectoryTrees;
 import io.tidemark.bench.cluster.LocalNode;
-import io.tidemark.bench.fault.DirectoryTrees;
 import io.tidemark.client.AppendSession;
 import io.tidemark.client.BelowFloorException;
 import io.tidemark.client.ConsumerEvictedException;
