@@ -4,7 +4,6 @@ import io.tidemark.kafka.access.Cluster;
 import io.tidemark.kafka.access.Refusals;
 import io.tidemark.kafka.data.ProducerIds;
 import io.tidemark.kafka.group.GroupCoordinator;
-import io.tidemark.kafka.topic.TimestampIndex;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.server.Node;
 import io.tidemark.server.config.NodeConfig;
@@ -15,8 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What the Kafka connections of a node share. It stops with the node's network. */
-public record KafkaListener(Cluster cluster, Refusals refusals, ProducerIds producerIds, GroupCoordinator coordinator,
-    TimestampIndex timestampIndex) {
+public record KafkaListener(Cluster cluster, Refusals refusals, ProducerIds producerIds, GroupCoordinator coordinator) {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaListener.class);
 
   /** Listens if the node has the setting {@code kafka-address}. */
@@ -28,7 +26,7 @@ public record KafkaListener(Cluster cluster, Refusals refusals, ProducerIds prod
     Cluster cluster = new Cluster(config, node);
     Refusals refusals = new Refusals(node.getSampler());
     var listener = new KafkaListener(cluster, refusals, new ProducerIds(config.nodeId(), InstantSource.system()),
-        new GroupCoordinator(cluster, refusals), new TimestampIndex());
+        new GroupCoordinator(cluster, refusals));
     node.getNetwork().listen(address.get(), socket -> new KafkaConnection(listener, socket));
     LOGGER.info("node {} serves the Kafka protocol on {}", config.nodeId(), address.get());
     return Optional.of(listener);

@@ -35,7 +35,7 @@ final class RequestDispatcher {
     this.caller = caller;
     produce = new ProduceHandler(caller, listener.refusals(), listener.producerIds(), software);
     listOffsets =
-        new ListOffsetsHandler(caller, listener.refusals(), listener.timestampIndex(), software == ClientSoftware.JAVA);
+        new ListOffsetsHandler(caller, listener.refusals(), software == ClientSoftware.JAVA);
     fetch = new FetchHandler(listener.cluster(), caller, listener.refusals(), software);
     membership = new MembershipHandler(listener.cluster(), listener.coordinator(), caller);
     ObservedEpochs observedEpochs = new ObservedEpochs();

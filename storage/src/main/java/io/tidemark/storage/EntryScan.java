@@ -79,9 +79,8 @@ final class EntryScan {
     long startIndex = directory.getStartIndex();
     if (first != null && first.getStartIndex() > startIndex) {
       damagedIndex = startIndex + 1;
-      return null;
     }
-    return request.target().key() == ReadTarget.Key.TIME ? first : null;
+    return null;
   }
 
   private void scanSegment(Segment segment, long endIndex) throws IOException {

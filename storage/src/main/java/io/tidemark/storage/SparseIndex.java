@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * The positions in one segment where a scan can begin, searchable by index, offset and time. Any prefix of the complete
+ * The positions in one segment where a scan can begin, searchable by index and offset. Any prefix of the complete
  * list is valid, so a lost index starts empty and grows as the segment is read.
  */
 final class SparseIndex {
@@ -34,7 +34,6 @@ final class SparseIndex {
     return switch (target.key()) {
       case INDEX -> tail.getIndex() < target.value();
       case OFFSET -> tail.getEndOffset() <= target.value();
-      case TIME -> tail.timeMillis() < target.value();
     };
   }
 

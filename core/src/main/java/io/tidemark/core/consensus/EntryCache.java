@@ -61,7 +61,6 @@ final class EntryCache {
     boolean mayStartEarlier = switch (target.key()) {
       case INDEX -> target.value() < first.index();
       case OFFSET -> target.value() < first.firstOffset();
-      case TIME -> target.selects(first);
     };
     if (mayStartEarlier) {
       return -1;

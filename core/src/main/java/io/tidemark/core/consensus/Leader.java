@@ -23,6 +23,7 @@ public final class Leader {
   private static final int OVERLOAD_QUORUM_TIMEOUT_FACTOR = 8;
 
   private final ConsensusContext context;
+  private final StateMachine stateMachine;
   private final ConsensusConfig config;
   private final ReplicaLog log;
   private final Map<Integer, Replicator> replicators = new TreeMap<>();
@@ -39,8 +40,9 @@ public final class Leader {
   /** Set once a membership in which this node is no voter is committed. */
   private boolean leaving;
 
-  Leader(ConsensusContext context, ReadBarriers ownBarriers, Ballot ballot) {
+  Leader(ConsensusContext context, StateMachine stateMachine, ReadBarriers ownBarriers, Ballot ballot) {
     this.context = context;
+    this.stateMachine = stateMachine;
     config = context.config();
     log = context.log();
     membershipChange = new MembershipChange(context, this);
@@ -114,7 +116,7 @@ public final class Leader {
     boolean followsCheckpoint = tail.getIndex() == log.getSegments().getLastStart().getIndex();
     EntryHeader header = new EntryHeader(type, startsSegment || followsCheckpoint, tail.getIndex() + 1, log.getTerm(),
         tail.position().term(), tail.getEndOffset(), recordCount, tail.bytePosition(),
-        Math.max(tail.timeMillis(), context.host().getTimeMillis()), frame.writerIndex() - EntryHeader.BYTES);
+        chooseEntryTime(tail.timeMillis()), frame.writerIndex() - EntryHeader.BYTES);
     Entry entry = Entry.seal(header, frame);
     try {
       context.appendEntry(entry);
@@ -122,6 +124,12 @@ public final class Leader {
       entry.release();
     }
     return header;
+  }
+
+  private long chooseEntryTime(long previousMillis) {
+    long nowMillis = context.host().getTimeMillis();
+    return nowMillis >= previousMillis || stateMachine.allowsClockStep(previousMillis, nowMillis) ? nowMillis
+        : previousMillis;
   }
 
   /** Makes a follower count as unresponsive until its next reply, for a host that has stopped the clock. */

@@ -33,6 +33,7 @@ public final class RaftReplica {
   private final ReplicaLog log;
   private final RestartGuard guard;
   private final SnapshotRecovery snapshots;
+  private final StateMachine stateMachine;
   private final Applier applier;
   private final Election election;
   private final ReadBarriers barriers;
@@ -55,6 +56,7 @@ public final class RaftReplica {
     guard = new RestartGuard(config, host, log, activations, witnessStore);
     context = new ConsensusContext(config, host, log, activations, guard, new Outbox(config, host, log, guard));
     snapshots = new SnapshotRecovery(context);
+    this.stateMachine = stateMachine;
     applier = new Applier(context, stateMachine, recovered.checkpoint());
     election = new Election(context, stateMachine);
     barriers = new ReadBarriers(context);
@@ -399,7 +401,7 @@ public final class RaftReplica {
     Optional<Ballot> ballot = election.findWonBallot();
     if (ballot.isPresent()) {
       election.onLeaderKnown();
-      leader = new Leader(context, barriers, ballot.get());
+      leader = new Leader(context, stateMachine, barriers, ballot.get());
       context.host().reportEvent(ReplicaEvent.ELECTED, "term " + log.getTerm());
     } else if (context.getNanoTime() - election.getDeadlineNanos() >= 0) {
       leaderConnected = false;

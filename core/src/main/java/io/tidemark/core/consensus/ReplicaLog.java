@@ -271,7 +271,6 @@ final class ReplicaLog {
   /** Like {@link LogStorage#readEntries}, but calls back at once if the entries are in memory or cannot exist. */
   void readEntries(ReadTarget target, long maxIndex, int maxBytes, Consumer<List<Entry>> onRead) {
     long cachedIndex = cache.findIndex(target);
-    // The first cached entry is included for a search by time, which the cache cannot tell to start with it.
     long maxStoredIndex = Math.min(maxIndex, Math.min(cache.getFirstIndex(), watermarks.getDurable().getIndex()));
     if (cachedIndex >= 0) {
       onRead.accept(cache.getEntries(cachedIndex, maxIndex, maxBytes));

@@ -22,6 +22,11 @@ public interface StateMachine {
 
   Floor getFloor();
 
+  /** Returns whether an entry with the time {@code toMillis} may follow one with the higher {@code fromMillis}. */
+  default boolean allowsClockStep(long fromMillis, long toMillis) {
+    return false;
+  }
+
   /** Returns the last histories that the applied entries have started, oldest first. */
   List<HistoryStart> getHistoryStarts();
 

@@ -20,7 +20,7 @@ import java.util.List;
  * @param startsSegment whether every replica starts a segment file, and takes a state checkpoint, before this entry
  * @param firstOffset the offset of the entry's first record; for an entry without records, of the next record
  * @param bytePosition the total size of all earlier frames of the log
- * @param timeMillis the leader's wall clock, never below that of the previous entry
+ * @param timeMillis the leader's wall clock; before format 3, never below that of the previous entry
  */
 public record EntryHeader(EntryType type, boolean startsSegment, long index, long term, long previousTerm,
     long firstOffset, int recordCount, long bytePosition, long timeMillis, int payloadBytes) {

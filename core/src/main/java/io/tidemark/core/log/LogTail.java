@@ -6,7 +6,7 @@ import io.tidemark.protocol.model.LogPosition;
  * The end of a prefix of a log, with all that is needed to append to it.
  *
  * @param bytePosition the total size of the prefix's frames
- * @param timeMillis a time that is not before that of the prefix's last entry
+ * @param timeMillis the time of the prefix's last entry, or of the entry after it
  */
 public record LogTail(LogPosition position, long bytePosition, long timeMillis) {
   /** The end of the empty log. */

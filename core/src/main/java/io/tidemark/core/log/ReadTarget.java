@@ -7,9 +7,7 @@ public record ReadTarget(Key key, long value) {
     /** Entries with at least this index. The entry with exactly this index must be stored. */
     INDEX,
     /** Entries that end after this offset. The record with exactly this offset must be stored. */
-    OFFSET,
-    /** Entries with at least this time. */
-    TIME
+    OFFSET
   }
 
   /** Returns whether the entry belongs to the suffix. */
@@ -17,7 +15,6 @@ public record ReadTarget(Key key, long value) {
     return switch (key) {
       case INDEX -> header.index() >= value;
       case OFFSET -> header.getEndOffset() > value;
-      case TIME -> header.timeMillis() >= value;
     };
   }
 }

@@ -152,12 +152,14 @@ public final class DataEntries {
     return ranges;
   }
 
-  static void recordBatches(Entry entry, SessionTable sessions, int formatVersion) {
+  /** Adds the entry's batches to {@code sessions}, and returns the highest timestamp in their headers. */
+  static long recordBatches(Entry entry, SessionTable sessions, int formatVersion) {
     ByteBuf frame = entry.frame();
     int tableIndex = findTable(entry);
     int rowBytes = getRowBytes(getCountField(entry));
     boolean hasDigests = (getCountField(entry) & DIGEST_FLAG) != 0;
     int row = tableIndex;
+    long maxTimestamp = Long.MIN_VALUE;
     for (int start = EntryHeader.BYTES; start < tableIndex; start += RecordBatches.getSize(frame, start)) {
       long sessionId = frame.getLong(row);
       long sequence = frame.getLong(row + Long.BYTES);
@@ -168,9 +170,12 @@ public final class DataEntries {
             (sequence & SPARSE_FLAG) != 0, hasDigests ? frame.getLong(row + ROW_BYTES) : 0);
         sequence &= ~SPARSE_FLAG;
       }
-      sessions.recordBatch(sessionId, sequence, lastNumber, baseOffset, ProducerHeader.readHeader(frame, start));
+      ProducerHeader header = ProducerHeader.readHeader(frame, start);
+      maxTimestamp = Math.max(maxTimestamp, header.maxTimestamp());
+      sessions.recordBatch(sessionId, sequence, lastNumber, baseOffset, header);
       row += rowBytes;
     }
+    return maxTimestamp;
   }
 
   private static boolean hasNumbers(long sessionId, long lastNumber, int formatVersion) {

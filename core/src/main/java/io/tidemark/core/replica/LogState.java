@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a log: its sessions, its retention state, and the responses to recent commands. */
 final class LogState implements StateMachine {
@@ -35,7 +36,8 @@ final class LogState implements StateMachine {
 
   private record Image(int formatVersion, byte[] sessions, byte[] retention, List<CommandHistory.Answer> answers,
       List<TermHistory.Term> terms, long forgottenIndex, CommandHistory.Image trimsAndSessions,
-      List<HistoryStart> historyStarts, Optional<Long> restoredEndOffset, Preconditions.Image preconditions) {}
+      List<HistoryStart> historyStarts, Optional<Long> restoredEndOffset, Preconditions.Image preconditions,
+      Optional<LogTimes.Image> times) {}
 
   private final LogDescriptor descriptor;
   private final BiConsumer<EntryHeader, Response> onApplied;
@@ -48,6 +50,7 @@ final class LogState implements StateMachine {
   private RetentionState retention;
   private TermHistory history = new TermHistory(List.of());
   private Preconditions preconditions = new Preconditions(Preconditions.Image.EMPTY);
+  private @Nullable LogTimes times;
 
   LogState(LogDescriptor descriptor, BiConsumer<EntryHeader, Response> onApplied) {
     this.descriptor = descriptor;
@@ -70,6 +73,14 @@ final class LogState implements StateMachine {
   LogVersion getVersion(long endOffset) {
     return new LogVersion(history.findHistoryId(endOffset), preconditions.getSettingsEpoch(),
         history.findRestoredEndOffset());
+  }
+
+  Optional<LogTimes> getTimes() {
+    return Optional.ofNullable(times);
+  }
+
+  static Optional<LogTimes> decodeTimes(byte[] encoded) {
+    return encoded.length == 0 ? Optional.empty() : IMAGE_CODEC.decode(encoded).times().map(LogTimes::restoreImage);
   }
 
   boolean remembersToken(long token) {
@@ -121,10 +132,16 @@ final class LogState implements StateMachine {
   }
 
   @Override
+  public boolean allowsClockStep(long fromMillis, long toMillis) {
+    return times != null && times.clockSteps().allowsStep(fromMillis, toMillis);
+  }
+
+  @Override
   public void applyEntry(Entry entry) {
+    long maxTimestamp = Long.MIN_VALUE;
     Response response = switch (entry.header().type()) {
       case DATA -> {
-        DataEntries.recordBatches(entry, sessions, retention.getFormatVersion());
+        maxTimestamp = DataEntries.recordBatches(entry, sessions, retention.getFormatVersion());
         retention.applyData(entry.header());
         yield Response.DONE;
       }
@@ -137,7 +154,7 @@ final class LogState implements StateMachine {
       }
       case TERM_START -> {
         recordHistoryStart(entry.header());
-        long historyId = history.applyTermStart(entry);
+        long historyId = history.applyTermStart(entry, times == null ? 0 : times.clockSteps().getMaxFromMillis());
         if (NonceList.decode(entry).mayFollowRestore()) {
           retention.applyPossibleRestore(entry.header(), historyId);
         }
@@ -145,6 +162,7 @@ final class LogState implements StateMachine {
       }
       case REJOIN, MEMBERSHIP -> Response.DONE;
     };
+    recordTimes(entry.header(), maxTimestamp);
     onApplied.accept(entry.header(), response);
   }
 
@@ -159,9 +177,10 @@ final class LogState implements StateMachine {
     Optional<Long> restoredEndOffset = history.findRestoredEndOffset();
     Preconditions.Image preconditionImage = preconditions.createImage();
     int formatVersion = retention.getFormatVersion();
+    Optional<LogTimes.Image> timesImage = getTimes().map(LogTimes::createImage);
     return () -> IMAGE_CODEC.encode(new Image(formatVersion, sessionEncoder.get(), retentionEncoder.get(),
         commandImage.answers(), terms, commandImage.forgottenIndex(), otherImage, starts, restoredEndOffset,
-        preconditionImage));
+        preconditionImage, timesImage));
   }
 
   @Override
@@ -181,8 +200,21 @@ final class LogState implements StateMachine {
     preconditions = new Preconditions(image.preconditions());
     commands.restoreImage(new CommandHistory.Image(image.answers(), image.forgottenIndex()));
     trimsAndSessions.restoreImage(image.trimsAndSessions());
+    times = image.times().map(LogTimes::restoreImage).orElse(null);
     historyStarts.clear();
     historyStarts.addAll(image.historyStarts());
+  }
+
+  private void recordTimes(EntryHeader header, long maxTimestamp) {
+    if (times != null) {
+      times.clockSteps().addEntry(header, times.timestamps().getMaxTimestamp());
+      times.timestamps().addEntry(header, maxTimestamp);
+      if (header.recordCount() == 0) {
+        times.clockSteps().mergeStepsBelow(getFloor().offset());
+      }
+    } else if (retention.getFormatVersion() >= FormatVersion.V3) {
+      times = LogTimes.createAfter(header);
+    }
   }
 
   private void recordHistoryStart(EntryHeader header) {

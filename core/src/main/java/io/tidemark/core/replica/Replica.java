@@ -88,6 +88,11 @@ public final class Replica {
     return new Response.SessionList(state.getSessions().listSessions(afterName));
   }
 
+  /** Returns the applied state for lookups by time; empty before format 3. Do not keep it either. */
+  public Optional<LogTimes> getTimes() {
+    return state.getTimes();
+  }
+
   /** Returns whether the command with this token has been applied, so that proposing it gives its first answer. */
   public boolean remembersToken(long token) {
     return state.remembersToken(token);

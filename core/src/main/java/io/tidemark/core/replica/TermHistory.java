@@ -14,8 +14,8 @@ import java.util.TreeMap;
 
 /**
  * Which leadership wrote which records. After a restore, offsets, indexes and terms all repeat, so each leadership has
- * a <em>history id</em>. Its high 32 bits are the time of its first entry in seconds, and the others a hash of that
- * entry, which includes the nonces of restarted voters.
+ * a <em>history id</em>. Its high 32 bits are the highest time up to its first entry in seconds, and the others
+ * a hash of that entry, which includes the nonces of restarted voters.
  */
 public final class TermHistory {
   /** The id of a record that is older than this history. */
@@ -84,7 +84,7 @@ public final class TermHistory {
     if (firstOffset != null) {
       return !idsByFirstOffset.tailMap(firstOffset).containsValue(historyId);
     }
-    // The times of a log's entries never fall. A leadership older than a restore therefore wrote no record after it,
+    // The times in a log's ids never fall. A leadership older than a restore therefore wrote no record after it,
     // and is not newer than the last one before it.
     long timeSeconds = getTimeSeconds(historyId);
     return restoresByFirstOffset.values().stream().anyMatch(restore -> timeSeconds < getTimeSeconds(restore.historyId())
@@ -98,10 +98,12 @@ public final class TermHistory {
   /**
    * Returns the id of the new leadership. One without records is replaced by its successor, so that elections on an
    * idle log displace nothing.
+   *
+   * @param minTimeMillis the highest time of an earlier entry, if that may exceed the time of {@code entry}
    */
-  long applyTermStart(Entry entry) {
+  long applyTermStart(Entry entry, long minTimeMillis) {
     ByteBuffer hash = ByteBuffer.wrap(Checksums.createSha256().digest(ByteBufUtil.getBytes(entry.frame())));
-    long timeSeconds = Math.clamp(entry.header().timeMillis() / 1000, 0, MAX_TIME_SECONDS);
+    long timeSeconds = Math.clamp(Math.max(minTimeMillis, entry.header().timeMillis()) / 1000, 0, MAX_TIME_SECONDS);
     long historyId = timeSeconds << Integer.SIZE | Integer.toUnsignedLong(hash.getInt()) | 1;
     long firstOffset = entry.header().firstOffset();
     NonceList payload = NonceList.decode(entry);

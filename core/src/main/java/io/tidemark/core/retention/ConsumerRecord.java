@@ -101,7 +101,7 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
   }
 
   ConsumerRecord withProgress(Progress next) {
-    boolean isSampleDue = next.timeMillis() - recent.timeMillis() >= SAMPLE_INTERVAL_MILLIS;
+    boolean isSampleDue = Math.abs(next.timeMillis() - recent.timeMillis()) >= SAMPLE_INTERVAL_MILLIS;
     return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, evictionDecisionId, next,
         isSampleDue ? next : recent, isSampleDue ? recent : baseline, ownership, epochBase, kafkaSuspension,
         Optional.empty());

@@ -1,6 +1,7 @@
 package io.tidemark.core.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 class TermHistoryTest {
   private TermHistory history = new TermHistory(List.of());
   private long term;
+  private long minTimeMillis;
 
   @Test
   void detectsRestoreAfterItsLeadershipsAreForgotten() {
@@ -57,6 +59,19 @@ class TermHistoryTest {
     assertThat(history.hasDiverged(150, currentId)).isFalse();
   }
 
+  /** A known issue: all ids have the same time until the clocks reach the log's highest one. */
+  @Test
+  void expectedToFailDetectsAForgottenRestoreAfterTheClocksWereAhead() {
+    minTimeMillis = ((1L << 31) + 86_400) * 1000;
+    long keptId = startTerm(0, false);
+    startTerm(100, true);
+    for (int count = 0; count < 300; count++) {
+      startTerm(300 + count, false);
+    }
+
+    assertThatThrownBy(() -> assertThat(history.hasDiverged(101, keptId)).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
   private long startTerm(long firstOffset, boolean mayFollowRestore) {
     term++;
     ByteBuf frame = Unpooled.buffer().writeZero(EntryHeader.BYTES);
@@ -64,6 +79,6 @@ class TermHistoryTest {
     // The times cross 2^31 seconds between the second and the third term.
     long timeMillis = ((1L << 31) - 3 + term) * 1000;
     return history.applyTermStart(Entry.seal(new EntryHeader(EntryType.TERM_START, false, term, term, term - 1,
-        firstOffset, 0, 0, timeMillis, frame.writerIndex() - EntryHeader.BYTES), frame));
+        firstOffset, 0, 0, timeMillis, frame.writerIndex() - EntryHeader.BYTES), frame), minTimeMillis);
   }
 }

@@ -25,15 +25,11 @@ public final class ListOffsetsHandler {
 
   private final Caller caller;
   private final Refusals refusals;
-  private final TimestampIndex index;
   private final boolean isJavaClient;
-  /** Scans run one at a time, which bounds their memory. */
-  private CompletableFuture<?> lastScan = CompletableFuture.completedFuture(true);
 
-  public ListOffsetsHandler(Caller caller, Refusals refusals, TimestampIndex index, boolean isJavaClient) {
+  public ListOffsetsHandler(Caller caller, Refusals refusals, boolean isJavaClient) {
     this.caller = caller;
     this.refusals = refusals;
-    this.index = index;
     this.isJavaClient = isJavaClient;
   }
 
@@ -54,34 +50,18 @@ public final class ListOffsetsHandler {
     if (timestamp < EARLIEST) {
       return CompletableFuture.completedFuture(new Result(KafkaError.UNSUPPORTED_VERSION, -1, -1));
     }
-    Query query = timestamp < 0 ? new Query.GetOffsets() : new Query.FindOffset(timestamp);
+    Query query = timestamp < 0 ? new Query.GetOffsets() : new Query.FindTimestamp(timestamp);
     return caller.resolvePartition(partition).thenCompose(resolved -> {
       if (!(resolved instanceof Response.LogLocation log)) {
         return CompletableFuture.completedFuture(translateFailure(request, partition.topic(), (Failure) resolved));
       }
       return caller.getChannel().submitRequest(new LogRequest.Inspect(log.logId(), query))
-          .thenCompose(response -> switch (response) {
-            case Response.Offsets offsets -> CompletableFuture.completedFuture(
-                new Result(KafkaError.NONE, -1, timestamp == LATEST ? offsets.endOffset() : offsets.floorOffset()));
-            // The append times show that no match has been cut.
-            case Response.OffsetFound _ -> searchRecords(request, partition, log.logId());
-            default ->
-                CompletableFuture.completedFuture(translateFailure(request, partition.topic(), (Failure) response));
+          .thenApply(response -> switch (response) {
+            case Response.Offsets offsets ->
+                new Result(KafkaError.NONE, -1, timestamp == LATEST ? offsets.endOffset() : offsets.floorOffset());
+            case Response.TimestampFound found -> new Result(KafkaError.NONE, found.timestamp(), found.offset());
+            default -> translateFailure(request, partition.topic(), (Failure) response);
           });
-    });
-  }
-
-  private synchronized CompletableFuture<Result> searchRecords(Request request, Partition<Long> partition, long logId) {
-    TimestampScan scan = new TimestampScan(index, logId, partition.value());
-    CompletableFuture<Response> search = lastScan.thenCompose(_ -> scan.searchLog(caller));
-    lastScan = search;
-    return search.thenCompose(response -> switch (response) {
-      // A cut has overtaken the scan. The append times show whether it has removed a match.
-      case Failure failure when failure.code() == ErrorCode.BELOW_FLOOR -> findOffset(request, partition);
-      case Failure failure -> CompletableFuture.completedFuture(translateFailure(request, partition.topic(), failure));
-      default ->
-          CompletableFuture
-              .completedFuture(new Result(KafkaError.NONE, scan.getFoundTimestamp(), scan.getFoundOffset()));
     });
   }
 

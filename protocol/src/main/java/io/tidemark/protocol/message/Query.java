@@ -28,6 +28,13 @@ public sealed interface Query {
   @WireTag(2)
   record FindOffset(long timeMillis) implements Query {}
 
+  /**
+   * Answered with {@link Response.TimestampFound}: the first record whose timestamp is at least {@code minTimestamp}.
+   * Fails with {@link ErrorCode#BELOW_FLOOR} if that record has been cut. Only a node that reads format 3 knows it.
+   */
+  @WireTag(154)
+  record FindTimestamp(long minTimestamp) implements Query {}
+
   /** Answered with {@link Response.NumberedBatches}. Send it only if {@link Response.SessionOpened} allows that. */
   @WireTag(3)
   record ListNumberedBatches(String sessionName, long fromOffset) implements Query {}

@@ -28,6 +28,7 @@ public sealed interface Response extends Message
     Response.MembershipReport, Response.Done, Response.ClusterDescription,
     Response.LogLocation, Response.LogList, Response.Appended, Response.SessionOpened, Response.Subscribed,
     Response.Records, Response.ReplicaReport, Response.Offsets, Response.Version, Response.OffsetFound,
+    Response.TimestampFound,
     Response.Settings,
     Response.ConsumerResult, Response.ConsumerList, Response.Eviction, Response.UploadOpened,
     Response.SnapshotPublished, Response.SnapshotList, Response.Trimmed, Response.DecisionList, Response.Explanation,
@@ -192,6 +193,12 @@ public sealed interface Response extends Message
 
   @WireTag(111)
   record OffsetFound(long offset) implements Response {}
+
+  @WireTag(155)
+  record TimestampFound(long offset, long timestamp) implements Response {
+    /** No record has reached the requested timestamp. */
+    public static final TimestampFound NONE = new TimestampFound(-1, -1);
+  }
 
   /**
    * The numbered batches of a session name from the requested offset to {@code endOffset}, which is above it. Those of

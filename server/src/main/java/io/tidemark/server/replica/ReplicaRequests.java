@@ -5,10 +5,8 @@ import io.netty.buffer.Unpooled;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.Entry;
-import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogDescriptor;
-import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.replica.CommandHistory;
 import io.tidemark.core.replica.DataEntries;
@@ -22,6 +20,8 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.server.lookup.AppendTimeLookup;
+import io.tidemark.server.lookup.TimestampLookups;
 import io.tidemark.server.shard.Shard;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,6 +59,7 @@ final class ReplicaRequests {
   private final Replica replica;
   private final RaftReplica raft;
   private final List<ReplicaService> services;
+  private final TimestampLookups timestampLookups;
   private final Set<OpenRequest> openRequests = new LinkedHashSet<>();
 
   ReplicaRequests(ReplicaContext context, List<ReplicaService> services) {
@@ -66,6 +67,7 @@ final class ReplicaRequests {
     this.services = services;
     replica = context.replica();
     raft = replica.getRaft();
+    timestampLookups = new TimestampLookups(context);
   }
 
   void handleRequest(LogRequest request, ByteBuf payload, Responder target) {
@@ -159,32 +161,12 @@ final class ReplicaRequests {
           responder.respond(new Response.Version(replica.getVersion()));
       case Query.GetOffsets _ ->
           responder.respond(new Response.Offsets(watermarks.getFloor().offset(), watermarks.getVisible().getOffset()));
-      case Query.FindOffset find -> findOffset(find.timeMillis(), responder);
+      case Query.FindOffset find -> AppendTimeLookup.findOffset(context, find.timeMillis(), responder);
+      case Query.FindTimestamp find -> timestampLookups.findRecord(find.minTimestamp(), responder);
       case Query.ListNumberedBatches list -> listNumberedBatches(list, responder);
       case Query.ListSessions list -> responder.respond(replica.listSessions(list.afterName()));
       case Query.RetentionQuery _ -> delegateRequest(inspect, Unpooled.EMPTY_BUFFER, responder);
     }
-  }
-
-  private void findOffset(long timeMillis, Responder responder) {
-    LogTail visible = raft.getWatermarks().getVisible().tail();
-    if (timeMillis > visible.timeMillis()) {
-      responder.respond(new Response.OffsetFound(visible.getEndOffset()));
-      return;
-    }
-    raft.readVisibleEntries(new ReadTarget(ReadTarget.Key.TIME, timeMillis), 0, entries -> {
-      if (entries.isEmpty()) {
-        responder.respond(replica.createUnavailableFailure());
-        return;
-      }
-      EntryHeader first = entries.getFirst().header();
-      // If no stored entry is older, deleted records may be as recent as the requested time.
-      boolean oldestStored = first.index() <= raft.getSegments().getFirstStart().getIndex() + 1;
-      long neededOffset =
-          oldestStored ? Math.max(context.descriptor().firstOffset(), first.firstOffset() - 1) : first.firstOffset();
-      Optional<Failure> failure = replica.getRetention().checkRead(neededOffset, "");
-      responder.respond(failure.isPresent() ? failure.get() : new Response.OffsetFound(first.firstOffset()));
-    });
   }
 
   private void listNumberedBatches(Query.ListNumberedBatches query, Responder responder) {

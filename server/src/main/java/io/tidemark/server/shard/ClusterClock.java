@@ -9,8 +9,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The node's wall clock, unless most of the nodes that it hears agree that it is wrong; then theirs. Entry times never
- * decrease, so one leader's future time would otherwise stay in its logs. Thread-safe.
+ * The node's wall clock, unless most of the nodes that it hears agree that it is wrong; then theirs. One leader's wrong
+ * clock would otherwise misdate entries. Thread-safe.
  */
 public final class ClusterClock {
   private static final long TOLERANCE_MILLIS = 5_000;

@@ -1,7 +1,6 @@
 package io.tidemark.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 
@@ -72,14 +71,16 @@ class ClusterClockTest {
     assertThat(clock.getAgreedTimeMillis()).isEqualTo(NOW_MILLIS + 660_000);
   }
 
-  /** A known issue: after the start of both nodes, nothing shows which of two clocks is right. */
+  /** Nothing shows which of two clocks is right. ClockStepTest covers the lookups after the correction. */
   @Test
-  void expectedToFailCorrectsItsClockInATieWithoutAnEarlierMajority() {
+  void followsItsOwnClockAndItsCorrectionInATieWithoutAnEarlierMajority() {
     clockErrorMillis = 600_000;
     clock.recordPeerTime(2, NOW_MILLIS, 0);
-    long timeMillis = clock.getTimeMillis();
+    assertThat(clock.getTimeMillis()).isEqualTo(NOW_MILLIS + 600_000);
 
-    assertThatThrownBy(() -> assertThat(timeMillis).isEqualTo(NOW_MILLIS)).isInstanceOf(AssertionError.class);
+    clockErrorMillis = 0;
+
+    assertThat(clock.getTimeMillis()).isEqualTo(NOW_MILLIS);
   }
 
   private void recordTimeOfBothPeers(long timeMillis) {

@@ -87,7 +87,8 @@ final class Operator extends Actor {
   private Query drawQuery() {
     long timeMillis = client.getAsyncClient().getEventLoop().getTimeMillis() - random.nextInt(3000);
     return random.drawElement(List.of(new Query.ExplainRetention(), new Query.ListConsumers(),
-        new Query.FindOffset(timeMillis), new Query.FindDecision(context.drawOffset()), new Query.ListDecisions(1),
+        timeMillis % 2 == 0 ? new Query.FindOffset(timeMillis) : new Query.FindTimestamp(timeMillis),
+        new Query.FindDecision(context.drawOffset()), new Query.ListDecisions(1),
         new Query.PreviewEviction(drawConsumerName())));
   }
 

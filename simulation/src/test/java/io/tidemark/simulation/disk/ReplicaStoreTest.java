@@ -20,13 +20,13 @@ class ReplicaStoreTest {
   ReplicaStoreTest() throws IOException {}
 
   @Test
-  void findsLowestSelectedEntryByIndexOffsetAndTime() throws IOException {
+  void findsLowestSelectedEntryByIndexAndOffset() throws IOException {
     List<Entry> entries = fixture.appendSegments(LogTail.START, 3, 12, 40_000);
     fixture.restartProcess();
 
     for (ReadTarget.Key key : ReadTarget.Key.values()) {
       long firstValue = key == ReadTarget.Key.INDEX ? 1 : 0;
-      for (long value = firstValue; value < 380; value += key == ReadTarget.Key.TIME ? 5 : 1) {
+      for (long value = firstValue; value < 380; value++) {
         ReadTarget target = new ReadTarget(key, value);
         List<Entry> expected =
             entries.stream().limit(34).filter(entry -> target.selects(entry.header())).limit(1).toList();
@@ -52,7 +52,7 @@ class ReplicaStoreTest {
 
     assertThat(fixture.readEntries(ReadTarget.Key.INDEX, 4, 6, 1000)).isEmpty();
     assertThat(fixture.readEntries(ReadTarget.Key.OFFSET, 7, 6, 1000)).isEmpty();
-    assertThat(fixture.readEntries(ReadTarget.Key.TIME, 0, 6, 1)).isEqualTo(describeEntries(entries.subList(4, 5)));
+    assertThat(fixture.readEntries(ReadTarget.Key.INDEX, 5, 6, 1)).isEqualTo(describeEntries(entries.subList(4, 5)));
     assertThat(fixture.readCheckpoint(2)).isEmpty();
     assertThat(fixture.damagedEntries).isEmpty();
     assertThat(fixture.damagedCheckpoints).isEmpty();

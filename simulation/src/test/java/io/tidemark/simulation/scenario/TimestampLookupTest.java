@@ -1,0 +1,91 @@
+package io.tidemark.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.message.Query;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares lookups by record timestamp with a search of all records that were ever appended. */
+class TimestampLookupTest extends TimeLookupScenario {
+  private final List<Long> timestamps = new ArrayList<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  TimestampLookupTest() {
+    super(FormatVersion.V2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void findsUnorderedTimestampsAcrossCutsAndRestarts(int producerErrorDays) {
+    upgradeAllNodes();
+    appendRecords(30, getTimeMillis() + Duration.ofDays(producerErrorDays).toMillis(), 50);
+    assertAllLookups();
+
+    trimTo(15);
+    restartAllNodes();
+
+    assertThat(getStatus(nodeA).firstStoredOffset()).isPositive();
+    assertAllLookups();
+  }
+
+  @Test
+  void findsRecordsOfFormat2BeforeAndAfterTheUpgrade() {
+    long baseMillis = getTimeMillis() + Duration.ofDays(1).toMillis();
+    appendRecords(12, baseMillis, 50);
+    assertAllLookups();
+    upgradeAllNodes();
+    appendRecords(12, baseMillis, 50);
+    assertThat(nodeA.findReplica(logId).orElseThrow().getTimes().orElseThrow().timestamps().getFirstOffset())
+        .isEqualTo(12);
+    assertAllLookups();
+
+    for (long floorOffset : List.of(5L, 17L)) {
+      trimTo(floorOffset);
+      assertAllLookups();
+    }
+  }
+
+  @Test
+  void refusesTimestampsThatFormat2HasDeleted() {
+    appendRecords(12, getTimeMillis() + Duration.ofDays(1).toMillis(), 1);
+    trimTo(7);
+    upgradeAllNodes();
+
+    assertThat(getStatus(nodeA).firstStoredOffset()).isPositive();
+    assertAllLookups();
+  }
+
+  private void upgradeAllNodes() {
+    cluster.getNodes().forEach(node -> node.setFormatVersion(FormatVersion.V3));
+    restartAllNodes();
+  }
+
+  private void appendRecords(int recordCount, long baseMillis, int jitterMillis) {
+    for (int index = 0; index < recordCount; index++) {
+      timestamps.add(baseMillis + 10L * timestamps.size() + random.nextInt(jitterMillis));
+      appendRecord(timestamps.getLast());
+    }
+  }
+
+  private void assertAllLookups() {
+    for (long timestamp : timestamps) {
+      assertLookup(timestamp);
+      assertLookup(timestamp + 1);
+    }
+  }
+
+  private void assertLookup(long minTimestamp) {
+    long floorOffset = getStatus(nodeA).floorOffset();
+    long expected = IntStream.range(0, timestamps.size()).filter(offset -> timestamps.get(offset) >= minTimestamp)
+        .mapToLong(offset -> offset < floorOffset ? BELOW_FLOOR : offset).findFirst().orElse(NO_RECORD);
+    assertThat(findOffset(new Query.FindTimestamp(minTimestamp))).as("timestamp %d", minTimestamp).isEqualTo(expected);
+  }
+}
