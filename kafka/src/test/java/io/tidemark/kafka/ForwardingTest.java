@@ -144,6 +144,26 @@ class ForwardingTest {
     }
   }
 
+  @Test
+  void refusesAnEpochOfLibrdkafkaThatSpansAChangeOfLeader() throws IOException {
+    String log = cluster.createLog(0);
+    moveLeader(log, 1);
+    try (WireClient former = cluster.connectTo(1); WireClient current = cluster.connectTo(2)) {
+      long producerId = allocateProducerId(former);
+      assertThat(produceBatch(former, log, Requests.createBatchAt(10, producerId, 0, 0, "a")).errorCode()).isZero();
+      moveLeader(log, 2);
+      Requests.identifyClient(current, "librdkafka");
+      for (long id : List.of(producerId, allocateProducerId(former))) {
+        for (int attempt = 0; attempt < 2; attempt++) {
+          assertThat(produceBatch(current, log, Requests.createBatchAt(12, id, 1, 0, "c")).errorCode())
+              .isEqualTo(Errors.INVALID_RECORD.code());
+        }
+        assertThat(produceBatch(current, log, Requests.createBatchAt(11, id, 2, 0, "b")).errorCode()).isZero();
+      }
+    }
+    assertThat(cluster.getEndOffset(log)).isEqualTo(3);
+  }
+
   private static void moveLeader(String log, int nodeId) {
     try (WireClient client = cluster.connectTo(nodeId)) {
       waitUntil(() -> Requests.findOffset(client, log, Requests.LATEST).errorCode() == 0);

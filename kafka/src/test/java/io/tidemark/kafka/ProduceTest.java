@@ -204,6 +204,47 @@ class ProduceTest {
   }
 
   @Test
+  void failsAnOvertakenFirstBatchInsteadOfCallingItADuplicate() {
+    expectError(createBatch(producerId, 0, 1, "b"), Errors.NOT_ENOUGH_REPLICAS, null);
+    IntStream.rangeClosed(1, 6)
+        .forEach(sequence -> expectError(createBatch(producerId, 0, sequence, "b"), Errors.NONE, null));
+    expectError(createBatch(producerId, 0, 0, "a"), Errors.INVALID_RECORD, "sequence 0 is not stored");
+    expectError(createBatch(producerId, 0, 1, "b"), Errors.DUPLICATE_SEQUENCE_NUMBER, null);
+  }
+
+  @Test
+  void comparesOlderEventTimesByContentOnANewConnection() throws IOException {
+    IntStream.range(0, 7).forEach(
+        sequence -> expectError(createBatchAt(100 - sequence, producerId, 0, sequence, "a"), Errors.NONE, null));
+    reconnect();
+    expectError(createBatchAt(98, producerId, 1, 0, "a"), Errors.PRODUCER_FENCED, null);
+    expectError(createBatchAt(50, producerId, 2, 0, "a"), Errors.NONE, null);
+    assertThat(cluster.getEndOffset(log)).isEqualTo(8);
+  }
+
+  @Test
+  void comparesANewEpochOfKafkaClientsWithTheBatchesOfItsPreviousConnection() throws IOException {
+    expectError(createBatchAt(100, producerId, 0, 0, "a"), Errors.NONE, null);
+    reconnect();
+    Requests.identifyAsJavaClient(client);
+    IntStream.range(1, 8).forEach(
+        sequence -> expectError(createBatchAt(100 - sequence, producerId, 0, sequence, "a"), Errors.NONE, null));
+    expectError(createBatchAt(100, producerId, 1, 0, "a"), Errors.PRODUCER_FENCED, null);
+    expectError(createBatchAt(50, producerId, 1, 0, "a"), Errors.NONE, null);
+  }
+
+  @Test
+  void sendsNoFatalErrorForARetryOfAForgottenLibrdkafkaProducer() throws IOException {
+    expectError(createBatchAt(10, producerId, 0, 0, "a"), Errors.NONE, null);
+    expireProducers();
+    reconnect();
+    Requests.identifyClient(client, "librdkafka");
+    expectError(createBatchAt(11, producerId, 0, 1, "b"), Errors.UNKNOWN_PRODUCER_ID, null);
+    expectError(createBatchAt(11, producerId, 0, 1, "b"), Errors.INVALID_RECORD, "has forgotten");
+    expectError(createBatchAt(12, producerId, 1, 0, "c"), Errors.NONE, null);
+  }
+
+  @Test
   void failsARetryWhosePredecessorsAreMissing() {
     expectError(createBatchAt(10, producerId, 0, 0, "a"), Errors.NONE, null);
     expectError(createBatchAt(12, producerId, 0, 2, "c"), Errors.NOT_ENOUGH_REPLICAS, "must continue at sequence 1");

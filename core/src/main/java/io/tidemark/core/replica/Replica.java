@@ -12,6 +12,7 @@ import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RecoveredLog;
 import io.tidemark.core.log.WitnessStore;
 import io.tidemark.core.retention.RetentionState;
+import io.tidemark.core.session.ProducerWindow;
 import io.tidemark.core.watermark.Watermarks;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
@@ -96,6 +97,11 @@ public final class Replica {
   /** Returns whether the command with this token has been applied, so that proposing it gives its first answer. */
   public boolean remembersToken(long token) {
     return state.remembersToken(token);
+  }
+
+  /** Returns the applied batches of a Kafka producer. */
+  public ProducerWindow describeProducer(long producerId) {
+    return state.getSessions().describeProducer(producerId);
   }
 
   /** Queues a proposal, or refuses it if this replica does not lead. */

@@ -44,10 +44,12 @@ public final class ProducerTable {
   /**
    * @param closed set by a command that only format 1 proposed
    * @param maxTimestamp the highest timestamp of the producer's records in this log, or 0 if that is unknown
+   * @param firstSequence the sequence at which the log began to store this epoch, or 0 after 2^30 records
    */
-  record Producer(long producerId, boolean closed, List<StoredBatch> window, int epoch, long maxTimestamp) {
+  record Producer(long producerId, boolean closed, List<StoredBatch> window, int epoch, long maxTimestamp,
+      int firstSequence) {
     Producer copyWindow() {
-      return new Producer(producerId, closed, new ArrayList<>(window), epoch, maxTimestamp);
+      return new Producer(producerId, closed, new ArrayList<>(window), epoch, maxTimestamp, firstSequence);
     }
   }
 
@@ -126,7 +128,7 @@ public final class ProducerTable {
     Producer producer = producers.get(~sessionId);
     if (producer == null) {
       producer = new Producer(~sessionId, false, new ArrayList<>(WINDOW_BATCHES), 0,
-          expired.containsId(~sessionId) ? expired.getMaxTimestamp() : 0);
+          expired.containsId(~sessionId) ? expired.getMaxTimestamp() : 0, 0);
     }
     Invariants.checkInvariant(!producer.closed(), "closed producer %s cannot take a batch at offset %s",
         producer.producerId(), baseOffset);
@@ -136,9 +138,12 @@ public final class ProducerTable {
     } else if (window.size() == WINDOW_BATCHES) {
       window.removeFirst();
     }
-    window.add(unpackBatch(sequence, contentHash, baseOffset));
+    StoredBatch batch = unpackBatch(sequence, contentHash, baseOffset);
+    int firstSequence = window.isEmpty() ? batch.sequence() : producer.firstSequence();
+    window.add(batch);
     storeProducer(new Producer(~sessionId, false, window, header.epoch(),
-        Math.max(producer.maxTimestamp(), Math.max(header.firstTimestamp(), header.maxTimestamp()))));
+        Math.max(producer.maxTimestamp(), Math.max(header.firstTimestamp(), header.maxTimestamp())),
+        isAtOrAfter(batch.sequence(), firstSequence) ? firstSequence : 0));
   }
 
   /** Returns 0 if the producer or its timestamps are unknown. */
@@ -147,10 +152,21 @@ public final class ProducerTable {
     return producer == null ? 0 : producer.maxTimestamp();
   }
 
+  ProducerWindow describeProducer(long producerId) {
+    Producer producer = producers.get(producerId);
+    if (producer == null || producer.closed()) {
+      return ProducerWindow.EMPTY;
+    }
+    StoredBatch last = producer.window().getLast();
+    return new ProducerWindow(producer.epoch(), producer.window().stream().map(StoredBatch::baseOffset).toList(),
+        last.baseOffset() + last.recordCount(), (last.sequence() + last.recordCount()) & Integer.MAX_VALUE,
+        producer.maxTimestamp());
+  }
+
   void closeSession(long sessionId) {
     if (sessionId != NO_SESSION) {
       Producer producer = producers.get(~sessionId);
-      storeProducer(new Producer(~sessionId, true, List.of(), 0, producer == null ? 0 : producer.maxTimestamp()));
+      storeProducer(new Producer(~sessionId, true, List.of(), 0, producer == null ? 0 : producer.maxTimestamp(), 0));
     }
   }
 
@@ -199,6 +215,10 @@ public final class ProducerTable {
       return Failure.of(ErrorCode.OUTCOME_UNKNOWN, "sequence " + batch.sequence() + " of producer "
           + producer.producerId() + " precedes its latest sequence 0, so the batch may never have been stored")
           .toConclusive();
+    }
+    if (producer.firstSequence() != 0 && !isAtOrAfter(batch.sequence(), producer.firstSequence())) {
+      return Failure.of(ErrorCode.INVALID_ARGUMENT, "the log has stored producer " + producer.producerId()
+          + " from sequence " + producer.firstSequence() + " on, so sequence " + batch.sequence() + " is not stored");
     }
     // The stored sequences have no gaps, so every record before the window is stored.
     return producer.window().size() == WINDOW_BATCHES

@@ -83,6 +83,10 @@ public final class SessionTable {
     return sessionId < 0 ? producers.getMaxTimestamp(sessionId) : 0;
   }
 
+  public ProducerWindow describeProducer(long producerId) {
+    return producers.describeProducer(producerId);
+  }
+
   /** Like {@link #checkBatch(LogRequest.Append)}, with the epoch and the timestamps of a Kafka producer's batch. */
   public @Nullable Response checkBatch(LogRequest.Append append, ProducerHeader header) {
     if (append.sessionId() < 0) {

@@ -161,6 +161,11 @@ public final class Caller {
     return cluster.openNodeChannel(socket, this::findForwardedLog);
   }
 
+  /** Asks the local replica, without a barrier. */
+  public CompletableFuture<ProducerState> describeProducer(long logId, long producerId) {
+    return cluster.describeProducer(logId, producerId);
+  }
+
   /** Asks any replica of the log. */
   public CompletableFuture<Response> queryLog(Response.LogLocation location, Query query) {
     return callIfAllowed(new Permission.Describe(location.name()), () -> cluster.queryLog(location, query));

@@ -191,6 +191,13 @@ public final class Cluster {
     return new NativeChannel(socket, node.createClientListener(), policy);
   }
 
+  CompletableFuture<ProducerState> describeProducer(long logId, long producerId) {
+    return node.getReplica(logId).map(local -> CompletableFuture.supplyAsync(() -> local.getRunningReplica()
+        .map(replica -> ProducerState.readFrom(replica, producerId)).orElse(ProducerState.UNKNOWN),
+        local.getEventLoop()))
+        .orElseGet(() -> CompletableFuture.completedFuture(ProducerState.UNKNOWN));
+  }
+
   boolean hasLeaderWithoutListener(long logId) {
     return node.getNodeDirectory().findNode(getLocalLeaderId(logId)).filter(leader -> leader.kafkaAddress().isEmpty())
         .isPresent();

@@ -1,6 +1,7 @@
 package io.tidemark.kafka.data;
 
 import io.tidemark.core.session.ProducerTable;
+import io.tidemark.kafka.access.ProducerState;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.record.ProducerHeader;
@@ -14,11 +15,41 @@ import org.jspecify.annotations.Nullable;
  * the success of sequence 0. After its retry backoff it sends the predecessor first, with a sequence that precedes 0.
  */
 final class EpochStartGuard {
+  /** Only chooses between two errors, neither of which stores or confirms a record. */
+  private static final long MAX_FIRST_ATTEMPT_AGE_MILLIS = 2_000;
+
   /** {@code header} belongs to the last batch that was checked while {@code awaitsRetry} was set. */
   private record EpochState(ProducerHeader header, boolean awaitsRetry) {}
 
+  private record Refusal(ProducerHeader header, long term) {}
+
+  private final Map<Long, Refusal> refusalsByLogId = new HashMap<>();
   private final Map<Long, EpochState> statesByLogId = new HashMap<>();
   private final Map<Long, ProducerHeader> lastFailedByLogId = new HashMap<>();
+
+  /**
+  * Refuses the first batch of an epoch that spans a change of leader: its predecessor may be held by the client's
+  * thread for the former leader, for any time. After the refusal librdkafka waits for all its threads, and raises the
+  * epoch again. Returns null if the batch may go on to {@link #checkBatch}.
+  */
+  @Nullable
+  Failure checkLeaderChange(long logId, ProducerHeader header, ProducerState state, long nowMillis) {
+    ProducerHeader lastFailed = lastFailedByLogId.get(logId);
+    Refusal refusal = refusalsByLogId.get(logId);
+    if (!state.hasLeaderChanged() || state.window().epoch() >= header.epoch() || isPreviousEpoch(lastFailed, header)
+        || refusal != null && refusal.term() == state.term() && refusal.header().producerId() == header.producerId()
+            && refusal.header().epoch() < header.epoch()) {
+      return null;
+    }
+    refusalsByLogId.put(logId, new Refusal(header, state.term()));
+    recordPermanentFailure(logId, header);
+    // With SESSION_FENCED librdkafka sends the batch again, but ends the producer if it has counted a retry of it.
+    boolean isLikelyFirstAttempt =
+        lastFailed == null && Math.abs(nowMillis - header.firstTimestamp()) < MAX_FIRST_ATTEMPT_AGE_MILLIS;
+    return Failure.of(isLikelyFirstAttempt ? ErrorCode.SESSION_FENCED : ErrorCode.INVALID_ARGUMENT,
+        "epoch " + header.epoch() + " of producer " + header.producerId()
+            + " spans a change of leader, so its first batch was not stored; send the records again");
+  }
 
   /** Returns null if the batch may go to its log. Call it for each batch, in the order of arrival. */
   @Nullable

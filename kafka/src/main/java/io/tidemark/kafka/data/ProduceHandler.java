@@ -2,8 +2,10 @@ package io.tidemark.kafka.data;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.session.ProducerTable;
+import io.tidemark.core.session.ProducerWindow;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Futures;
+import io.tidemark.kafka.access.ProducerState;
 import io.tidemark.kafka.access.Refusals;
 import io.tidemark.kafka.wire.ApiKey;
 import io.tidemark.kafka.wire.ClientSoftware;
@@ -15,6 +17,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.ProducerHeader;
 import io.tidemark.protocol.record.RecordBatches;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the batches of one connection to their logs, in the order of arrival. Used on the connection's loop. */
@@ -38,6 +42,7 @@ public final class ProduceHandler {
   private final AcknowledgedBatches acknowledged = new AcknowledgedBatches();
   private final AcksZeroProducer acksZeroProducer;
   private final EpochStartGuard epochStartGuard = new EpochStartGuard();
+  private final EarlierBatches earlierBatches;
   private final ClientSoftware software;
   private boolean resolving;
 
@@ -45,6 +50,7 @@ public final class ProduceHandler {
     this.software = software;
     this.caller = caller;
     this.refusals = refusals;
+    earlierBatches = new EarlierBatches(caller);
     acksZeroProducer = new AcksZeroProducer(caller, producerIds);
   }
 
@@ -108,15 +114,62 @@ public final class ProduceHandler {
 
   private CompletableFuture<Response> submitBatch(Response.LogLocation location, ByteBuf bytes, ProducerHeader header) {
     long logId = location.logId();
+    if (header.producerId() < 0 || header.epoch() == 0 || header.sequence() != 0) {
+      if (software == ClientSoftware.JAVA && header.producerId() >= 0) {
+        earlierBatches.recordArrival(logId, header);
+      }
+      return checkAndSubmit(location, bytes, header, ProducerWindow.EMPTY);
+    }
+    resolving = true;
+    bytes.retain();
+    return Futures
+        .chainResponse(caller.getChannel().submitRequest(new LogRequest.Inspect(logId, new Query.GetOffsets())),
+            Response.Offsets.class, _ -> caller.describeProducer(logId, header.producerId())
+                .thenComposeAsync(state -> startEpoch(location, bytes, header, state), caller.getChannel()))
+        .whenComplete((_, _) -> bytes.release());
+  }
+
+  private CompletableFuture<Response> startEpoch(Response.LogLocation location, ByteBuf bytes, ProducerHeader header,
+      ProducerState state) {
+    Failure refusal = software == ClientSoftware.OTHER
+        ? epochStartGuard.checkLeaderChange(location.logId(), header, state,
+            caller.getChannel().getEventLoop().getTimeMillis())
+        : null;
+    return refusal != null ? CompletableFuture.completedFuture(refusal)
+        : checkAndSubmit(location, bytes, header, state.window());
+  }
+
+  /** {@code window} is empty unless the batch starts an epoch. */
+  private CompletableFuture<Response> checkAndSubmit(Response.LogLocation location, ByteBuf bytes,
+      ProducerHeader header, ProducerWindow window) {
+    long logId = location.logId();
     Failure refusal = software == ClientSoftware.OTHER ? epochStartGuard.checkBatch(logId, header) : null;
     if (refusal != null) {
       return CompletableFuture.completedFuture(refusal);
     }
     long endOffset = acknowledged.findPrecedingEndOffset(logId, header);
+    if (endOffset < window.endOffset() && !window.baseOffsets().isEmpty() && window.epoch() < header.epoch()
+        && (window.maxTimestamp() == 0 || header.firstTimestamp() <= window.maxTimestamp())) {
+      // Only kafka-clients sends to a new leader while it waits for responses of the former one.
+      Optional<List<Long>> earlierOffsets =
+          software == ClientSoftware.JAVA && window.baseOffsets().size() == ProducerTable.WINDOW_BATCHES
+              ? earlierBatches.findBaseOffsets(logId, header.producerId(), window.epoch())
+              : Optional.of(List.of());
+      if (earlierOffsets.isPresent()) {
+        return submitUnlessRepeated(location, bytes, header, window.endOffset(),
+            Stream.concat(earlierOffsets.get().stream(), window.baseOffsets().stream()).distinct().toList());
+      }
+    }
     // kafka-clients closes a connection whose response it discards, so it never repeats a record acknowledged here.
-    List<Long> repeatableOffsets = software == ClientSoftware.JAVA || endOffset <= 0
+    return submitUnlessRepeated(location, bytes, header, endOffset, software == ClientSoftware.JAVA || endOffset <= 0
         ? List.of()
-        : acknowledged.listRepeatableOffsets(logId, header);
+        : acknowledged.listRepeatableOffsets(logId, header));
+  }
+
+  /** Withholds {@code endOffset} from the log if a batch at {@code repeatableOffsets} holds the first record. */
+  private CompletableFuture<Response> submitUnlessRepeated(Response.LogLocation location, ByteBuf bytes,
+      ProducerHeader header, long endOffset, List<Long> repeatableOffsets) {
+    long logId = location.logId();
     if (repeatableOffsets.isEmpty()) {
       return submitToLog(location, bytes, header, endOffset);
     }
@@ -147,6 +200,11 @@ public final class ProduceHandler {
             + "the batch was not stored");
       } else if (response instanceof Failure failure && !failure.code().isRetriable()) {
         epochStartGuard.recordPermanentFailure(location.logId(), header);
+        if (failure.code() == ErrorCode.SESSION_FENCED && mayHavePredecessor) {
+          // librdkafka ends the producer if a batch that it has retried gets UNKNOWN_PRODUCER_ID.
+          return Failure.of(ErrorCode.INVALID_ARGUMENT, "the log has forgotten producer " + header.producerId()
+              + ", so sequence " + header.sequence() + " was not stored; send the records again");
+        }
       }
       return response;
     });

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""librdkafka reports a record as delivered, although the only response to its batch was NOT_LEADER_OR_FOLLOWER.
+"""librdkafka must not report a record as delivered if the only response to its batch was NOT_LEADER_OR_FOLLOWER.
 
 The script orders the client's threads by blocking them in its log callback, which only the C API calls synchronously.
-RACE: no election may move the leaders meanwhile. CONTROL=1 follows the advice of the README.
+CONTROL=1 sets enable.gapless.guarantee.
 FIRST_BATCH=1 overtakes the first batch of epoch 0 instead, which must lose no record.
 LIBRDKAFKA is the path of another version of the library. VERBOSE=1 prints the client's log.
 """

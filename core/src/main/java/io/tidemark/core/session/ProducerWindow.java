@@ -1,0 +1,15 @@
+package io.tidemark.core.session;
+
+import java.util.List;
+
+/**
+ * The last stored batches of a Kafka producer, all of one epoch.
+ *
+ * @param baseOffsets in increasing order; empty if the log does not know the producer
+ * @param endOffset the offset after the last batch
+ * @param nextSequence the sequence after the last batch
+ * @param maxTimestamp the highest timestamp of all the producer's records, or 0 if that is unknown
+ */
+public record ProducerWindow(int epoch, List<Long> baseOffsets, long endOffset, int nextSequence, long maxTimestamp) {
+  public static final ProducerWindow EMPTY = new ProducerWindow(0, List.of(), 0, 0, 0);
+}
