@@ -19,7 +19,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -35,7 +34,7 @@ public final class Rendezvous implements ProcessGroup, AutoCloseable {
   private static final int HEARTBEATS_PER_TIMEOUT = 10;
   private static final int MAX_PART_BYTES = 128 << 10;
   private static final int CLOCK_PROBE_COUNT = 50;
-  private static final Duration MAX_CLOCK_PROBE_INTERVAL = Duration.ofMillis(40);
+  private static final Duration CLOCK_PROBE_INTERVAL = Duration.ofMillis(10);
   private static final String LAST_PHASE = "leave";
 
   private final TidemarkClient client;
@@ -103,8 +102,7 @@ public final class Rendezvous implements ProcessGroup, AutoCloseable {
     waitForAll(phase + "-reset");
     for (int probe = 0; probe < CLOCK_PROBE_COUNT; probe++) {
       sendMessage(MessageHeader.Kind.HEARTBEAT, "", new byte[0]);
-      // Random intervals, because probes that arrive together wait for each other's flushes.
-      Thread.sleep(Duration.ofNanos(ThreadLocalRandom.current().nextLong(MAX_CLOCK_PROBE_INTERVAL.toNanos())));
+      Thread.sleep(CLOCK_PROBE_INTERVAL);
     }
     waitForAll(phase + "-probed");
     List<long[]> delays = exchangeValues(phase, inbox.getMinDelayNanos(), long[].class);
