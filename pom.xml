@@ -37,7 +37,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
-    <config.directory>${maven.multiModuleProjectDirectory}/config</config.directory>
+    <config.directory>${maven.multiModuleProjectDirectory}/build-config</config.directory>
     <!-- Most test JVMs exit before C2 compilation would pay off, and on two cores it competes with the tests. -->
     <test.jvm.options>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</test.jvm.options>
     <!-- For modules with property tests or simulations, which take up to three times as long without C2. -->

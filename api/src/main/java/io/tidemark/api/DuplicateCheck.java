@@ -2,10 +2,11 @@ package io.tidemark.api;
 
 import io.tidemark.client.NewRecord;
 import io.tidemark.client.NumberLookup;
-import io.tidemark.protocol.model.NumberHistory;
+import io.tidemark.protocol.model.SequenceRanges;
 import io.tidemark.protocol.record.RecordDigests;
 import java.util.Arrays;
 import java.util.Optional;
+
 /**
  * Confirms that consecutive records whose numbers a session has passed were stored, before they are reported as
  * duplicates. A record is confirmed by an equal one in the log, or, with its whole run, by the run's digest. Input
@@ -14,7 +15,7 @@ import java.util.Optional;
 public final class DuplicateCheck implements AutoCloseable {
   private static final int MAX_DEFERRED_COUNT = 1 << 18;
 
-  private final NumberHistory history;
+  private final SequenceRanges history;
   private final long lastNumber;
   private final RecordSearch search;
   /** Follows the last record that was found, or is 0. */
@@ -35,7 +36,7 @@ public final class DuplicateCheck implements AutoCloseable {
    * {@code history}, {@code lastNumber} and {@code numbers} are those of a session that has stored nothing since it was
    * opened.
    */
-  public DuplicateCheck(NumberHistory history, long lastNumber, Optional<NumberLookup> numbers,
+  public DuplicateCheck(SequenceRanges history, long lastNumber, Optional<NumberLookup> numbers,
       RecordSearch.Source source) {
     this.history = history;
     this.lastNumber = lastNumber;
@@ -104,7 +105,7 @@ public final class DuplicateCheck implements AutoCloseable {
   }
 
   private boolean checkTracked(long number, NewRecord record) {
-    NumberHistory.Run run = history.findRun(number).orElseThrow(() -> createGap(number));
+    SequenceRanges.Run run = history.findRun(number).orElseThrow(() -> createGap(number));
     if (run.hasGaps()) {
       requireSparseRecord(number, record, run);
       return true;
@@ -140,7 +141,7 @@ public final class DuplicateCheck implements AutoCloseable {
   }
 
   /** Only the entries say which numbers of {@code run} were stored. Such a record confirms no earlier line. */
-  private void requireSparseRecord(long number, NewRecord record, NumberHistory.Run run) {
+  private void requireSparseRecord(long number, NewRecord record, SequenceRanges.Run run) {
     long offset = search.findOffset(number, Math.max(foundEndOffset, run.firstOffset()), run.lastOffset())
         .orElseThrow(() -> createGap(number));
     RecordSearch.Result result = findRecord(number, record, offset, offset);
@@ -167,7 +168,7 @@ public final class DuplicateCheck implements AutoCloseable {
   private void requireDeferredRecords() {
     long[] digests = Arrays.copyOf(deferredDigests, deferredCount);
     deferredCount = 0;
-    NumberHistory.Run run = history.findRun(currentNumber).orElseThrow();
+    SequenceRanges.Run run = history.findRun(currentNumber).orElseThrow();
     RecordSearch.Match match = search.matchBackward(digests, currentNumber,
         run.getMinOffset(currentNumber - digests.length + 1), run.getMaxOffset(currentNumber) + 1);
     if (match.missingCount() == 0) {

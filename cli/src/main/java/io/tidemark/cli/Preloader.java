@@ -15,6 +15,7 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.transport.netty.NettyNetwork;
 import io.tidemark.transport.tls.TlsContext;
@@ -37,8 +38,8 @@ import javax.net.ssl.TrustManager;
 import picocli.CommandLine.Option;
 
 /**
- * Initializes the network and TLS classes on other threads while the main thread parses the command line (journal/80
- * and 82). Only the main thread may call it.
+ * Initializes the network and TLS classes on other threads while the main thread parses the command line
+ * (journal/measurements/80-tls-start-time.md and 82). Only the main thread may call it.
  */
 final class Preloader {
   /** A command has one event loop, and needs neither a second allocator nor Flight Recorder events. */
@@ -144,7 +145,7 @@ final class Preloader {
   private static void loadMessages() {
     Codec.of(Message.class);
     Codec.of(Response.LogLocation.class);
-    Codec.of(Response.ReplicaReport.class);
+    Codec.of(StatusResponse.ReplicaReport.class);
     // The first call of a record's hashCode and equals generates classes.
     new HashSet<>(List.of(Address.parse("localhost:1"), Address.parse("localhost:1"))).clear();
     ClientOptions.builder();

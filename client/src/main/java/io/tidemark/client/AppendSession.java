@@ -3,7 +3,8 @@ package io.tidemark.client;
 import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.protocol.model.NumberHistory;
+import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.model.SequenceRanges;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,12 +30,12 @@ public final class AppendSession implements AutoCloseable {
 
   private final BlockingClient client;
   private final AsyncSession session;
-  private final LongFunction<Response.NumberedBatches> listBatches;
+  private final LongFunction<SessionResponse.NumberedBatches> listBatches;
   private final Consumer<AppendSession> onClose;
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile boolean failureThrown;
 
-  AppendSession(BlockingClient client, AsyncSession session, LongFunction<Response.NumberedBatches> listBatches,
+  AppendSession(BlockingClient client, AsyncSession session, LongFunction<SessionResponse.NumberedBatches> listBatches,
       Consumer<AppendSession> onClose) {
     this.listBatches = listBatches;
     this.client = client;
@@ -80,8 +81,8 @@ public final class AppendSession implements AutoCloseable {
   }
 
   /** Returns where the records are that the session's name had stored when it was opened. */
-  public NumberHistory getNumberHistory() {
-    return session.getNumberHistory();
+  public SequenceRanges getSequenceRanges() {
+    return session.getSequenceRanges();
   }
 
   /** Returns a lookup of the numbers of stored records, or empty until every node is upgraded. */

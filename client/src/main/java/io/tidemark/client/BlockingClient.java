@@ -8,6 +8,7 @@ import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.LogVersion;
 import java.time.Duration;
@@ -71,15 +72,15 @@ final class BlockingClient {
   }
 
   LogVersion queryVersion(Response.LogLocation location) {
-    return queryLog(location, new Query.GetOffsets(true), Response.class) instanceof Response.Version answer
+    return queryLog(location, new Query.GetOffsets(true), Response.class) instanceof ReadResponse.Version answer
         ? answer.version()
         : new LogVersion(0, 0, Optional.empty());
   }
 
-  /** Returns the history id that the token stands for, or 0. */
-  long findHistoryId(String logName) {
-    return token.map(found -> found.equals(PositionToken.ANY) ? queryVersion(resolveLog(logName)).endHistoryId()
-        : found.getHistoryId()).orElse(0L);
+  /** Returns the leader epoch id that the token stands for, or 0. */
+  long findLeaderEpochId(String logName) {
+    return token.map(found -> found.equals(PositionToken.ANY) ? queryVersion(resolveLog(logName)).endLeaderEpochId()
+        : found.getLeaderEpochId()).orElse(0L);
   }
 
   <T extends Response> T callAnyNode(Message request, Class<T> type) {

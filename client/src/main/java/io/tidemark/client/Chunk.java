@@ -7,11 +7,11 @@ import io.netty.buffer.ByteBuf;
  *
  * @param fromOffset the first record to deliver; the payload may begin earlier
  * @param toOffset the offset that follows the last record to deliver; the payload may end later
- * @param historyId that of the payload's last record
+ * @param leaderEpochId that of the payload's last record
  */
-record Chunk(ByteBuf batches, long fromOffset, long toOffset, long historyId) {
+record Chunk(ByteBuf batches, long fromOffset, long toOffset, long leaderEpochId) {
   /** Returns this chunk without the records below {@code offset}. It may then be empty. */
   Chunk skipRecordsBelow(long offset) {
-    return offset <= fromOffset ? this : new Chunk(batches, Math.min(offset, toOffset), toOffset, historyId);
+    return offset <= fromOffset ? this : new Chunk(batches, Math.min(offset, toOffset), toOffset, leaderEpochId);
   }
 }

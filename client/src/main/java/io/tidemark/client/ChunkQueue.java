@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.client.internal.SubscriptionListener;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.transport.MemoryQuota;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,7 +22,7 @@ final class ChunkQueue implements SubscriptionListener {
 
   private final ByteBufAllocator allocator;
   private final @Nullable ReadMemory memory;
-  private final CompletableFuture<Response.Subscribed> opened = new CompletableFuture<>();
+  private final CompletableFuture<ReadResponse.Subscribed> opened = new CompletableFuture<>();
   private final Deque<Chunk> chunks = new ArrayDeque<>();
   private volatile long endOffset;
   private @Nullable TidemarkException failure;
@@ -30,7 +30,7 @@ final class ChunkQueue implements SubscriptionListener {
   /** The memory for the next message, from its request until that message arrives. */
   private MemoryQuota.@Nullable Reservation reservation;
   /** Owned by the event loop. */
-  private long historyId;
+  private long leaderEpochId;
 
   /** Absent once the reader's first record is known. */
   private @Nullable StartTimeSearch search;
@@ -44,7 +44,7 @@ final class ChunkQueue implements SubscriptionListener {
     this.search = search;
   }
 
-  CompletableFuture<Response.Subscribed> getOpened() {
+  CompletableFuture<ReadResponse.Subscribed> getOpened() {
     return opened;
   }
 
@@ -54,17 +54,17 @@ final class ChunkQueue implements SubscriptionListener {
 
   @Override
   public void onHistory(long id) {
-    historyId = id;
+    leaderEpochId = id;
   }
 
   @Override
   public void onOpened(long startOffset, long logEndOffset) {
     endOffset = logEndOffset;
-    opened.complete(new Response.Subscribed(startOffset, logEndOffset, historyId));
+    opened.complete(new ReadResponse.Subscribed(startOffset, logEndOffset, leaderEpochId));
   }
 
   @Override
-  public synchronized boolean admitRecords(int sizeBytes, Runnable onRoom) {
+  public synchronized boolean admitRecords(int sizeBytes, Runnable onCapacity) {
     if (memory == null || failure != null) {
       return true;
     }
@@ -81,7 +81,7 @@ final class ChunkQueue implements SubscriptionListener {
     requested.runWhenGranted(() -> {
       // While the log is unavailable, other readers can use the memory.
       requested.watchProgress(() -> 0, requested::close);
-      onRoom.run();
+      onCapacity.run();
     });
     return false;
   }
@@ -98,7 +98,7 @@ final class ChunkQueue implements SubscriptionListener {
         owned = reservation.attachTo(owned, () -> {});
         reservation = null;
       }
-      chunks.addLast(new Chunk(owned, fromOffset, toOffset, historyId));
+      chunks.addLast(new Chunk(owned, fromOffset, toOffset, leaderEpochId));
       endOffset = Math.max(endOffset, visibleOffset);
       continueSearch();
       notifyAll();

@@ -182,7 +182,7 @@ public final class ClientOptions {
     /**
      * Sets how batches are compressed. They are stored and sent to readers in that form. Default: none, because every
      * reader then pays for decompression; choose LZ4 or ZSTD for text when disk or network bandwidth is the limit
-     * (journal/39-compression.md).
+     * (journal/measurements/39-compression.md).
      */
     public Builder compression(Compression value) {
       compression = value;

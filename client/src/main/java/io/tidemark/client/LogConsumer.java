@@ -56,7 +56,7 @@ public final class LogConsumer implements AutoCloseable {
       throw new IllegalArgumentException("offset=" + offset + " is beyond the records that consumer "
           + Names.quote(info.name()) + " has read; checkpoint at most " + getNextOffset());
     }
-    return checkpoints.commitCheckpoint(offset, reader.getHistoryId());
+    return checkpoints.commitCheckpoint(offset, reader.getLeaderEpochId());
   }
 
   /** Returns the consumer as it was when this instance opened it. */

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.client.internal.AsyncSubscription;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.LogVersion;
 import java.time.Duration;
@@ -23,13 +24,13 @@ public final class LogReader implements AutoCloseable {
   private final long stopOffset;
   private final Consumer<LogReader> onClose;
   private volatile long nextOffset;
-  private volatile long historyId;
+  private volatile long leaderEpochId;
   private volatile PositionToken token;
   private @Nullable RecordBatch currentBatch;
   private boolean closed;
 
   private LogReader(BlockingClient client, ChunkQueue queue, AsyncSubscription subscription, PositionToken token,
-      Response.Subscribed opened, long stopOffset, Consumer<LogReader> onClose) {
+      ReadResponse.Subscribed opened, long stopOffset, Consumer<LogReader> onClose) {
     this.client = client;
     this.queue = queue;
     this.token = token;
@@ -37,7 +38,7 @@ public final class LogReader implements AutoCloseable {
     this.stopOffset = stopOffset;
     this.onClose = onClose;
     nextOffset = opened.startOffset();
-    historyId = opened.historyId();
+    leaderEpochId = opened.leaderEpochId();
   }
 
   static LogReader open(BlockingClient client, Response.LogLocation location, SubscriptionSpec spec,
@@ -45,9 +46,10 @@ public final class LogReader implements AutoCloseable {
     ChunkQueue queue = new ChunkQueue(client.async.getAllocator(), search, memory);
     AsyncSubscription subscription = client.async.subscribe(location, spec, queue);
     try {
-      Response.Subscribed opened = client.await(queue.getOpened());
-      LogVersion version = subscription.findVersion().orElse(new LogVersion(opened.historyId(), 0, Optional.empty()));
-      PositionToken token = new PositionToken(location.logId(), version.endHistoryId(), consumerEpoch,
+      ReadResponse.Subscribed opened = client.await(queue.getOpened());
+      LogVersion version =
+          subscription.findVersion().orElse(new LogVersion(opened.leaderEpochId(), 0, Optional.empty()));
+      PositionToken token = new PositionToken(location.logId(), version.endLeaderEpochId(), consumerEpoch,
           Optional.of(version.settingsEpoch()));
       return new LogReader(client, queue, subscription, token, opened,
           spec.follow() ? Long.MAX_VALUE : opened.endOffset(), onClose);
@@ -83,8 +85,8 @@ public final class LogReader implements AutoCloseable {
     }
     subscription.returnCredit(batch.getSizeBytes());
     if (!chunks.isEmpty()) {
-      historyId = chunks.get(chunks.size() - 1).historyId();
-      token = token.withHistoryId(historyId);
+      leaderEpochId = chunks.get(chunks.size() - 1).leaderEpochId();
+      token = token.withLeaderEpochId(leaderEpochId);
     }
     nextOffset = batch.nextOffset();
     return batch;
@@ -106,11 +108,11 @@ public final class LogReader implements AutoCloseable {
 
   /** Returns the text of a position token that names only the log and the records below {@link #getNextOffset()}. */
   public String getHistory() {
-    return token.withHistoryId(historyId).formatHistory();
+    return token.withLeaderEpochId(leaderEpochId).formatHistory();
   }
 
-  long getHistoryId() {
-    return historyId;
+  long getLeaderEpochId() {
+    return leaderEpochId;
   }
 
   /** Returns the highest end of the log that a replica has reported to this reader. */

@@ -5,6 +5,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
@@ -155,7 +156,7 @@ final class NodeChecks {
     if (response instanceof Failure failure && failure.code() != ErrorCode.ACCESS_DENIED) {
       return Optional.of(describeFailedProbe(node.nodeId(), failure));
     }
-    return response instanceof Response.NodeDescription description && description.warmingUp()
+    return response instanceof StatusResponse.NodeDescription description && description.warmingUp()
         ? Optional.of("node " + node.nodeId() + " is warming up")
         : Optional.empty();
   }

@@ -1,6 +1,6 @@
 package io.tidemark.client;
 
-import io.tidemark.protocol.message.Response.NumberedBatches;
+import io.tidemark.protocol.message.SessionResponse.NumberedBatches;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;

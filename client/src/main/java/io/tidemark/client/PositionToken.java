@@ -33,8 +33,8 @@ public final class PositionToken {
     this.precondition = precondition;
   }
 
-  PositionToken(long logId, long historyId, long consumerEpoch, Optional<Long> settingsEpoch) {
-    this(OptionalLong.of(logId), new Precondition(historyId, consumerEpoch, settingsEpoch, false));
+  PositionToken(long logId, long leaderEpochId, long consumerEpoch, Optional<Long> settingsEpoch) {
+    this(OptionalLong.of(logId), new Precondition(leaderEpochId, consumerEpoch, settingsEpoch, false));
   }
 
   /** Returns a token that names no history, and with a {@code consumerEpoch} of 0 no consumer. */
@@ -64,8 +64,8 @@ public final class PositionToken {
     return precondition.consumerEpoch();
   }
 
-  long getHistoryId() {
-    return precondition.historyId();
+  long getLeaderEpochId() {
+    return precondition.leaderEpochId();
   }
 
   Precondition getPrecondition() {
@@ -76,15 +76,15 @@ public final class PositionToken {
     return logId.orElse(otherLogId) == otherLogId;
   }
 
-  PositionToken withHistoryId(long historyId) {
-    return historyId == getHistoryId()
+  PositionToken withLeaderEpochId(long leaderEpochId) {
+    return leaderEpochId == getLeaderEpochId()
         ? this
-        : new PositionToken(logId.orElseThrow(), historyId, getConsumerEpoch(), precondition.settingsEpoch());
+        : new PositionToken(logId.orElseThrow(), leaderEpochId, getConsumerEpoch(), precondition.settingsEpoch());
   }
 
   /** Returns the text of a token that names only the log and the history. */
   String formatHistory() {
-    return logId.orElseThrow() + "-" + HexFormat.of().toHexDigits(getHistoryId());
+    return logId.orElseThrow() + "-" + HexFormat.of().toHexDigits(getLeaderEpochId());
   }
 
   @Override

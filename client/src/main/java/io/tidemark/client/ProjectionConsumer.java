@@ -3,6 +3,8 @@ package io.tidemark.client;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
@@ -36,9 +38,9 @@ final class ProjectionConsumer {
       }
       if (consumer.checkpointOffset() > checkpointOffset) {
         epoch = 0;
-        calls.commitCommand(location, new Command.RewindConsumer(name, checkpointOffset), Response.class);
+        calls.commitCommand(location, new ConsumerCommand.RewindConsumer(name, checkpointOffset), Response.class);
       } else {
-        calls.commitCommand(location, new Command.Checkpoint(name, epoch, checkpointOffset), Response.class);
+        calls.commitCommand(location, new ConsumerCommand.Checkpoint(name, epoch, checkpointOffset), Response.class);
       }
     }
   }
@@ -46,12 +48,13 @@ final class ProjectionConsumer {
   /** Commits that the projection, with {@code history}, continues in the log as it is now. It moves no checkpoint. */
   void confirmHistory(String history) {
     Response.LogLocation location = calls.resolveLog(options.logName());
-    Response.StartPoint start =
-        calls.queryLog(location, new Query.FindStart(options.consumerName()), Response.StartPoint.class);
+    ConsumerResponse.StartPoint start =
+        calls.queryLog(location, new Query.FindStart(options.consumerName()), ConsumerResponse.StartPoint.class);
     if (start.restoredEndOffset().isPresent()) {
       long offset = start.consumer().map(ConsumerInfo::checkpointOffset).orElseThrow();
       calls.commitCommand(location,
-          new Command.Checkpoint(options.consumerName(), epoch, offset, 0, PositionToken.parse(history).getHistoryId()),
+          new ConsumerCommand.Checkpoint(options.consumerName(), epoch, offset, 0,
+              PositionToken.parse(history).getLeaderEpochId()),
           Response.class);
     }
   }
@@ -62,7 +65,8 @@ final class ProjectionConsumer {
       return Optional.empty();
     }
     Optional<ConsumerInfo> consumer =
-        calls.queryLog(location, new Query.FindStart(options.consumerName()), Response.StartPoint.class).consumer();
+        calls.queryLog(location, new Query.FindStart(options.consumerName()), ConsumerResponse.StartPoint.class)
+            .consumer();
     if (consumer.isPresent() && consumer.get().epoch() != epoch) {
       throw TidemarkException.of(ErrorCode.CONSUMER_FENCED, "consumer " + Names.quote(options.consumerName())
           + " has epoch " + consumer.get().epoch() + ", not " + epoch
@@ -74,7 +78,7 @@ final class ProjectionConsumer {
   private ConsumerInfo takeOver(Response.LogLocation location, long checkpointOffset) {
     boolean wasHolder = epoch != 0;
     try {
-      calls.commitCommand(location, new Command.RegisterConsumer(options.consumerName(), checkpointOffset,
+      calls.commitCommand(location, new ConsumerCommand.RegisterConsumer(options.consumerName(), checkpointOffset,
           options.evictable(), options.snapshotKind(), options.owner()), Response.class);
     } catch (TidemarkException e) {
       if (e.getCode() != ErrorCode.CONSUMER_EXISTS) {
@@ -87,10 +91,10 @@ final class ProjectionConsumer {
       }
     }
     epoch = 0;
-    Command open = new Command.OpenConsumer(options.consumerName(),
-        Optional.of(new Command.ConsumerOptions(options.evictable(), options.snapshotKind(), options.owner(),
+    Command open = new ConsumerCommand.OpenConsumer(options.consumerName(),
+        Optional.of(new ConsumerCommand.ConsumerOptions(options.evictable(), options.snapshotKind(), options.owner(),
             Optional.of(checkpointOffset))));
-    ConsumerInfo consumer = calls.commitCommand(location, open, Response.ConsumerResult.class).consumer();
+    ConsumerInfo consumer = calls.commitCommand(location, open, ConsumerResponse.ConsumerResult.class).consumer();
     if (consumer.evictable() != options.evictable() || !consumer.snapshotKind().equals(options.snapshotKind())) {
       throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION, "consumer " + Names.quote(consumer.name())
           + " is registered with evictable=" + consumer.evictable() + " and snapshot kind "

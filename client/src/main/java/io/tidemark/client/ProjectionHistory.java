@@ -2,8 +2,8 @@ package io.tidemark.client;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Query;
-import io.tidemark.protocol.message.Response;
 
 /** Keeps a projection from continuing in a log whose records are not those that it has applied. */
 final class ProjectionHistory {
@@ -38,8 +38,8 @@ final class ProjectionHistory {
   }
 
   /** Returns the id of the applied records' history, or 0. */
-  long getHistoryId() {
-    return history.isEmpty() ? 0 : PositionToken.parse(history).getHistoryId();
+  long getLeaderEpochId() {
+    return history.isEmpty() ? 0 : PositionToken.parse(history).getLeaderEpochId();
   }
 
   /** Returns the history of the log's records below {@code offset}. */
@@ -82,8 +82,9 @@ final class ProjectionHistory {
    */
   private void requireRegistration(long nextOffset) {
     String name = options.consumerName();
-    Response.StartPoint start =
-        client.getBlockingClient().queryLog(options.logName(), new Query.FindStart(name), Response.StartPoint.class);
+    ConsumerResponse.StartPoint start =
+        client.getBlockingClient().queryLog(options.logName(), new Query.FindStart(name),
+            ConsumerResponse.StartPoint.class);
     long restoredEndOffset = start.restoredEndOffset().orElse(Long.MAX_VALUE);
     if (nextOffset > restoredEndOffset) {
       throw TidemarkException.of(ErrorCode.HISTORY_DIVERGED, "the projection is at offset " + nextOffset + ", but log "

@@ -213,7 +213,7 @@ public final class ProjectionRunner {
   private void publishSnapshot() {
     if (nextOffset > snapshotOffset) {
       checkLogIdentity();
-      snapshots.publish(nextOffset, history.getHistoryId());
+      snapshots.publish(nextOffset, history.getLeaderEpochId());
       snapshotOffset = nextOffset;
     }
   }

@@ -50,12 +50,12 @@ final class ProjectionSnapshots {
     });
   }
 
-  void publish(long offset, long historyId) {
+  void publish(long offset, long leaderEpochId) {
     withTemporaryFile(file -> {
       try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
         projection.writeSnapshot(output);
       }
-      snapshots.uploadFile(options.logName(), offset, options.snapshotKind(), historyId, file, "",
+      snapshots.uploadFile(options.logName(), offset, options.snapshotKind(), leaderEpochId, file, "",
           ProgressListener.NONE);
     });
   }

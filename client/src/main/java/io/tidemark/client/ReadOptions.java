@@ -3,8 +3,10 @@ package io.tidemark.client;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import java.time.Duration;
@@ -111,7 +113,7 @@ public final class ReadOptions {
       throw TidemarkException.of(ErrorCode.HISTORY_DIVERGED, "log " + Names.quote(location.name()) + " is not the one"
           + " that was read: it was created again. Discard what was built from its records, and read it again");
     }
-    return token == null ? spec : spec.withHistoryId(token.getHistoryId());
+    return token == null ? spec : spec.withLeaderEpochId(token.getLeaderEpochId());
   }
 
   LogReader openReader(BlockingClient client, Response.LogLocation location, @Nullable ReadMemory memory,
@@ -123,22 +125,23 @@ public final class ReadOptions {
     if (fromTime != null) {
       // A lookup that finds no record returns the end of the log, which is at or beyond any earlier end.
       long endOffset = client.queryLog(location, new Query.GetOffsets(), Response.Offsets.class).endOffset();
-      startOffset = client.queryLog(location, new Query.FindOffset(fromTime.toEpochMilli()), Response.OffsetFound.class)
-          .offset();
+      startOffset =
+          client.queryLog(location, new Query.FindOffset(fromTime.toEpochMilli()), ReadResponse.OffsetFound.class)
+              .offset();
       search = startOffset < endOffset ? null : new StartTimeSearch(client, location, fromTime.toEpochMilli(), follow);
     } else if (!consumerName.isEmpty()) {
-      Response.StartPoint start =
-          client.queryLog(location, new Query.FindStart(consumerName), Response.StartPoint.class);
+      ConsumerResponse.StartPoint start =
+          client.queryLog(location, new Query.FindStart(consumerName), ConsumerResponse.StartPoint.class);
       startOffset = requireConsumer(start, location, consumerName).checkpointOffset();
       consumerEpoch = start.readEpoch();
     }
     SubscriptionSpec spec = createSpec(location, startOffset, client.timeout);
-    boolean isBareOffset = fromOffset > 0 && spec.historyId() == 0 && !PositionToken.ANY.equals(token);
+    boolean isBareOffset = fromOffset > 0 && spec.leaderEpochId() == 0 && !PositionToken.ANY.equals(token);
     return LogReader.open(client, location, isBareOffset ? spec.withBareOffset() : spec, consumerEpoch, search, memory,
         onClose);
   }
 
-  static ConsumerInfo requireConsumer(Response.StartPoint start, Response.LogLocation location, String name) {
+  static ConsumerInfo requireConsumer(ConsumerResponse.StartPoint start, Response.LogLocation location, String name) {
     return start.consumer().orElseThrow(() -> TidemarkException.of(ErrorCode.UNKNOWN_CONSUMER,
         "log " + Names.quote(location.name()) + " has no consumer " + Names.quote(name) + "; register it first"));
   }

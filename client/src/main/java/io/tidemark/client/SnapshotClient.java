@@ -7,6 +7,8 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.io.File;
 import java.io.IOException;
@@ -83,13 +85,13 @@ public final class SnapshotClient {
     }
   }
 
-  /** {@code historyId} is that of the records below {@code offset}, or 0. */
-  SnapshotInfo uploadFile(String logName, long offset, String kind, long historyId, Path file, String sha256,
+  /** {@code leaderEpochId} is that of the records below {@code offset}, or 0. */
+  SnapshotInfo uploadFile(String logName, long offset, String kind, long leaderEpochId, Path file, String sha256,
       ProgressListener listener) throws IOException {
     try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
       SnapshotFileSource source = new SnapshotFileSource(file, input, sha256);
       long sizeBytes = source.getSizeBytes();
-      return upload(logName, offset, kind, historyId, sizeBytes, (position, chunk) -> {
+      return upload(logName, offset, kind, leaderEpochId, sizeBytes, (position, chunk) -> {
         source.readChunk(position, chunk);
         listener.onProgress(position + chunk.length, sizeBytes);
       });
@@ -122,14 +124,14 @@ public final class SnapshotClient {
    */
   public SnapshotInfo publishExternalSnapshot(String logName, long offset, String kind, String uri, long sizeBytes,
       String sha256) {
-    Command command = new Command.PublishExternalSnapshot(Arguments.requireOffset(offset),
+    Command command = new SnapshotCommand.PublishExternalSnapshot(Arguments.requireOffset(offset),
         Arguments.requireSnapshotKind(kind), Names.requireValidText("uri", uri), sizeBytes, sha256);
-    return client.commitCommand(logName, command, Response.SnapshotPublished.class).snapshot();
+    return client.commitCommand(logName, command, SnapshotResponse.SnapshotPublished.class).snapshot();
   }
 
   /** Returns the retained snapshots in the order of their offsets. */
   public List<SnapshotInfo> listSnapshots(String logName) {
-    return client.queryLog(logName, new Query.ListSnapshots(), Response.SnapshotList.class).snapshots();
+    return client.queryLog(logName, new Query.ListSnapshots(), SnapshotResponse.SnapshotList.class).snapshots();
   }
 
   /** Returns the content of a stored snapshot, after checking its SHA-256. */
@@ -239,10 +241,11 @@ public final class SnapshotClient {
     }
   }
 
-  private SnapshotInfo upload(String logName, long offset, String kind, long historyId, long sizeBytes,
+  private SnapshotInfo upload(String logName, long offset, String kind, long leaderEpochId, long sizeBytes,
       SnapshotUpload.Source source) {
-    Command.BeginSnapshot command = new Command.BeginSnapshot(Arguments.requireOffset(offset),
-        Arguments.requireSnapshotKind(kind), sizeBytes, historyId == 0 ? client.findHistoryId(logName) : historyId);
+    SnapshotCommand.BeginSnapshot command = new SnapshotCommand.BeginSnapshot(Arguments.requireOffset(offset),
+        Arguments.requireSnapshotKind(kind), sizeBytes,
+        leaderEpochId == 0 ? client.findLeaderEpochId(logName) : leaderEpochId);
     CallerExecutor executor = new CallerExecutor();
     return executor.runUntilDone(
         new SnapshotUpload(client.async, client.resolveLog(logName), command, source, executor).start(), client);
@@ -255,7 +258,7 @@ public final class SnapshotClient {
 
   private SnapshotInfo findStoredSnapshot(Response.LogLocation location, long snapshotId) {
     String subject = "snapshot " + snapshotId + " of log " + Names.quote(location.name());
-    SnapshotInfo snapshot = client.queryLog(location, new Query.ListSnapshots(), Response.SnapshotList.class)
+    SnapshotInfo snapshot = client.queryLog(location, new Query.ListSnapshots(), SnapshotResponse.SnapshotList.class)
         .snapshots().stream().filter(candidate -> candidate.snapshotId() == snapshotId).findFirst()
         .orElseThrow(() -> TidemarkException.of(ErrorCode.UNKNOWN_SNAPSHOT,
             subject + " does not exist or was removed; list the snapshots and choose another"));

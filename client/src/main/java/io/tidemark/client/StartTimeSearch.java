@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 
 /**
@@ -26,7 +27,7 @@ final class StartTimeSearch {
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every outcome.
   void checkRecords(ChunkQueue queue, long endOffset) {
     client.async.queryLog(location, new Query.FindOffset(timeMillis), client.timeout)
-        .thenApply(response -> Failures.castResponse(response, Response.OffsetFound.class).offset())
+        .thenApply(response -> Failures.castResponse(response, ReadResponse.OffsetFound.class).offset())
         .whenComplete((offset, error) -> {
           if (error == null) {
             queue.skipRecords(Math.min(offset, endOffset), offset < endOffset);

@@ -4,10 +4,17 @@ import io.tidemark.client.internal.LogStatusQuery;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Command;
-import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReadResponse;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.LogSettings;
@@ -117,15 +124,15 @@ public final class TidemarkAdmin {
   /** Like {@link #getPositionToken(String)}, with the present epoch of a consumer. */
   public PositionToken getPositionToken(String logName, String consumerName) {
     Response.LogLocation location = client.resolveLog(logName);
-    Response.StartPoint start = client.queryLog(location,
-        new Query.FindStart(Arguments.requireConsumerName(consumerName)), Response.StartPoint.class);
+    ConsumerResponse.StartPoint start = client.queryLog(location,
+        new Query.FindStart(Arguments.requireConsumerName(consumerName)), ConsumerResponse.StartPoint.class);
     ReadOptions.requireConsumer(start, location, consumerName);
     return createToken(location, start.readEpoch());
   }
 
   private PositionToken createToken(Response.LogLocation location, long consumerEpoch) {
     LogVersion version = client.queryVersion(location);
-    return new PositionToken(location.logId(), version.endHistoryId(), consumerEpoch,
+    return new PositionToken(location.logId(), version.endLeaderEpochId(), consumerEpoch,
         Optional.of(version.settingsEpoch()));
   }
 
@@ -136,7 +143,8 @@ public final class TidemarkAdmin {
 
   /** Changes the named settings and returns all of them. */
   public Response.Settings updateSettings(String logName, Map<String, String> changes) {
-    return client.commitCommand(logName, new Command.UpdateSettings(new TreeMap<>(changes)), Response.Settings.class);
+    return client.commitCommand(logName, new PolicyCommand.UpdateSettings(new TreeMap<>(changes)),
+        Response.Settings.class);
   }
 
   /** Returns the floor, and an end that covers every record acknowledged before the call. */
@@ -146,7 +154,7 @@ public final class TidemarkAdmin {
 
   /** Returns the first offset appended at or after {@code time}, or the end of the log. */
   public long findOffset(String logName, Instant time) {
-    return client.queryLog(logName, new Query.FindOffset(time.toEpochMilli()), Response.OffsetFound.class).offset();
+    return client.queryLog(logName, new Query.FindOffset(time.toEpochMilli()), ReadResponse.OffsetFound.class).offset();
   }
 
   /** Returns the leader and the watermarks of all replicas. Without a majority the status is unconfirmed. */
@@ -158,7 +166,8 @@ public final class TidemarkAdmin {
   public void transferLeadership(String logName, int nodeId) {
     Response.LogLocation location = client.resolveLog(logName);
     client.await(
-        client.async.callLeader(location, new LogRequest.TransferLeadership(location.logId(), nodeId), client.timeout));
+        client.async.callLeader(location, new ReplicaRequest.TransferLeadership(location.logId(), nodeId),
+            client.timeout));
   }
 
   /**
@@ -178,7 +187,8 @@ public final class TidemarkAdmin {
       throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT,
           "nodes " + nodeIds + " are not all among the replicas " + replicaIds + " of log " + Names.quote(logName));
     }
-    return new TrustCommand(client, location, new LogRequest.TrustDisk(location.logId(), getActor(), reason), nodeIds)
+    return new TrustCommand(client, location, new ReplicaRequest.TrustDisk(location.logId(), getActor(), reason),
+        nodeIds)
         .trustReplicas();
   }
 
@@ -188,7 +198,8 @@ public final class TidemarkAdmin {
     List<SessionInfo> sessions = new ArrayList<>();
     String afterName = "";
     while (sessions
-        .addAll(client.queryLog(location, new Query.ListSessions(afterName), Response.SessionList.class).sessions())) {
+        .addAll(client.queryLog(location, new Query.ListSessions(afterName), SessionResponse.SessionList.class)
+            .sessions())) {
       afterName = sessions.get(sessions.size() - 1).name();
     }
     return sessions;
@@ -204,7 +215,7 @@ public final class TidemarkAdmin {
 
   /** Fails with the code UNKNOWN_SESSION if the name was opened since it had the nonzero {@code sessionId}. */
   public Response.SessionDeleted deleteSession(String logName, String sessionName, String reason, long sessionId) {
-    Command command = new Command.DeleteSession(Names.requireValidName("session name", sessionName),
+    Command command = new SessionCommand.DeleteSession(Names.requireValidName("session name", sessionName),
         Names.requireValidText("reason", reason), sessionId);
     return client.commitCommand(logName, command, Response.SessionDeleted.class);
   }
@@ -215,14 +226,14 @@ public final class TidemarkAdmin {
    * @throws BelowFloorException if the first checkpoint has been deleted
    */
   public ConsumerInfo registerConsumer(String logName, ConsumerRegistration registration) {
-    Command command = new Command.RegisterConsumer(registration.name(), registration.fromOffset(),
+    Command command = new ConsumerCommand.RegisterConsumer(registration.name(), registration.fromOffset(),
         registration.evictable(), registration.snapshotKind(), registration.owner());
-    return client.commitCommand(logName, command, Response.ConsumerResult.class).consumer();
+    return client.commitCommand(logName, command, ConsumerResponse.ConsumerResult.class).consumer();
   }
 
   /** Returns the registered and the evicted consumers. */
   public List<ConsumerInfo> listConsumers(String logName) {
-    return client.queryLog(logName, new Query.ListConsumers(), Response.ConsumerList.class).consumers();
+    return client.queryLog(logName, new Query.ListConsumers(), ConsumerResponse.ConsumerList.class).consumers();
   }
 
   /**
@@ -237,16 +248,16 @@ public final class TidemarkAdmin {
       throw new IllegalArgumentException("position token " + token + " names no consumer; use that of a read from the "
           + "checkpoint of consumer " + Names.quote(consumerName));
     }
-    client.commitCommand(logName, new Command.Checkpoint(Arguments.requireConsumerName(consumerName),
-        Command.Checkpoint.ANY_EPOCH, Arguments.requireOffset(offset), token.getConsumerEpoch(), 0),
+    client.commitCommand(logName, new ConsumerCommand.Checkpoint(Arguments.requireConsumerName(consumerName),
+        ConsumerCommand.Checkpoint.ANY_EPOCH, Arguments.requireOffset(offset), token.getConsumerEpoch(), 0),
         Response.Done.class);
   }
 
   /** Moves a consumer's checkpoint back, fences its running instance, and suspends Kafka readers' commits. */
   public ConsumerInfo rewindConsumer(String logName, String consumerName, long offset) {
-    Command command = new Command.RewindConsumer(Arguments.requireConsumerName(consumerName),
+    Command command = new ConsumerCommand.RewindConsumer(Arguments.requireConsumerName(consumerName),
         Arguments.requireOffset(offset));
-    return client.commitCommand(logName, command, Response.ConsumerResult.class).consumer();
+    return client.commitCommand(logName, command, ConsumerResponse.ConsumerResult.class).consumer();
   }
 
   /**
@@ -255,7 +266,8 @@ public final class TidemarkAdmin {
    */
   public ConsumerInfo resumeConsumer(String logName, String consumerName) {
     ConsumerInfo consumer = client
-        .queryLog(logName, new Query.FindStart(Arguments.requireConsumerName(consumerName)), Response.StartPoint.class)
+        .queryLog(logName, new Query.FindStart(Arguments.requireConsumerName(consumerName)),
+            ConsumerResponse.StartPoint.class)
         .consumer().orElseThrow(() -> TidemarkException.of(ErrorCode.UNKNOWN_CONSUMER, "consumer '" + consumerName
             + "' of log '" + logName + "' does not exist; see 'tidemark consumer list " + logName + "'"));
     return consumer.kafkaSuspension().map(found -> resumeConsumer(logName, consumerName, found.id())).orElse(consumer);
@@ -263,8 +275,8 @@ public final class TidemarkAdmin {
 
   /** Like {@link #resumeConsumer(String, String)}, but fails with CONSUMER_FENCED after a later rewind or restore. */
   public ConsumerInfo resumeConsumer(String logName, String consumerName, long suspensionId) {
-    Command command = new Command.ResumeConsumer(Arguments.requireConsumerName(consumerName), suspensionId);
-    return client.commitCommand(logName, command, Response.ConsumerResult.class).consumer();
+    Command command = new ConsumerCommand.ResumeConsumer(Arguments.requireConsumerName(consumerName), suspensionId);
+    return client.commitCommand(logName, command, ConsumerResponse.ConsumerResult.class).consumer();
   }
 
   /** Returns what {@link #evictConsumer} would do now, and changes nothing. */
@@ -275,14 +287,14 @@ public final class TidemarkAdmin {
 
   /** Stops a consumer from holding the floor. It stays listed, and its instance is told of the decision. */
   public Response.Eviction evictConsumer(String logName, String consumerName, String reason) {
-    Command command = new Command.EvictConsumer(Arguments.requireConsumerName(consumerName),
+    Command command = new ConsumerCommand.EvictConsumer(Arguments.requireConsumerName(consumerName),
         Names.requireValidText("reason", reason));
     return client.commitCommand(logName, command, Response.Eviction.class);
   }
 
   /** Removes a consumer. */
   public void unregisterConsumer(String logName, String consumerName) {
-    client.commitCommand(logName, new Command.UnregisterConsumer(Arguments.requireConsumerName(consumerName)),
+    client.commitCommand(logName, new ConsumerCommand.UnregisterConsumer(Arguments.requireConsumerName(consumerName)),
         Response.Done.class);
   }
 
@@ -293,12 +305,13 @@ public final class TidemarkAdmin {
 
   /** Cuts the log to the lower of {@code toOffset} and the safe limit. */
   public Response.Trimmed trimLog(String logName, long toOffset) {
-    return client.commitCommand(logName, new Command.Trim(Arguments.requireOffset(toOffset)), Response.Trimmed.class);
+    return client.commitCommand(logName, new PolicyCommand.Trim(Arguments.requireOffset(toOffset)),
+        Response.Trimmed.class);
   }
 
   /** Returns what holds the floor, and what the log will do next. */
   public RetentionExplanation explainRetention(String logName) {
-    return client.queryLog(logName, new Query.ExplainRetention(), Response.Explanation.class).explanation();
+    return client.queryLog(logName, new Query.ExplainRetention(), RetentionResponse.Explanation.class).explanation();
   }
 
   /** Returns all decision records of a log, oldest first. */
@@ -315,7 +328,8 @@ public final class TidemarkAdmin {
   public void forEachDecision(String logName, long fromId, Consumer<Decision> action) {
     Response.LogLocation location = client.resolveLog(logName);
     readDecisionPages(fromId,
-        nextId -> client.queryLog(location, new Query.ListDecisions(nextId), Response.DecisionList.class).decisions(),
+        nextId -> client.queryLog(location, new Query.ListDecisions(nextId), RetentionResponse.DecisionList.class)
+            .decisions(),
         action);
   }
 
@@ -342,8 +356,9 @@ public final class TidemarkAdmin {
     long absentId = Long.MAX_VALUE;
     while (presentId + 1 < absentId) {
       long probedId = presentId + Math.min(presentId + 1, (absentId - presentId) / 2);
-      List<Decision> page = client.queryLog(location, new Query.ListDecisions(probedId), Response.DecisionList.class)
-          .decisions();
+      List<Decision> page =
+          client.queryLog(location, new Query.ListDecisions(probedId), RetentionResponse.DecisionList.class)
+              .decisions();
       if (page.isEmpty()) {
         absentId = probedId;
       } else {
@@ -356,7 +371,7 @@ public final class TidemarkAdmin {
   /** Returns the decision that deleted {@code offset}, or none if it has not been deleted. */
   public Optional<Decision> findDecision(String logName, long offset) {
     return client.queryLog(logName, new Query.FindDecision(Arguments.requireOffset(offset)),
-        Response.DecisionList.class).decisions().stream().findFirst();
+        RetentionResponse.DecisionList.class).decisions().stream().findFirst();
   }
 
   private String getActor() {

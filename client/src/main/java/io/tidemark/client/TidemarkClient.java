@@ -6,8 +6,11 @@ import io.tidemark.client.internal.CheckpointWriter;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.transport.EventLoop;
@@ -114,9 +117,10 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Like {@link #openConsumer(String, String)}, with options that start with {@link ReadOptions#fromCheckpoint}. */
   public LogConsumer openConsumer(String logName, ReadOptions options) {
-    Command command = new Command.OpenConsumer(options.getConsumerName());
+    Command command = new ConsumerCommand.OpenConsumer(options.getConsumerName());
     Response.LogLocation location = client.resolveLog(logName);
-    return resumeConsumer(location, client.commitCommand(location, command, Response.ConsumerResult.class).consumer(),
+    return resumeConsumer(location,
+        client.commitCommand(location, command, ConsumerResponse.ConsumerResult.class).consumer(),
         options);
   }
 
@@ -196,7 +200,7 @@ public final class TidemarkClient implements AutoCloseable {
     Response.LogLocation location = client.resolveLog(logName);
     AsyncSession opened = client.await(client.async.openSession(location, sessionName, client.timeout));
     AppendSession session = new AppendSession(client, opened, offset -> client.queryLog(location,
-        new Query.ListNumberedBatches(sessionName, offset), Response.NumberedBatches.class), sessions::remove);
+        new Query.ListNumberedBatches(sessionName, offset), SessionResponse.NumberedBatches.class), sessions::remove);
     sessions.add(session);
     return session;
   }

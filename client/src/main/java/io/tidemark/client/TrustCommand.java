@@ -5,8 +5,9 @@ import io.tidemark.client.internal.LogStatusQuery;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import java.util.stream.Collectors;
 final class TrustCommand {
   private final BlockingClient client;
   private final Response.LogLocation location;
-  private final LogRequest.TrustDisk request;
+  private final ReplicaRequest.TrustDisk request;
   private final List<Integer> nodeIds;
   private final Map<Integer, ReplicaStatus> trustedByNodeId = new LinkedHashMap<>();
   /** Why selected replicas were not trusted in the last attempt. */
@@ -29,7 +30,7 @@ final class TrustCommand {
   /** Whether a request went unanswered, so that it may still be applied. */
   private boolean mayHaveArrived;
 
-  TrustCommand(BlockingClient client, Response.LogLocation location, LogRequest.TrustDisk request,
+  TrustCommand(BlockingClient client, Response.LogLocation location, ReplicaRequest.TrustDisk request,
       List<Integer> nodeIds) {
     this.client = client;
     this.location = location;
@@ -82,8 +83,8 @@ final class TrustCommand {
 
   /** A paused node must not apply the request after this command has given up. */
   private CompletableFuture<Response> sendRequest(NodeInfo node) {
-    return client.async.callNode(node, new LogRequest.DescribeReplica(request.logId()), client.timeout)
-        .thenCompose(response -> response instanceof Response.ReplicaReport report
+    return client.async.callNode(node, new ReplicaRequest.DescribeReplica(request.logId()), client.timeout)
+        .thenCompose(response -> response instanceof StatusResponse.ReplicaReport report
             ? client.async.callNode(node, request.withDeadline(report, client.timeout), client.timeout)
             : CompletableFuture.completedFuture(response));
   }
@@ -94,7 +95,7 @@ final class TrustCommand {
       problems.add(failure.message());
       return;
     }
-    ReplicaStatus status = Failures.castResponse(response, Response.ReplicaReport.class).status();
+    ReplicaStatus status = Failures.castResponse(response, StatusResponse.ReplicaReport.class).status();
     if (!isServing(status)) {
       problems.add("node " + status.nodeId() + " is " + status.waitingFor());
     } else if (before.status().filter(TrustCommand::isServing).isEmpty()) {

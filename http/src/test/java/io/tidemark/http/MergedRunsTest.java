@@ -53,7 +53,7 @@ class MergedRunsTest {
 
     try (TidemarkClient client = NODE.getNode().connectNativeClient();
         AppendSession session = client.openSession(logName, "s");
-        var check = new DuplicateCheck(session.getNumberHistory(), session.getLastNumber(),
+        var check = new DuplicateCheck(session.getSequenceRanges(), session.getLastNumber(),
             session.createNumberLookup(), offset -> client.openReader(logName, ReadOptions.fromOffset(offset)))) {
       for (int number = 1; number < NUMBER_COUNT; number++) {
         NewRecord record = NewRecord.of(null, ("v" + number).getBytes(StandardCharsets.UTF_8));

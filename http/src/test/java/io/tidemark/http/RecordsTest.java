@@ -10,7 +10,7 @@ import io.tidemark.client.NewRecord;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.http.routing.MediaTypes;
-import io.tidemark.server.NodeResources;
+import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.transport.MemoryQuota;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
@@ -41,6 +41,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
+
 class RecordsTest {
   @RegisterExtension
   static final SharedNode NODE = new SharedNode();

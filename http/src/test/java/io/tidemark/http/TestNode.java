@@ -2,9 +2,9 @@ package io.tidemark.http;
 
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.model.Address;
-import io.tidemark.server.NodeResources;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.process.NodeProcess;
+import io.tidemark.server.runtime.NodeResources;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+
 /** The only node of a cluster and its HTTP listener, in this process. */
 final class TestNode implements AutoCloseable {
   private final NodeConfig config;

@@ -10,7 +10,7 @@ import io.tidemark.client.NewRecord;
 import io.tidemark.client.NumberLookup;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.protocol.model.NumberHistory;
+import io.tidemark.protocol.model.SequenceRanges;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+
 /** Repeats an input of which the session knows only the last number, as after an upgrade from format 1. */
 class UntrackedNumbersTest {
   @RegisterExtension
@@ -81,7 +82,7 @@ class UntrackedNumbersTest {
   }
 
   private long countDuplicates(long firstNumber, List<String> values, long lastNumber, Optional<NumberLookup> numbers) {
-    try (var check = new DuplicateCheck(NumberHistory.EMPTY, lastNumber, numbers,
+    try (var check = new DuplicateCheck(SequenceRanges.EMPTY, lastNumber, numbers,
         offset -> client.openReader(logName, ReadOptions.fromOffset(offset)))) {
       long duplicateCount = 0;
       for (int index = 0; index < values.size(); index++) {

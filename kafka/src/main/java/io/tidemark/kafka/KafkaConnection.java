@@ -143,10 +143,10 @@ final class KafkaConnection implements RawFrameListener {
         && (isClosing() || waitingFrames.isEmpty() && openRequests.stream().noneMatch(OpenRequest::hasAcksZero))) {
       finishClosing(closeReason);
     }
-    boolean hasRoom = waitingFrames.size() < MAX_WAITING_FRAMES || canReadBehindCommit();
-    if (reading != hasRoom) {
-      reading = hasRoom;
-      socket.setReading(hasRoom);
+    boolean hasCapacity = waitingFrames.size() < MAX_WAITING_FRAMES || canReadBehindCommit();
+    if (reading != hasCapacity) {
+      reading = hasCapacity;
+      socket.setReading(hasCapacity);
     }
   }
 

@@ -2,21 +2,25 @@ package io.tidemark.server;
 
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.metadata.ClusterFounding;
-import io.tidemark.server.metadata.MetadataService;
-import io.tidemark.server.metrics.NodeSampler;
 import io.tidemark.server.replica.FoundingProof;
 import io.tidemark.server.replica.LogReplica;
-import io.tidemark.server.replica.MarkerService;
+import io.tidemark.server.replica.NodeSampler;
+import io.tidemark.server.replica.PersistentMarkerService;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.replica.ShutdownHandover;
+import io.tidemark.server.request.ClientConnection;
+import io.tidemark.server.request.MetadataService;
+import io.tidemark.server.request.RequestRouter;
+import io.tidemark.server.runtime.NodeEnvironment;
+import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.server.security.NodeSecurity;
-import io.tidemark.server.shard.NodeDirectory;
-import io.tidemark.server.shard.Shard;
 import io.tidemark.storage.DataDirectory;
-import io.tidemark.storage.MarkerStore;
-import io.tidemark.storage.StorageContext;
+import io.tidemark.storage.PersistentMarkerStore;
+import io.tidemark.storage.io.StorageContext;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
@@ -34,7 +38,7 @@ public final class Node {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
   private final DataDirectory dataDirectory;
-  private final List<Shard> shards = new ArrayList<>();
+  private final List<EventLoopContext> loops = new ArrayList<>();
   private final ReplicaManager replicas;
   private final MetadataService metadata;
   private final Network network;
@@ -44,10 +48,10 @@ public final class Node {
     this.dataDirectory = dataDirectory;
     NodeDirectory nodeDirectory = new NodeDirectory(config);
     for (EventLoop loop : environment.network().getEventLoops()) {
-      shards.add(new Shard(config, environment, nodeDirectory, loop, shards));
+      loops.add(new EventLoopContext(config, environment, nodeDirectory, loop, loops));
     }
     List<LogDescriptor> storedLogs = dataDirectory.listReplicas();
-    replicas = new ReplicaManager(config, environment, dataDirectory, shards);
+    replicas = new ReplicaManager(config, environment, dataDirectory, loops);
     metadata = new MetadataService(replicas, environment, dataDirectory, storedLogs);
     network = environment.network();
     security = new NodeSecurity(config, network, metadata.getAccessStore(), metadata.getMetadataPort(),
@@ -65,13 +69,14 @@ public final class Node {
    * without this step takes itself to have lost its data, and so does a formatted one that finds the cluster founded.
    * An only founder has no peer to ask, so it consults {@code markerStore}.
    */
-  public static void format(NodeConfig config, StorageContext storage, MarkerStore markerStore) throws IOException {
+  public static void format(NodeConfig config, StorageContext storage, PersistentMarkerStore markerStore)
+      throws IOException {
     try (DataDirectory directory = openDataDirectory(config, storage)) {
       if (!directory.wasEmpty()) {
         throw new IOException("data directory " + config.dataDirectory() + " is already in use by node "
             + config.nodeId() + "; a cluster is formatted once. Start the node with 'tidemark server'");
       }
-      if (MarkerService.hasFoundedLargerCluster(config, markerStore)) {
+      if (PersistentMarkerService.hasFoundedLargerCluster(config, markerStore)) {
         LOGGER
             .warn("the marker shows that node {} has already founded cluster {}, which other nodes have joined,"
                 + " so the node will recover from them as after the loss of its disk. To found a new cluster instead,"
@@ -120,7 +125,7 @@ public final class Node {
 
   /** Returns a client with the node's own identity, on the event loop of the metadata log. */
   public AsyncClient getClient() {
-    return replicas.getShard(LogDescriptor.METADATA_LOG_ID).client();
+    return replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID).client();
   }
 
   /** Returns a handler for one client's requests. To check rights, wrap it in {@link NodeSecurity#guardRequests}. */
@@ -129,7 +134,7 @@ public final class Node {
   }
 
   public NodeSampler getSampler() {
-    return new NodeSampler(replicas, shards);
+    return new NodeSampler(replicas, loops);
   }
 
   public NodeResources getResources() {
@@ -148,7 +153,7 @@ public final class Node {
   /** Stops the replicas and releases the data directory. The caller closes the network afterwards. */
   public CompletableFuture<Void> stop() {
     return CompletableFuture.allOf(metadata.close(), replicas.stopAll()).thenRun(() -> {
-      shards.forEach(Shard::close);
+      loops.forEach(EventLoopContext::close);
       try {
         dataDirectory.close();
       } catch (IOException e) {

@@ -6,6 +6,17 @@ import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.storage.fs.FileSystem;
+import io.tidemark.storage.io.FileFormat;
+import io.tidemark.storage.io.FileOperations;
+import io.tidemark.storage.io.MirroredFile;
+import io.tidemark.storage.io.StorageContext;
+import io.tidemark.storage.io.StorageListener;
+import io.tidemark.storage.recovery.RecoveredReplica;
+import io.tidemark.storage.recovery.ReplicaDirectory;
+import io.tidemark.storage.segment.IndexCache;
+import io.tidemark.storage.wal.WalOptions;
+import io.tidemark.storage.wal.WalReplay;
+import io.tidemark.storage.wal.WriteAheadLog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -27,7 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class DataDirectory implements Closeable {
   /** A disk with less free space counts as full. */
-  static final long MIN_FREE_BYTES = 1 << 20;
+  public static final long MIN_FREE_BYTES = 1 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final FileFormat<Identity> IDENTITY_FORMAT =
@@ -48,7 +59,7 @@ public final class DataDirectory implements Closeable {
   private final boolean wasEmpty;
   private final boolean reuseSegments;
   private final long capacityBytes;
-  private final ReplicaHistory history;
+  private final HostedLogIds history;
   private final Tombstones tombstones;
   private final WriteAheadLog wal;
   private final Map<Long, Long> initialBytesByLogId = new HashMap<>();
@@ -76,7 +87,7 @@ public final class DataDirectory implements Closeable {
     fileSystem.flushDirectory(root);
     FileOperations.createDirectories(fileSystem, logsPath);
     this.tombstones = new Tombstones(fileSystem, logsPath, FileOperations.recoverDirectory(fileSystem, logsPath));
-    this.history = new ReplicaHistory(fileSystem, root.resolve("highest-log-id"));
+    this.history = new HostedLogIds(fileSystem, root.resolve("highest-log-id"));
     this.capacityBytes = fileSystem.getCapacityBytes(root);
     Set<String> replicaNames = Set.copyOf(fileSystem.listDirectory(logsPath));
     for (long logId : listLogIds()) {
@@ -135,7 +146,7 @@ public final class DataDirectory implements Closeable {
 
   /** Returns whether the file system has too little free space for a replica to continue. */
   public boolean isDiskFull() throws IOException {
-    return !context.fileSystem().hasRoom(logsPath, MIN_FREE_BYTES);
+    return !context.fileSystem().hasCapacity(logsPath, MIN_FREE_BYTES);
   }
 
   public long getFreeBytes() throws IOException {

@@ -2,6 +2,8 @@ package io.tidemark.storage;
 
 import io.tidemark.storage.fs.FileSystem;
 import io.tidemark.storage.fs.RealFileSystem;
+import io.tidemark.storage.io.FileOperations;
+import io.tidemark.storage.io.ValueFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps a node's marker in one file. Each access has its own thread, so a hung file system blocks no shared pool. */
-public final class FileMarkerStore implements MarkerStore {
+public final class FileMarkerStore implements PersistentMarkerStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileMarkerStore.class);
   /** The systemd unit and the container image create this directory, because their /var/tmp ends with the process. */
   private static final Path SERVICE_DIRECTORY = Path.of("/var/lib/tidemark-markers");
@@ -43,11 +45,11 @@ public final class FileMarkerStore implements MarkerStore {
 
   /** Deletes the markers of all nodes of the cluster, which must be stopped. Blocks. */
   public void deleteCluster() throws IOException {
-    MappedWitnessStore.deleteCluster(getDirectory(), clusterId);
+    MappedDurabilityMarkerStore.deleteCluster(getDirectory(), clusterId);
   }
 
   @Override
-  public Optional<NodeMarker> readMarker() {
+  public Optional<NodeMarker> readPersistentMarker() {
     return CompletableFuture.supplyAsync(this::readFile, THREAD_PER_TASK)
         .orTimeout(READ_TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(error -> {
           LOGGER.warn("cannot read the marker within {}s, so a restore of the data directory before the last reboot "
@@ -57,7 +59,7 @@ public final class FileMarkerStore implements MarkerStore {
   }
 
   @Override
-  public CompletableFuture<Boolean> writeMarker(Supplier<NodeMarker> marker) {
+  public CompletableFuture<Boolean> writePersistentMarker(Supplier<NodeMarker> marker) {
     return CompletableFuture.supplyAsync(() -> {
       try {
         writeFile(marker.get());
@@ -97,8 +99,8 @@ public final class FileMarkerStore implements MarkerStore {
   }
 
   private void preparePrivateDirectories() throws IOException {
-    MappedWitnessStore.createPrivateDirectory(getDirectory());
-    MappedWitnessStore.createPrivateDirectory(getClusterDirectory());
+    MappedDurabilityMarkerStore.createPrivateDirectory(getDirectory());
+    MappedDurabilityMarkerStore.createPrivateDirectory(getClusterDirectory());
   }
 
   private ValueFile<NodeMarker> openFile() {
@@ -106,12 +108,12 @@ public final class FileMarkerStore implements MarkerStore {
   }
 
   private Path getClusterDirectory() {
-    return MappedWitnessStore.getClusterPath(getDirectory(), clusterId);
+    return MappedDurabilityMarkerStore.getClusterPath(getDirectory(), clusterId);
   }
 
   private Path getDirectory() {
     return configuredDirectory.orElseGet(() -> Files.isWritable(SERVICE_DIRECTORY)
         ? SERVICE_DIRECTORY
-        : Path.of("/var/tmp").resolve(MappedWitnessStore.getDefaultDirectory().getFileName()));
+        : Path.of("/var/tmp").resolve(MappedDurabilityMarkerStore.getDefaultDirectory().getFileName()));
   }
 }

@@ -1,9 +1,18 @@
 package io.tidemark.storage;
 
-import io.tidemark.core.log.CapturedCheckpoint;
+import io.tidemark.core.log.CapturedRaftSnapshot;
 import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.ReadTarget;
-import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.storage.io.StorageContext;
+import io.tidemark.storage.io.StorageListener;
+import io.tidemark.storage.io.TaskScope;
+import io.tidemark.storage.recovery.RecoveredReplica;
+import io.tidemark.storage.segment.EntryScan;
+import io.tidemark.storage.segment.IndexCache;
+import io.tidemark.storage.segment.LogDirectory;
+import io.tidemark.storage.segment.LogMaintenance;
+import io.tidemark.storage.write.FlushRouter;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -39,7 +48,7 @@ final class LogReader {
   private final LogMaintenance maintenance;
   private final FlushRouter flushRouter;
   private final Set<PendingRead> pendingReads = new LinkedHashSet<>();
-  private final Map<Long, CapturedCheckpoint> unwrittenCheckpoints = new HashMap<>();
+  private final Map<Long, CapturedRaftSnapshot> unwrittenCheckpoints = new HashMap<>();
   private LogDirectory directory;
   /** The start index that the log has once the queued deletions are done. */
   private long startIndex;
@@ -88,7 +97,7 @@ final class LogReader {
   }
 
   /** Serves the checkpoint from memory until the returned action is run. */
-  Runnable registerUnwrittenCheckpoint(CapturedCheckpoint checkpoint) {
+  Runnable registerUnwrittenCheckpoint(CapturedRaftSnapshot checkpoint) {
     long index = checkpoint.tail().getIndex();
     lastCheckpointIndex = Math.max(lastCheckpointIndex, index);
     unwrittenCheckpoints.put(index, checkpoint);
@@ -99,15 +108,15 @@ final class LogReader {
     scanEntries(new EntryScan.Request(target, maxIndex, maxBytes, false), onRead);
   }
 
-  void readCheckpoint(long index, Consumer<Optional<StateCheckpoint>> onRead) {
+  void readCheckpoint(long index, Consumer<Optional<RaftSnapshot>> onRead) {
     if (!isCheckpointWritten(index)) {
-      CapturedCheckpoint unwritten = index < startIndex ? null : unwrittenCheckpoints.get(index);
-      scope.postCallback(() -> onRead.accept(Optional.ofNullable(unwritten).map(CapturedCheckpoint::encodeState)));
+      CapturedRaftSnapshot unwritten = index < startIndex ? null : unwrittenCheckpoints.get(index);
+      scope.postCallback(() -> onRead.accept(Optional.ofNullable(unwritten).map(CapturedRaftSnapshot::encodeState)));
       return;
     }
     LogDirectory source = directory;
     scope.submitTask(context.readExecutor(), () -> {
-      Optional<StateCheckpoint> checkpoint = loadCheckpoint(source, index);
+      Optional<RaftSnapshot> checkpoint = loadCheckpoint(source, index);
       scope.postCallback(() -> {
         if (checkpoint.isEmpty() && index >= startIndex) {
           listener.onDamagedCheckpoint(index);
@@ -154,7 +163,7 @@ final class LogReader {
     }, () -> scan.getEntries().forEach(Entry::release)));
   }
 
-  private static Optional<StateCheckpoint> loadCheckpoint(LogDirectory source, long index) {
+  private static Optional<RaftSnapshot> loadCheckpoint(LogDirectory source, long index) {
     try {
       return source.readCheckpoint(index);
     } catch (IOException e) {

@@ -1,6 +1,6 @@
 package io.tidemark.storage;
 
-import io.tidemark.core.log.ReplicaMarker;
+import io.tidemark.core.log.PersistentMarker;
 import java.util.List;
 
 /**
@@ -12,5 +12,5 @@ import java.util.List;
 public record NodeMarker(String clusterUuid, String dataDirectory, String address, boolean onlyFounderWithPeers,
     List<LogMarker> logs) {
   /** The marker of the node's replica of one log. */
-  public record LogMarker(long logId, ReplicaMarker marker) {}
+  public record LogMarker(long logId, PersistentMarker marker) {}
 }

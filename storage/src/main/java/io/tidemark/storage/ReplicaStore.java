@@ -2,15 +2,35 @@ package io.tidemark.storage;
 
 import static io.tidemark.core.Invariants.checkInvariant;
 
-import io.tidemark.core.log.CapturedCheckpoint;
+import io.tidemark.core.log.CapturedRaftSnapshot;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogStorage;
 import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.log.RecoveredLog;
-import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.storage.blob.BlobStore;
+import io.tidemark.storage.blob.FileBlobStore;
 import io.tidemark.storage.fs.FileSystem;
+import io.tidemark.storage.io.Blocks;
+import io.tidemark.storage.io.SerialExecutor;
+import io.tidemark.storage.io.StorageContext;
+import io.tidemark.storage.io.StorageListener;
+import io.tidemark.storage.io.TaskScope;
+import io.tidemark.storage.recovery.RecoveredReplica;
+import io.tidemark.storage.recovery.ReplicaDirectory;
+import io.tidemark.storage.segment.IndexCache;
+import io.tidemark.storage.segment.LogDirectory;
+import io.tidemark.storage.segment.LogMaintenance;
+import io.tidemark.storage.segment.SegmentSpace;
+import io.tidemark.storage.segment.SparePool;
+import io.tidemark.storage.wal.WriteAheadLog;
+import io.tidemark.storage.write.FlushRouter;
+import io.tidemark.storage.write.LogWriter;
+import io.tidemark.storage.write.ReplayReservation;
+import io.tidemark.storage.write.WriteOperation;
+import io.tidemark.storage.write.WriteQueue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -92,7 +112,7 @@ public final class ReplicaStore implements LogStorage {
   }
 
   @Override
-  public void installCheckpoint(StateCheckpoint checkpoint) {
+  public void installCheckpoint(RaftSnapshot checkpoint) {
     checkInvariant(checkpoint.tail().getIndex() > reader.getLastCheckpointIndex(),
         "the installed checkpoint %s is not after checkpoint %s", checkpoint.tail(), reader.getLastCheckpointIndex());
     LogDirectory successor = reader.getDirectory().createSuccessor(checkpoint.tail().getIndex());
@@ -105,7 +125,8 @@ public final class ReplicaStore implements LogStorage {
     reader.handleInstallation(successor);
     flushRouter.addOperation(new WriteOperation.Install(successor, checkpoint, () -> recordDeletion(basePosition)));
     flushRouter
-        .addOperation(new WriteOperation.Flush(reader.registerUnwrittenCheckpoint(CapturedCheckpoint.of(checkpoint))));
+        .addOperation(
+            new WriteOperation.Flush(reader.registerUnwrittenCheckpoint(CapturedRaftSnapshot.of(checkpoint))));
   }
 
   @Override
@@ -121,7 +142,7 @@ public final class ReplicaStore implements LogStorage {
   }
 
   @Override
-  public void saveCheckpoint(CapturedCheckpoint checkpoint) {
+  public void saveCheckpoint(CapturedRaftSnapshot checkpoint) {
     maintenance.saveCheckpoint(reader.getDirectory(), checkpoint, reader.registerUnwrittenCheckpoint(checkpoint));
   }
 
@@ -184,7 +205,7 @@ public final class ReplicaStore implements LogStorage {
   }
 
   @Override
-  public void readCheckpoint(long index, Consumer<Optional<StateCheckpoint>> onRead) {
+  public void readCheckpoint(long index, Consumer<Optional<RaftSnapshot>> onRead) {
     reader.readCheckpoint(index, onRead);
   }
 
@@ -212,9 +233,9 @@ public final class ReplicaStore implements LogStorage {
   }
 
   /** Durably rewrites a checkpoint that was saved or installed earlier. Any other checkpoint is ignored. */
-  public void repairCheckpoint(StateCheckpoint checkpoint, Runnable onDone) {
+  public void repairCheckpoint(RaftSnapshot checkpoint, Runnable onDone) {
     if (reader.isCheckpointWritten(checkpoint.tail().getIndex())) {
-      maintenance.saveCheckpoint(reader.getDirectory(), CapturedCheckpoint.of(checkpoint), onDone);
+      maintenance.saveCheckpoint(reader.getDirectory(), CapturedRaftSnapshot.of(checkpoint), onDone);
     } else {
       scope.postCallback(onDone);
     }

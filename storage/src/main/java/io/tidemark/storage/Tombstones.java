@@ -1,6 +1,7 @@
 package io.tidemark.storage;
 
 import io.tidemark.storage.fs.FileSystem;
+import io.tidemark.storage.io.FileOperations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

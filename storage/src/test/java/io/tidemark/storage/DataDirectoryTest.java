@@ -11,6 +11,8 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.storage.fs.RealFileSystem;
+import io.tidemark.storage.io.FileFormat;
+import io.tidemark.storage.io.StorageContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;

@@ -2,7 +2,7 @@ package io.tidemark.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.log.ReplicaMarker;
+import io.tidemark.core.log.PersistentMarker;
 import io.tidemark.protocol.model.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class FileMarkerStoreTest {
   private static final NodeMarker MARKER = new NodeMarker("uuid", "/data", "node-1:7400", true,
-      List.of(new NodeMarker.LogMarker(7, ReplicaMarker.createRemoval(new LogPosition(10, 3, 0)))));
+      List.of(new NodeMarker.LogMarker(7, PersistentMarker.createRemoval(new LogPosition(10, 3, 0)))));
 
   private final Path markerDirectory;
   private final FileMarkerStore store;
@@ -30,51 +30,51 @@ class FileMarkerStoreTest {
 
   @Test
   void readsWrittenMarkerUntilClusterIsDeleted() throws IOException {
-    assertThat(store.writeMarker(() -> MARKER).join()).isTrue();
-    assertThat(store.readMarker()).contains(MARKER);
+    assertThat(store.writePersistentMarker(() -> MARKER).join()).isTrue();
+    assertThat(store.readPersistentMarker()).contains(MARKER);
 
     store.deleteCluster();
 
-    assertThat(store.readMarker()).isEmpty();
+    assertThat(store.readPersistentMarker()).isEmpty();
   }
 
   @Test
   void ignoresAndReplacesTornFile() throws IOException {
-    store.writeMarker(() -> MARKER).join();
+    store.writePersistentMarker(() -> MARKER).join();
     Files.write(store.getPath(), Arrays.copyOf(Files.readAllBytes(store.getPath()), 30));
 
-    assertThat(store.readMarker()).isEmpty();
-    store.writeMarker(() -> MARKER).join();
-    assertThat(store.readMarker()).contains(MARKER);
+    assertThat(store.readPersistentMarker()).isEmpty();
+    store.writePersistentMarker(() -> MARKER).join();
+    assertThat(store.readPersistentMarker()).contains(MARKER);
   }
 
   @Test
   void reportsFailedWriteAndRecovers() throws IOException {
     Files.createFile(markerDirectory);
-    assertThat(store.writeMarker(() -> MARKER).join()).isFalse();
-    assertThat(store.readMarker()).isEmpty();
+    assertThat(store.writePersistentMarker(() -> MARKER).join()).isFalse();
+    assertThat(store.readPersistentMarker()).isEmpty();
 
     Files.delete(markerDirectory);
 
-    assertThat(store.writeMarker(() -> MARKER).join()).isTrue();
+    assertThat(store.writePersistentMarker(() -> MARKER).join()).isTrue();
   }
 
   @Test
   void ignoresDirectoryThatOtherUsersCanWriteTo() throws IOException {
-    store.writeMarker(() -> MARKER).join();
+    store.writePersistentMarker(() -> MARKER).join();
     Files.setPosixFilePermissions(markerDirectory, PosixFilePermissions.fromString("rwxrwxrwx"));
 
-    assertThat(store.readMarker()).isEmpty();
+    assertThat(store.readPersistentMarker()).isEmpty();
   }
 
   /** Opening a FIFO without a writer blocks, as on a hung file system. */
   @Test
   void abandonsBlockedReadAfterTimeout() throws IOException, InterruptedException {
-    store.writeMarker(() -> MARKER).join();
+    store.writePersistentMarker(() -> MARKER).join();
     Files.delete(store.getPath());
     assertThat(new ProcessBuilder("mkfifo", store.getPath().toString()).start().waitFor()).isZero();
 
-    assertThat(store.readMarker()).isEmpty();
+    assertThat(store.readPersistentMarker()).isEmpty();
 
     Files.newOutputStream(store.getPath()).close();
   }

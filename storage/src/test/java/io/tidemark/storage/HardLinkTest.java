@@ -2,11 +2,12 @@ package io.tidemark.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.log.CapturedCheckpoint;
+import io.tidemark.core.log.CapturedRaftSnapshot;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogTail;
-import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.core.log.RaftSnapshot;
+import io.tidemark.storage.wal.WalOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,7 +58,7 @@ class HardLinkTest {
     if (entry.header().startsSegment()) {
       LogTail start = entry.header().getTailBefore();
       replica.writeDurably(store -> {
-        store.saveCheckpoint(CapturedCheckpoint.of(new StateCheckpoint(start, new byte[]{1})));
+        store.saveCheckpoint(CapturedRaftSnapshot.of(new RaftSnapshot(start, new byte[]{1})));
         if (deletesEarlierSegments) {
           store.deleteSegmentsBefore(start);
         }

@@ -12,6 +12,9 @@ import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.log.RecoveredLog;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.storage.fs.RealFileSystem;
+import io.tidemark.storage.io.StorageContext;
+import io.tidemark.storage.io.StorageListener;
+import io.tidemark.storage.wal.WalOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,7 +28,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A replica on the real file system and a thread pool, with blocking operations for tests. */
-final class RealReplica implements StorageListener, AutoCloseable {
+public final class RealReplica implements StorageListener, AutoCloseable {
   static final LogDescriptor DESCRIPTOR = new LogDescriptor(7, "orders", List.of(1), LogSettings.DEFAULTS, 1 << 30);
 
   private static final ByteBufAllocator ALLOCATOR = new AdaptiveByteBufAllocator();
@@ -36,7 +39,7 @@ final class RealReplica implements StorageListener, AutoCloseable {
   private final DataDirectory directory;
   private final ReplicaStore store;
 
-  RealReplica(Path root, boolean directIo) throws IOException {
+  public RealReplica(Path root, boolean directIo) throws IOException {
     this(root, directIo, WalOptions.Mode.OFF);
   }
 
@@ -48,7 +51,7 @@ final class RealReplica implements StorageListener, AutoCloseable {
   }
 
   /** Returns a log in term 1 whose entries have the given payload sizes and random content. */
-  static List<Entry> createLog(int entriesPerSegment, IntStream payloadSizes) {
+  public static List<Entry> createLog(int entriesPerSegment, IntStream payloadSizes) {
     List<Entry> entries = new ArrayList<>();
     payloadSizes.forEach(payloadBytes -> {
       LogTail tail = entries.isEmpty() ? LogTail.START : entries.getLast().header().getTailAfter();
@@ -77,12 +80,12 @@ final class RealReplica implements StorageListener, AutoCloseable {
     onFailure(new IOException("checkpoint " + index + " is damaged"));
   }
 
-  RecoveredLog getRecoveredLog() {
+  public RecoveredLog getRecoveredLog() {
     return store.getRecoveredLog();
   }
 
   /** Runs {@code operation} on the event loop, then flushes. */
-  void writeDurably(Consumer<ReplicaStore> operation) {
+  public void writeDurably(Consumer<ReplicaStore> operation) {
     awaitResult(result -> {
       operation.accept(store);
       store.flush(() -> result.complete(true));

@@ -2,12 +2,12 @@ package io.tidemark.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.log.CapturedCheckpoint;
+import io.tidemark.core.log.CapturedRaftSnapshot;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.RecoveredLog;
-import io.tidemark.core.log.StateCheckpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,7 +36,7 @@ class RealStorageTest {
         replica.writeDurably(store -> {
           store.truncateAfter(segment.get(2).header().getTailAfter());
           segment.subList(3, 6).forEach(store::appendEntry);
-          store.saveCheckpoint(CapturedCheckpoint.of(new StateCheckpoint(start, new byte[]{1})));
+          store.saveCheckpoint(CapturedRaftSnapshot.of(new RaftSnapshot(start, new byte[]{1})));
           store.deleteSegmentsBefore(start);
         });
         assertThat(replica.readRange(first + 1, first + 6)).isEqualTo(segment);

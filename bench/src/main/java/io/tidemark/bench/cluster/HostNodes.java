@@ -85,13 +85,13 @@ public record HostNodes(List<LocalNode> nodes) {
     NodeShutdown.stopNodes(nodes);
   }
 
-  /** Kills the nodes and deletes their files, witnesses included. */
+  /** Kills the nodes and deletes their files, durability markers included. */
   public void destroy() throws IOException {
     for (LocalNode node : nodes) {
       node.kill();
     }
     for (LocalNode node : nodes) {
-      NodeProcess.deleteWitnesses(node.loadConfig());
+      NodeProcess.deleteDurabilityMarkers(node.loadConfig());
       DirectoryTrees.delete(node.getConfigFile().resolveSibling(""));
     }
   }

@@ -167,14 +167,14 @@ public final class LocalCluster {
     NodeShutdown.stopNodes(nodes);
   }
 
-  /** Kills all nodes and deletes their files, witnesses included. Other files in the directory remain. */
+  /** Kills all nodes and deletes their files, durability markers included. Other files in the directory remain. */
   public void destroy() throws IOException {
     boolean hasCertificates = findAdminFiles().isPresent();
     for (LocalNode node : nodes) {
       node.kill();
     }
     for (LocalNode node : nodes) {
-      NodeProcess.deleteWitnesses(node.loadConfig());
+      NodeProcess.deleteDurabilityMarkers(node.loadConfig());
       deleteRecursively(getNodeDirectory(directory, node.getNodeId()));
     }
     if (hasCertificates) {

@@ -76,7 +76,7 @@ public final class AppendCommand extends LogCommand {
 
   private void submitLines(TidemarkClient client, AppendSession session) {
     long storedNumber = session.getLastNumber();
-    var duplicates = new DuplicateCheck(session.getNumberHistory(), storedNumber, session.createNumberLookup(),
+    var duplicates = new DuplicateCheck(session.getSequenceRanges(), storedNumber, session.createNumberLookup(),
         offset -> client.openReader(logName, ReadOptions.fromOffset(offset).positionToken(PositionToken.ANY)));
     var reader = new LineReader(new FileInputStream(FileDescriptor.in).getChannel(),
         lineFormat.getMaxLineBytes(session.getMaxRecordBytes()),

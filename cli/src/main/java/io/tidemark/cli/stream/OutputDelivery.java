@@ -9,7 +9,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
-/** Waits until printed records have left the kernel's buffers, so that a checkpoint may cover them (journal/82). */
+/**
+ * Waits until printed records have left the kernel's buffers, so that a checkpoint may cover them
+ * (journal/decisions/82-class-archive-and-caveats.md).
+ */
 final class OutputDelivery {
   private static final int S_IFSOCK = 0xC000;
   private static final int S_IFIFO = 0x1000;

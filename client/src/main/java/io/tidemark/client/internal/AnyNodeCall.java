@@ -75,7 +75,7 @@ final class AnyNodeCall extends RetryingCall {
     if (refusal != null) {
       abandonCall(refusal);
     } else {
-      retryAlarm.scheduleIfIdle(rotation.nextDelayNanos());
+      retryTimer.scheduleIfIdle(rotation.nextDelayNanos());
     }
   }
 

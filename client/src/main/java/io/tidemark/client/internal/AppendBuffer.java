@@ -5,6 +5,7 @@ import io.tidemark.client.AppendException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.record.Header;
 import io.tidemark.protocol.record.RecordBatchBuilder;
 import io.tidemark.protocol.record.RecordBatches;
@@ -39,7 +40,7 @@ final class AppendBuffer {
   private CompletableFuture<Response> lastCompletion = CompletableFuture.completedFuture(Response.DONE);
 
   /** {@code sendTask} is queued on the event loop whenever a batch has become ready to send. */
-  AppendBuffer(ClientContext context, Response.SessionOpened opened, Runnable sendTask) {
+  AppendBuffer(ClientContext context, SessionResponse.SessionOpened opened, Runnable sendTask) {
     this.context = context;
     this.sendTask = sendTask;
     maxRecordBytes = opened.maxRecordBytes();

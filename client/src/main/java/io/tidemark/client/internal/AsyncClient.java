@@ -7,12 +7,17 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.Precondition;
@@ -109,19 +114,20 @@ public final class AsyncClient implements AutoCloseable {
 
   /** Deletes a log, unless it is deleted already. An attempt that arrives after a refusal has no effect. */
   public CompletableFuture<Response> deleteLog(Response.LogLocation location, Duration timeout) {
-    CompletableFuture<Response> report = callLeader(location, new LogRequest.DescribeReplica(location.logId()), timeout)
-        .handle((response, error) -> error == null ? response : Failures.unwrapFailure(error));
+    CompletableFuture<Response> report =
+        callLeader(location, new ReplicaRequest.DescribeReplica(location.logId()), timeout)
+            .handle((response, error) -> error == null ? response : Failures.unwrapFailure(error));
     LogStatusQuery.describeReplicas(this, location).thenAccept(replicas -> {
       // Such a log gets no leader, and is deleted without one.
       if (!replicas.isEmpty() && replicas.stream().allMatch(LogStatusQuery::isLostAndEmpty)) {
-        report.complete(new Response.ReplicaReport(replicas.get(0).status().orElseThrow(), 1, 0));
+        report.complete(new StatusResponse.ReplicaReport(replicas.get(0).status().orElseThrow(), 1, 0));
       }
     });
     return report.thenCompose(response -> {
       if (response instanceof Failure failure && failure.code() == ErrorCode.UNKNOWN_LOG) {
         return CompletableFuture.completedFuture(Response.DONE);
       }
-      long firstIndex = Failures.castResponse(response, Response.ReplicaReport.class).nextIndex();
+      long firstIndex = Failures.castResponse(response, StatusResponse.ReplicaReport.class).nextIndex();
       return new AnyNodeCall(context, "deleting " + LogRoute.describeLog(location),
           () -> new NodeRequest.DeleteLog(location.logId(), context.options.getActor(), context.createToken(),
               firstIndex),
@@ -147,10 +153,10 @@ public final class AsyncClient implements AutoCloseable {
 
   /** Opens an anonymous session if {@code name} is empty, and otherwise fences the name's previous holder. */
   public CompletableFuture<AsyncSession> openSession(Response.LogLocation location, String name, Duration timeout) {
-    LeaderCall call = createCommandCall(location, new Command.OpenSession(name), timeout);
+    LeaderCall call = createCommandCall(location, new SessionCommand.OpenSession(name), timeout);
     CompletableFuture<AsyncSession> result = call.getResult().thenApply(response -> {
       AsyncSession session = new AsyncSession(this, location,
-          Failures.castResponse(response, Response.SessionOpened.class));
+          Failures.castResponse(response, SessionResponse.SessionOpened.class));
       session.submit();
       return session;
     });
@@ -184,8 +190,9 @@ public final class AsyncClient implements AutoCloseable {
       Optional<Precondition> precondition, Duration timeout) {
     // Repeating these is harmless, so they do not occupy the log's table of tokens. A checkpoint without an epoch is
     // not among them: a late duplicate would undo a rewind.
-    boolean isIdempotent = command instanceof Command.CloseSession
-        || command instanceof Command.Checkpoint checkpoint && checkpoint.epoch() != Command.Checkpoint.ANY_EPOCH;
+    boolean isIdempotent = command instanceof SessionCommand.CloseSession
+        || command instanceof ConsumerCommand.Checkpoint checkpoint
+            && checkpoint.epoch() != ConsumerCommand.Checkpoint.ANY_EPOCH;
     return new LeaderCall(context, location, () -> new LogRequest.Control(location.logId(),
         isIdempotent ? 0 : context.createToken(), context.options.getActor(), command).withPrecondition(precondition),
         timeout);

@@ -3,10 +3,11 @@ package io.tidemark.client.internal;
 import io.tidemark.client.AppendException;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.protocol.model.NumberHistory;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.model.SequenceRanges;
 import io.tidemark.protocol.record.Header;
 import java.time.Duration;
 import java.util.List;
@@ -22,11 +23,11 @@ public final class AsyncSession {
 
   private final AsyncClient client;
   private final Response.LogLocation location;
-  private final Response.SessionOpened opened;
+  private final SessionResponse.SessionOpened opened;
   private final BatchSender sender;
   private final AppendBuffer buffer;
 
-  AsyncSession(AsyncClient client, Response.LogLocation location, Response.SessionOpened opened) {
+  AsyncSession(AsyncClient client, Response.LogLocation location, SessionResponse.SessionOpened opened) {
     this.client = client;
     this.location = location;
     this.opened = opened;
@@ -47,11 +48,11 @@ public final class AsyncSession {
     return sender.getLastNumber();
   }
 
-  public NumberHistory getNumberHistory() {
+  public SequenceRanges getSequenceRanges() {
     return opened.numbers();
   }
 
-  /** Returns {@link Response.SessionOpened#listsBatches}. */
+  /** Returns {@link SessionResponse.SessionOpened#listsBatches}. */
   public boolean canListBatches() {
     return opened.listsBatches();
   }
@@ -101,7 +102,8 @@ public final class AsyncSession {
     return flushed.exceptionally(ignored -> Response.DONE).thenCompose(unused -> {
       client.getEventLoop().execute(sender::abort);
       return client
-          .commitCommand(location, new Command.CloseSession(opened.sessionId(), opened.sessionToken()), CLOSE_TIMEOUT)
+          .commitCommand(location, new SessionCommand.CloseSession(opened.sessionId(), opened.sessionToken()),
+              CLOSE_TIMEOUT)
           .exceptionally(ignored -> Response.DONE);
     }).thenCompose(unused -> flushed);
   }

@@ -7,6 +7,7 @@ import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.model.Address;
@@ -35,9 +36,9 @@ public final class AsyncSubscription {
   private final CreditWindow window;
   private final NodeRotation rotation;
   private final LeaderAvoidance leaderAvoidance;
-  private final Alarm retryAlarm;
-  private final Alarm timeoutAlarm;
-  private final Alarm idleAlarm;
+  private final Timer retryTimer;
+  private final Timer timeoutTimer;
+  private final Timer idleTimer;
   private final Operation operation = new Operation() {
     @Override
     public void start() {
@@ -56,7 +57,7 @@ public final class AsyncSubscription {
   private boolean ended;
   private long firstOffset;
   private long nextOffset;
-  private long historyId;
+  private long leaderEpochId;
   private volatile Optional<LogVersion> version = Optional.empty();
   private long stopOffset = Long.MAX_VALUE;
   private long silenceLimitNanos = NodeConnection.FAILOVER_SILENCE_NANOS;
@@ -78,12 +79,12 @@ public final class AsyncSubscription {
     this.listener = listener;
     window = new CreditWindow(context.options.getReadWindowBytes());
     nextOffset = location.resolveOffset(spec.fromOffset());
-    historyId = spec.historyId();
+    leaderEpochId = spec.leaderEpochId();
     rotation = new NodeRotation(this::rankReplicas, context.random);
     leaderAvoidance = new LeaderAvoidance(context.random);
-    retryAlarm = new Alarm(context.loop, this::sendSubscribe);
-    timeoutAlarm = new Alarm(context.loop, this::handleTimeout);
-    idleAlarm = new Alarm(context.loop, this::findCurrentReplica);
+    retryTimer = new Timer(context.loop, this::sendSubscribe);
+    timeoutTimer = new Timer(context.loop, this::handleTimeout);
+    idleTimer = new Timer(context.loop, this::findCurrentReplica);
   }
 
   /** Reports that delivered bytes were used, which lets the replica send more. Callable from any thread. */
@@ -131,9 +132,9 @@ public final class AsyncSubscription {
   }
 
   private void startTimeout() {
-    if (!ended && !spec.timeout().isZero() && !(opened && spec.follow()) && !timeoutAlarm.isScheduled()) {
+    if (!ended && !spec.timeout().isZero() && !(opened && spec.follow()) && !timeoutTimer.isScheduled()) {
       startFrameCount = context.connections.getFrameCount();
-      timeoutAlarm.scheduleIfIdle(spec.timeout().toNanos());
+      timeoutTimer.scheduleIfIdle(spec.timeout().toNanos());
     }
   }
 
@@ -159,7 +160,7 @@ public final class AsyncSubscription {
     awaitingBacklog = false;
     LogRequest request = new LogRequest.Subscribe(location.logId(), nextOffset, spec.local() && !requestsBarrier,
         spec.consumerName(),
-        window.resetCredit(), historyId);
+        window.resetCredit(), leaderEpochId);
     exchange = context.connections.send(address, spec.nodeId(), request, List.of(),
         (response, payload) -> handleResponse(address, response, payload))
         .setSilenceLimit(silenceLimitNanos).setTimeout(Math.max(ATTEMPT_TIMEOUT_NANOS, silenceLimitNanos));
@@ -195,13 +196,13 @@ public final class AsyncSubscription {
   private void handleResponse(Address address, Response response, ByteBuf payload) {
     if (getRoute().isUnprovenDenial(address, response) && spec.nodeId() == 0) {
       handleFailure(address, Failure.of(ErrorCode.REPLICA_UNAVAILABLE, Failures.toFailure(response).message()));
-    } else if (response instanceof Response.Records records && opened) {
+    } else if (response instanceof ReadResponse.Records records && opened) {
       handleRecords(address, payload, records);
       if (exchange != null && spec.nodeId() == 0
           && leaderAvoidance.shouldMove(records.fromLeader(), context.loop.getNanoTime())) {
         moveFromLeader(address);
       }
-    } else if (response instanceof Response.Subscribed subscribed) {
+    } else if (response instanceof ReadResponse.Subscribed subscribed) {
       handleSubscribed(subscribed);
     } else {
       handleFailure(address, Failures.toFailure(response));
@@ -220,10 +221,10 @@ public final class AsyncSubscription {
   }
 
   /** To a local reader, a replica that is cut off from its peers looks like an idle log. */
-  private void restartIdleAlarm() {
+  private void restartIdleTimer() {
     if (spec.local() && spec.follow() && spec.nodeId() == 0 && !requestsBarrier && !ended) {
-      idleAlarm.cancel();
-      idleAlarm.scheduleIfIdle(LOCAL_IDLE_NANOS);
+      idleTimer.cancel();
+      idleTimer.scheduleIfIdle(LOCAL_IDLE_NANOS);
     }
   }
 
@@ -234,11 +235,11 @@ public final class AsyncSubscription {
       rotation.restart();
       sendSubscribe();
     } else {
-      restartIdleAlarm();
+      restartIdleTimer();
     }
   }
 
-  private void handleSubscribed(Response.Subscribed subscribed) {
+  private void handleSubscribed(ReadResponse.Subscribed subscribed) {
     long restoredEndOffset = subscribed.version().flatMap(LogVersion::restoredEndOffset).orElse(Long.MAX_VALUE);
     if (!opened && spec.isBareOffset() && spec.fromOffset() > restoredEndOffset) {
       fail(Failure.createAmbiguousOffset(spec.fromOffset(), restoredEndOffset));
@@ -255,10 +256,10 @@ public final class AsyncSubscription {
       version = subscribed.version();
       nextOffset = nextOffset < 0 ? subscribed.startOffset() : nextOffset;
       firstOffset = nextOffset;
-      historyId = historyId == 0 ? subscribed.historyId() : historyId;
+      leaderEpochId = leaderEpochId == 0 ? subscribed.leaderEpochId() : leaderEpochId;
       stopOffset = spec.follow() ? Long.MAX_VALUE : subscribed.endOffset();
-      timeoutAlarm.cancel();
-      listener.onHistory(historyId);
+      timeoutTimer.cancel();
+      listener.onHistory(leaderEpochId);
       listener.onOpened(nextOffset, subscribed.endOffset());
     }
     awaitingBacklog = nextOffset < subscribed.endOffset();
@@ -266,13 +267,13 @@ public final class AsyncSubscription {
       rotation.resetBackoff();
     }
     lastVisibleOffset = subscribed.endOffset();
-    restartIdleAlarm();
+    restartIdleTimer();
     completeIfAtStop();
   }
 
-  private void handleRecords(Address address, ByteBuf payload, Response.Records records) {
+  private void handleRecords(Address address, ByteBuf payload, ReadResponse.Records records) {
     if (!listener.admitRecords(payload.readableBytes(), () -> context.loop.execute(this::sendSubscribe))) {
-      timeoutAlarm.cancel();
+      timeoutTimer.cancel();
       cancelExchange();
       rotation.restart();
       return;
@@ -287,20 +288,20 @@ public final class AsyncSubscription {
       return;
     }
     awaitingBacklog = false;
-    timeoutAlarm.cancel();
+    timeoutTimer.cancel();
     rotation.resetBackoff();
     window.recordDelivery(payload.readableBytes());
     long fromOffset = nextOffset;
     nextOffset = Math.min(endOffset, stopOffset);
-    historyId = records.historyId();
+    leaderEpochId = records.leaderEpochId();
     lastVisibleOffset = records.visibleOffset();
     if (nextOffset >= lastVisibleOffset && exchange != null) {
       // A limit that was raised for the backlog would otherwise delay every later failover.
       silenceLimitNanos = NodeConnection.FAILOVER_SILENCE_NANOS;
       exchange.setSilenceLimit(silenceLimitNanos);
     }
-    restartIdleAlarm();
-    listener.onHistory(historyId);
+    restartIdleTimer();
+    listener.onHistory(leaderEpochId);
     listener.onRecords(payload, fromOffset, nextOffset, records.visibleOffset());
     completeIfAtStop();
   }
@@ -354,7 +355,7 @@ public final class AsyncSubscription {
     long delayNanos = rotation.nextDelayNanos();
     // After a round in which no replica had a majority, the reader needs none again.
     requestsBarrier &= delayNanos == 0;
-    retryAlarm.scheduleIfIdle(delayNanos);
+    retryTimer.scheduleIfIdle(delayNanos);
   }
 
   private void grantCredit() {
@@ -384,9 +385,9 @@ public final class AsyncSubscription {
   private void end() {
     ended = true;
     cancelExchange();
-    retryAlarm.cancel();
-    timeoutAlarm.cancel();
-    idleAlarm.cancel();
+    retryTimer.cancel();
+    timeoutTimer.cancel();
+    idleTimer.cancel();
     context.removeOperation(operation);
   }
 

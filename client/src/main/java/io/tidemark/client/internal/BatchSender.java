@@ -5,6 +5,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.NodeInfo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,7 +31,8 @@ final class BatchSender implements Operation, LogRoute.Watcher {
 
   /**
    * Each unanswered batch raises the size of the next by this much. A busy session then does not wait a round trip to
-   * send, and a request is never spent on a few bytes. See journal/25 and journal/92.
+   * send, and a request is never spent on a few bytes. See journal/decisions/25-append-path.md and
+   * journal/measurements/92-second-speed-pass.md.
    */
   private static final long PIPELINE_STEP_BYTES = 1 << 10;
 
@@ -42,8 +44,8 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private final AppendBuffer buffer;
   private final Deque<PendingBatch> window = new ArrayDeque<>();
   private final Backoff backoff;
-  private final Alarm retryAlarm;
-  private final Alarm timeoutAlarm;
+  private final Timer retryTimer;
+  private final Timer timeoutTimer;
   private @Nullable NodeInfo target;
   private @Nullable Failure failure;
   private @Nullable AppendException firstException;
@@ -51,7 +53,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private long progressFrameCount;
   private volatile long lastNumber;
 
-  BatchSender(ClientContext context, Response.LogLocation location, Response.SessionOpened opened) {
+  BatchSender(ClientContext context, Response.LogLocation location, SessionResponse.SessionOpened opened) {
     this.context = context;
     this.location = location;
     sessionId = opened.sessionId();
@@ -59,8 +61,8 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     lastNumber = opened.lastNumber();
     route = context.getRoute(location);
     backoff = new Backoff(context.random);
-    retryAlarm = new Alarm(context.loop, this::advance);
-    timeoutAlarm = new Alarm(context.loop, this::checkTimeout);
+    retryTimer = new Timer(context.loop, this::advance);
+    timeoutTimer = new Timer(context.loop, this::checkTimeout);
     buffer = new AppendBuffer(context, opened, this::advance);
   }
 
@@ -86,7 +88,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   public void onLeaderChanged() {
     window.forEach(PendingBatch::cancelAttempt);
     if (route.getSessionTarget() != null && !route.getSessionTarget().equals(target)) {
-      retryAlarm.cancel();
+      retryTimer.cancel();
     }
     advance();
   }
@@ -110,9 +112,9 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       route.removeWatcher(this);
     } else {
       route.addWatcher(this);
-      timeoutAlarm.scheduleIfIdle(getRemainingNanos(oldest));
+      timeoutTimer.scheduleIfIdle(getRemainingNanos(oldest));
       NodeInfo leader = route.getSessionTarget();
-      if (leader != null && !retryAlarm.isScheduled()) {
+      if (leader != null && !retryTimer.isScheduled()) {
         sendBatches(leader);
       }
     }
@@ -159,7 +161,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
 
   private void handleResponse(PendingBatch batch, NodeInfo node, Response response) {
     batch.attempt = null;
-    if (response instanceof Response.Appended appended) {
+    if (response instanceof SessionResponse.Appended appended) {
       batch.baseOffset = appended.baseOffset();
       progressFrameCount = context.connections.getFrameCount();
       backoff.reset();
@@ -169,7 +171,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       batch.mayBeStored = answer.code() != ErrorCode.SESSION_FENCED
           && (batch.mayBeStored || !REFUSALS.contains(answer.code()));
       if (Failures.isTransient(answer)) {
-        retryAlarm.scheduleIfIdle(backoff.nextDelayNanos());
+        retryTimer.scheduleIfIdle(backoff.nextDelayNanos());
         route.reportFailure(node, answer);
       } else {
         recordFailure(batch.sequence, answer);
@@ -198,8 +200,8 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       for (PendingBatch batch = buffer.pollBatch(); batch != null; batch = buffer.pollBatch()) {
         finished.add(batch);
       }
-      retryAlarm.cancel();
-      timeoutAlarm.cancel();
+      retryTimer.cancel();
+      timeoutTimer.cancel();
       context.removeOperation(this);
     }
     return finished;
@@ -224,7 +226,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     }
     long remainingNanos = getRemainingNanos(oldest);
     if (remainingNanos > 0) {
-      timeoutAlarm.scheduleIfIdle(remainingNanos);
+      timeoutTimer.scheduleIfIdle(remainingNanos);
     } else {
       failAllBatches(context.createTimeoutFailure(LogRoute.describeLog(location), context.options.getAppendTimeout(),
           progressFrameCount, route.getLastProblem(), route.isOverloaded()));

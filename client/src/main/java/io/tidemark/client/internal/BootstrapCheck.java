@@ -30,14 +30,14 @@ final class BootstrapCheck {
   private final List<Handshake.Accepted> answers = new ArrayList<>();
   private final List<Connection> connections = new ArrayList<>();
   private final CompletableFuture<Optional<Handshake.Accepted>> result = new CompletableFuture<>();
-  private final Alarm nextQuestion;
+  private final Timer nextQuestion;
 
   /** {@code first} is the answer of a node that is not among {@code others}. */
   BootstrapCheck(Network network, EventLoop loop, Handshake.Accepted first, List<Address> others) {
     this.network = network;
     this.loop = loop;
     unasked = new ArrayDeque<>(others.subList(0, Math.min(others.size(), MAX_ASKED_COUNT)));
-    nextQuestion = new Alarm(loop, this::askNextNode);
+    nextQuestion = new Timer(loop, this::askNextNode);
     answers.add(first);
     askNextNode();
   }

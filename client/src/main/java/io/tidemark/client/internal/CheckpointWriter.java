@@ -3,7 +3,7 @@ package io.tidemark.client.internal;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import java.util.concurrent.CompletableFuture;
@@ -16,12 +16,12 @@ public final class CheckpointWriter {
   private final ConsumerInfo consumer;
   private long committedOffset;
   private long requestedOffset;
-  private long requestedHistoryId;
+  private long requestedLeaderEpochId;
   private @Nullable CompletableFuture<Long> waiting;
   private boolean inFlight;
   private @Nullable TidemarkException revocation;
 
-  /** {@code consumer} is the answer to {@link Command.OpenConsumer}. */
+  /** {@code consumer} is the answer to {@link ConsumerCommand.OpenConsumer}. */
   public CheckpointWriter(AsyncClient client, Response.LogLocation location, ConsumerInfo consumer) {
     this.client = client;
     this.location = location;
@@ -48,8 +48,8 @@ public final class CheckpointWriter {
     return commitCheckpoint(offset, 0);
   }
 
-  /** Like {@link #commitCheckpoint(long)}, for records that were read with {@code historyId}. */
-  public CompletableFuture<Long> commitCheckpoint(long offset, long historyId) {
+  /** Like {@link #commitCheckpoint(long)}, for records that were read with {@code leaderEpochId}. */
+  public CompletableFuture<Long> commitCheckpoint(long offset, long leaderEpochId) {
     CompletableFuture<Long> result;
     synchronized (this) {
       if (offset < requestedOffset) {
@@ -57,7 +57,7 @@ public final class CheckpointWriter {
             + " of consumer " + Names.quote(consumer.name()) + "; rewind the consumer to move it back");
       }
       requestedOffset = offset;
-      requestedHistoryId = historyId;
+      requestedLeaderEpochId = leaderEpochId;
       if (waiting == null) {
         waiting = new CompletableFuture<>();
       }
@@ -70,7 +70,7 @@ public final class CheckpointWriter {
   private void sendWaitingCheckpoint() {
     CompletableFuture<Long> result;
     long offset;
-    long historyId;
+    long leaderEpochId;
     synchronized (this) {
       if (inFlight || waiting == null) {
         return;
@@ -79,9 +79,10 @@ public final class CheckpointWriter {
       result = waiting;
       waiting = null;
       offset = requestedOffset;
-      historyId = requestedHistoryId;
+      leaderEpochId = requestedLeaderEpochId;
     }
-    client.commitCommand(location, new Command.Checkpoint(consumer.name(), consumer.epoch(), offset, 0, historyId),
+    client.commitCommand(location,
+        new ConsumerCommand.Checkpoint(consumer.name(), consumer.epoch(), offset, 0, leaderEpochId),
         client.getOptions().getRequestTimeout()).whenComplete((unused, error) -> {
           if (error == null) {
             recordOutcome(offset, null);

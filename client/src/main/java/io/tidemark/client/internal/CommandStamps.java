@@ -2,12 +2,16 @@ package io.tidemark.client.internal;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.AccessRequest;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SnapshotRequest;
+import io.tidemark.protocol.message.StatusResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +25,12 @@ final class CommandStamps {
   static @Nullable Message findQuery(Message request) {
     if (request instanceof LogRequest.Control control) {
       // The fencing token of a budget already orders its attempts.
-      boolean isExempt = control.token() == 0 || !hasEffect(control) || control.command() instanceof Command.SetBudget;
-      return isExempt || control.firstIndex() != 0 ? null : new LogRequest.DescribeReplica(control.logId());
+      boolean isExempt =
+          control.token() == 0 || !hasEffect(control) || control.command() instanceof PolicyCommand.SetBudget;
+      return isExempt || control.firstIndex() != 0 ? null : new ReplicaRequest.DescribeReplica(control.logId());
     }
-    if (request instanceof LogRequest.TransferLeadership transfer) {
-      return transfer.term() != 0 ? null : new LogRequest.DescribeReplica(transfer.logId());
+    if (request instanceof ReplicaRequest.TransferLeadership transfer) {
+      return transfer.term() != 0 ? null : new ReplicaRequest.DescribeReplica(transfer.logId());
     }
     return changesCatalog(request) ? NodeRequest.ListLogs.CATALOG_END : null;
   }
@@ -36,9 +41,9 @@ final class CommandStamps {
    * @param token for a request that has none
    */
   static Message addStamp(Message request, Response answer, long token) {
-    if (answer instanceof Response.ReplicaReport report) {
-      if (request instanceof LogRequest.TransferLeadership transfer) {
-        return new LogRequest.TransferLeadership(transfer.logId(), transfer.nodeId(), report.status().term());
+    if (answer instanceof StatusResponse.ReplicaReport report) {
+      if (request instanceof ReplicaRequest.TransferLeadership transfer) {
+        return new ReplicaRequest.TransferLeadership(transfer.logId(), transfer.nodeId(), report.status().term());
       }
       LogRequest.Control control = (LogRequest.Control) request;
       return new LogRequest.Control(control.logId(), control.token(), control.actor(), control.command(),
@@ -64,18 +69,18 @@ final class CommandStamps {
   static boolean hasEffect(Message request) {
     if (request instanceof LogRequest.Control control) {
       // An anonymous session whose id nobody learns changes nothing that a user can observe.
-      return !(control.command() instanceof Command.OpenSession open && open.name().isEmpty());
+      return !(control.command() instanceof SessionCommand.OpenSession open && open.name().isEmpty());
     }
     return changesCatalog(request instanceof LogRequest.CallController call ? call.request() : request)
-        || request instanceof NodeRequest.DeleteLog || request instanceof LogRequest.FinishSnapshot
-        || request instanceof LogRequest.TransferLeadership || request instanceof LogRequest.TrustDisk;
+        || request instanceof NodeRequest.DeleteLog || request instanceof SnapshotRequest.FinishSnapshot
+        || request instanceof ReplicaRequest.TransferLeadership || request instanceof ReplicaRequest.TrustDisk;
   }
 
   /** Returns whether {@code refusal} also holds for the earlier attempts of {@code request}. */
   static boolean isFinal(Message request, Failure refusal) {
     // No attempt outlasts its log, and the id of an upload serves as its token.
     return refusal.conclusive() && !refusal.isExpiry() || refusal.code() == ErrorCode.UNKNOWN_LOG
-        || request instanceof LogRequest.FinishSnapshot;
+        || request instanceof SnapshotRequest.FinishSnapshot;
   }
 
   private static boolean changesCatalog(Object request) {

@@ -6,6 +6,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
@@ -36,7 +37,7 @@ final class ConnectionPool {
   /** Separate, so that an acknowledgement never waits behind megabytes of records or snapshot chunks. */
   private final Map<Address, NodeConnection> bulkConnections = new LinkedHashMap<>();
   private final Map<Address, Long> failureNanos = new HashMap<>();
-  private final Alarm idleCheck;
+  private final Timer idleCheck;
   /** By node, why it refused the last handshake. */
   private final Map<Address, Failure> refusals = new HashMap<>();
   private final Set<Address> otherClusterAddresses = new HashSet<>();
@@ -48,7 +49,7 @@ final class ConnectionPool {
     this.cluster = cluster;
     this.network = network;
     this.loop = loop;
-    idleCheck = new Alarm(loop, this::closeIdleConnections);
+    idleCheck = new Timer(loop, this::closeIdleConnections);
   }
 
   /** Sends a request and takes over one reference to each buffer. The handler is called in a later task. */
@@ -58,8 +59,8 @@ final class ConnectionPool {
 
   /** Like the other {@code send}, but fails if the node at the address is not {@code nodeId}, unless that is 0. */
   Exchange send(Address address, int nodeId, Message request, List<ByteBuf> payload, ResponseHandler handler) {
-    boolean isBulk = request instanceof LogRequest.Subscribe || request instanceof LogRequest.WriteSnapshotChunk
-        || request instanceof LogRequest.ReadSnapshotChunk;
+    boolean isBulk = request instanceof LogRequest.Subscribe || request instanceof SnapshotRequest.WriteSnapshotChunk
+        || request instanceof SnapshotRequest.ReadSnapshotChunk;
     Map<Address, NodeConnection> connections = isBulk ? bulkConnections : requestConnections;
     NodeConnection connection = connections.get(address);
     if (connection == null || connection.isClosed()) {

@@ -7,6 +7,7 @@ import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.transport.EventLoop;
@@ -99,9 +100,9 @@ final class Exchange {
   }
 
   void deliverResponse(Response response, ByteBuf responsePayload) {
-    if (response instanceof Response.Subscribed) {
+    if (response instanceof ReadResponse.Subscribed) {
       cancelTimeout();
-    } else if (!(response instanceof Response.Records)) {
+    } else if (!(response instanceof ReadResponse.Records)) {
       end();
     }
     handler.onResponse(response, responsePayload);

@@ -1,10 +1,10 @@
 package io.tidemark.client.internal;
 
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.model.NodeInfo;
 import java.time.Duration;
 import java.util.Objects;
@@ -43,7 +43,7 @@ final class LeaderCall extends RetryingCall implements LogRoute.Watcher {
 
   @Override
   void handleTransientFailure(Failure failure) {
-    retryAlarm.scheduleIfIdle(backoff.nextDelayNanos());
+    retryTimer.scheduleIfIdle(backoff.nextDelayNanos());
     getRoute().reportFailure(getTarget(), failure);
   }
 
@@ -61,7 +61,7 @@ final class LeaderCall extends RetryingCall implements LogRoute.Watcher {
   public void onLeaderChanged() {
     // After a failure, the node that failed is not asked again before the backoff has passed.
     NodeInfo leader = findTarget();
-    if (!retryAlarm.isScheduled() || leader != null && !leader.equals(target)) {
+    if (!retryTimer.isScheduled() || leader != null && !leader.equals(target)) {
       cancelAttempt();
       sendAttempt();
     }
@@ -83,7 +83,7 @@ final class LeaderCall extends RetryingCall implements LogRoute.Watcher {
   }
 
   private @Nullable NodeInfo findTarget() {
-    return getRequest() instanceof LogRequest.Control control && control.command() instanceof Command.SessionCommand
+    return getRequest() instanceof LogRequest.Control control && control.command() instanceof SessionCommand
         ? getRoute().getSessionTarget() : getRoute().getLeader();
   }
 

@@ -3,9 +3,10 @@ package io.tidemark.client.internal;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * What a client knows about the replicas and the leader of one log.
  *
  * <p>
- * The leader is found with {@link LogRequest.DescribeReplica}, never by sending the work itself to a guess: a write
+ * The leader is found with {@link ReplicaRequest.DescribeReplica}, never by sending the work itself to a guess: a write
  * that is answered with {@link ErrorCode#NOT_LEADER} has an unknown outcome, and one that was never sent has none.
  */
 final class LogRoute {
@@ -37,7 +38,10 @@ final class LogRoute {
   /** A replica answers as soon as it has news. Shorter waits would add load to logs that are slow because of load. */
   private static final int PROBE_WAIT_MILLIS = 1_000;
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(5);
-  /** Opening connections during a failover would delay appends; this many amortize them. See journal/29. */
+  /**
+   * Opening connections during a failover would delay appends; this many amortize them. See
+   * journal/decisions/29-warm-up-and-standby-connections.md.
+   */
   private static final int BATCHES_PER_STANDBY_PING = 1_000;
 
   /** Followers first get the time to take over the leadership, which helps all kinds of requests. */
@@ -59,7 +63,7 @@ final class LogRoute {
   private final Set<Integer> probedNodeIds = new HashSet<>();
   /** The replicas whose latest answer denied the log without proof of its deletion. */
   private final Set<Address> denyingAddresses = new HashSet<>();
-  private final Alarm probeAlarm;
+  private final Timer probeTimer;
   private final Backoff backoff;
   private Response.LogLocation location;
   private @Nullable NodeInfo leader;
@@ -84,7 +88,7 @@ final class LogRoute {
   LogRoute(ClientContext context, Response.LogLocation location) {
     this.context = context;
     this.location = location;
-    probeAlarm = new Alarm(context.loop, this::checkLeader);
+    probeTimer = new Timer(context.loop, this::checkLeader);
     backoff = new Backoff(context.random);
     lastRefreshNanos = context.loop.getNanoTime();
   }
@@ -159,13 +163,13 @@ final class LogRoute {
   }
 
   void addWatcher(Watcher watcher) {
-    if (watchers.add(watcher) && !probeAlarm.isScheduled()) {
+    if (watchers.add(watcher) && !probeTimer.isScheduled()) {
       if (leader == null) {
         // Usually one replica's answer is enough, which saves the connections to the others.
         findReplica(location.leaderId()).or(() -> context.copyShuffled(location.replicas()).stream().findFirst())
             .ifPresent(this::probeReplica);
       }
-      probeAlarm.scheduleIfIdle(PROBE_INTERVAL_NANOS);
+      probeTimer.scheduleIfIdle(PROBE_INTERVAL_NANOS);
     }
   }
 
@@ -181,7 +185,7 @@ final class LogRoute {
     if (isLeaderLost && node.equals(leader)) {
       // Asking only the named successor saves every client its connections to the other replicas.
       Optional<NodeInfo> successor = findReplica(failure.leaderId());
-      probeAlarm.reschedule(successor.isPresent() ? PROBE_INTERVAL_NANOS : 0);
+      probeTimer.reschedule(successor.isPresent() ? PROBE_INTERVAL_NANOS : 0);
       changeLeader(null);
       successor.ifPresent(this::probeReplica);
     } else if (isLeaderLost && node.equals(forwarder)) {
@@ -213,7 +217,7 @@ final class LogRoute {
   }
 
   void stopProbing() {
-    probeAlarm.cancel();
+    probeTimer.cancel();
   }
 
   /** Asks the cluster where the log is, at most once per second. A log of the same name and another id is ignored. */
@@ -253,7 +257,7 @@ final class LogRoute {
       lastRefreshNanos = nowNanos;
     }
     refreshLocation();
-    probeAlarm.scheduleIfIdle(leader == null ? backoff.nextDelayNanos() : PROBE_INTERVAL_NANOS);
+    probeTimer.scheduleIfIdle(leader == null ? backoff.nextDelayNanos() : PROBE_INTERVAL_NANOS);
   }
 
   private boolean isOverdue(NodeInfo node, long nowNanos) {
@@ -267,7 +271,7 @@ final class LogRoute {
     if (!probedNodeIds.add(node.nodeId())) {
       return;
     }
-    var request = new LogRequest.DescribeReplica(location.logId(), term, hasReport ? PROBE_WAIT_MILLIS : 0,
+    var request = new ReplicaRequest.DescribeReplica(location.logId(), term, hasReport ? PROBE_WAIT_MILLIS : 0,
         findReplica(lastLeaderId).filter(last -> context.connections.isSuspected(last.address())).map(NodeInfo::nodeId)
             .orElse(0));
     context.connections.send(node.address(), node.nodeId(), request, List.of(),
@@ -275,7 +279,7 @@ final class LogRoute {
           probedNodeIds.remove(node.nodeId());
           if (isUnprovenDenial(node.address(), response)) {
             lastProblem = Failures.toFailure(response).message();
-          } else if (response instanceof Response.ReplicaReport report) {
+          } else if (response instanceof StatusResponse.ReplicaReport report) {
             handleReport(report.status());
             selectForwarder(node, request, report.status());
             if (leader == null && request.maxWaitMillis() == 0 && !watchers.isEmpty()) {
@@ -291,7 +295,7 @@ final class LogRoute {
   }
 
   /** A follower forwards on the connection on which it was told that its leader is unreachable. */
-  private void selectForwarder(NodeInfo node, LogRequest.DescribeReplica request, ReplicaStatus status) {
+  private void selectForwarder(NodeInfo node, ReplicaRequest.DescribeReplica request, ReplicaStatus status) {
     if (leader == null && forwarder == null && request.unreachableLeaderId() != 0
         && request.unreachableLeaderId() == status.leaderId() && status.term() == term
         && context.loop.getNanoTime() - leaderChangeNanos >= FORWARDING_DELAY_NANOS) {

@@ -3,9 +3,10 @@ package io.tidemark.client.internal;
 import io.tidemark.client.LogStatus;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.time.Duration;
 import java.util.Collections;
@@ -39,8 +40,8 @@ public final class LogStatusQuery {
   public static CompletableFuture<List<LogStatus.Replica>> describeReplicas(AsyncClient client,
       Response.LogLocation location) {
     List<CompletableFuture<LogStatus.Replica>> reports = location.replicas().stream()
-        .map(node -> client.callNode(node, new LogRequest.DescribeReplica(location.logId()), REPORT_TIMEOUT)
-            .thenApply(response -> response instanceof Response.ReplicaReport report
+        .map(node -> client.callNode(node, new ReplicaRequest.DescribeReplica(location.logId()), REPORT_TIMEOUT)
+            .thenApply(response -> response instanceof StatusResponse.ReplicaReport report
                 ? new LogStatus.Replica(node, Optional.of(report.status()), "")
                 : new LogStatus.Replica(node, Optional.empty(), Failures.toFailure(response).message())))
         .toList();

@@ -6,6 +6,7 @@ import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
@@ -32,7 +33,7 @@ final class NodeConnection implements ConnectionListener {
   private final EventLoop loop;
   private final Address address;
   private final Map<Long, Exchange> exchanges = new LinkedHashMap<>();
-  private final Alarm silenceCheck;
+  private final Timer silenceCheck;
   private final Connection connection;
   private long lastRequestId;
   private long checkedRequestId;
@@ -52,7 +53,7 @@ final class NodeConnection implements ConnectionListener {
     this.pool = pool;
     this.loop = loop;
     this.address = address;
-    silenceCheck = new Alarm(loop, this::checkSilence);
+    silenceCheck = new Timer(loop, this::checkSilence);
     lastAppendedNanos = loop.getNanoTime() - DEFAULT_SILENCE_LIMIT_NANOS;
     connection = network.connect(address, loop, this);
   }
@@ -149,7 +150,7 @@ final class NodeConnection implements ConnectionListener {
   public void onMessage(Connection unused, long requestId, Message message, ByteBuf payload) {
     recordActivity();
     pool.recordFrame(address);
-    if (message instanceof Response.Appended) {
+    if (message instanceof SessionResponse.Appended) {
       lastAppendedNanos = lastActivityNanos;
     }
     Exchange exchange = exchanges.get(requestId);

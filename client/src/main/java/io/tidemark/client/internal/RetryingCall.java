@@ -6,7 +6,9 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Address;
 import java.time.Duration;
 import java.util.List;
@@ -25,13 +27,13 @@ abstract class RetryingCall implements Operation {
   private static final long SPACE_WAIT_NANOS = Duration.ofSeconds(3).toNanos();
 
   final ClientContext context;
-  final Alarm retryAlarm;
+  final Timer retryTimer;
 
   private final String subject;
   private final Supplier<Message> requestFactory;
   private final Duration timeout;
   private final CompletableFuture<Response> result = new CompletableFuture<>();
-  private final Alarm timeoutAlarm;
+  private final Timer timeoutTimer;
   private @Nullable Message request;
   /** The query that the attempts send until it is answered, or null once they send {@code request}. */
   private @Nullable Message stampQuery;
@@ -50,8 +52,8 @@ abstract class RetryingCall implements Operation {
     this.subject = subject;
     this.requestFactory = requestFactory;
     this.timeout = timeout;
-    retryAlarm = new Alarm(context.loop, this::sendAttempt);
-    timeoutAlarm = new Alarm(context.loop, this::handleTimeout);
+    retryTimer = new Timer(context.loop, this::sendAttempt);
+    timeoutTimer = new Timer(context.loop, this::handleTimeout);
   }
 
   /** Chooses a node and calls {@link #sendTo}, now or once there is one. */
@@ -99,7 +101,7 @@ abstract class RetryingCall implements Operation {
     unstampedRequest = request;
     startNanos = context.loop.getNanoTime();
     startFrameCount = context.connections.getFrameCount();
-    timeoutAlarm.scheduleIfIdle(timeout.toNanos());
+    timeoutTimer.scheduleIfIdle(timeout.toNanos());
     sendAttempt();
   }
 
@@ -119,7 +121,7 @@ abstract class RetryingCall implements Operation {
   }
 
   final void cancelAttempt() {
-    retryAlarm.cancel();
+    retryTimer.cancel();
     if (attempt != null) {
       mayHaveArrived |= stampQuery == null && attempt.isSent();
       attempt.cancel();
@@ -133,7 +135,7 @@ abstract class RetryingCall implements Operation {
 
   final void finish(Response response, boolean answered) {
     cancelAttempt();
-    timeoutAlarm.cancel();
+    timeoutTimer.cancel();
     context.removeOperation(this);
     onEnded(answered);
     if (response instanceof Failure failure) {
@@ -149,7 +151,7 @@ abstract class RetryingCall implements Operation {
       handleFailure(failure);
     } else if (stampQuery == null) {
       finish(response, true);
-    } else if (response instanceof Response.ReplicaReport report && !isForwarded()
+    } else if (response instanceof StatusResponse.ReplicaReport report && !isForwarded()
         && report.status().leaderId() != report.status().nodeId()) {
       handleFailure(new Failure(ErrorCode.NOT_LEADER, "node " + report.status().nodeId() + " does not lead " + subject,
           report.status().leaderId(), Optional.empty()));
@@ -184,7 +186,7 @@ abstract class RetryingCall implements Operation {
   /** A new stamp makes a new command. That is safe if no attempt can have taken effect, or a repetition is harmless. */
   private boolean canStampAgain() {
     return CommandStamps.findQuery(Objects.requireNonNull(unstampedRequest)) != null
-        && (!mayHaveArrived || request instanceof LogRequest.TransferLeadership);
+        && (!mayHaveArrived || request instanceof ReplicaRequest.TransferLeadership);
   }
 
   private void handleTimeout() {

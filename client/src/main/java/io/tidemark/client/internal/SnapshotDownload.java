@@ -6,8 +6,8 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.transport.EventLoop;
@@ -150,7 +150,7 @@ public final class SnapshotDownload {
         }
         unansweredCount++;
         new SingleCall(client.getContext(), address,
-            new LogRequest.ReadSnapshotChunk(location.logId(), snapshot.snapshotId(), position, length), List.of(),
+            new SnapshotRequest.ReadSnapshotChunk(location.logId(), snapshot.snapshotId(), position, length), List.of(),
             Collections.min(List.of(timeout, chunkTimeout)),
             (response, payload) -> handleResponse(position, length, response, payload)).submit();
       }

@@ -5,10 +5,12 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotRequest;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.transport.EventLoop;
@@ -40,13 +42,14 @@ public final class SnapshotUpload {
   private final Duration timeout;
   private final Backoff backoff;
   private final CompletableFuture<SnapshotInfo> result = new CompletableFuture<>();
-  /** Has a history id from the first attempt on, so that no later attempt publishes into a restored log. */
-  private volatile Command.BeginSnapshot command;
+  /** Has a leader epoch id from the first attempt on, so that no later attempt publishes into a restored log. */
+  private volatile SnapshotCommand.BeginSnapshot command;
   private int failureCount;
   private long firstFailureNanos;
 
   /** {@code ioExecutor} calls {@code source} and hashes the bytes; it must run its tasks one at a time, in order. */
-  public SnapshotUpload(AsyncClient client, Response.LogLocation location, Command.BeginSnapshot command, Source source,
+  public SnapshotUpload(AsyncClient client, Response.LogLocation location, SnapshotCommand.BeginSnapshot command,
+      Source source,
       Executor ioExecutor) {
     this.client = client;
     this.location = location;
@@ -67,10 +70,11 @@ public final class SnapshotUpload {
   private void beginAttempt() {
     LeaderCall call = client.createCommandCall(location, command, timeout);
     call.submit().exceptionally(Failures::unwrapFailure).thenAccept(response -> {
-      if (response instanceof Response.UploadOpened opened) {
-        if (command.historyId() == 0) {
+      if (response instanceof SnapshotResponse.UploadOpened opened) {
+        if (command.leaderEpochId() == 0) {
           command =
-              new Command.BeginSnapshot(command.offset(), command.kind(), command.sizeBytes(), opened.historyId());
+              new SnapshotCommand.BeginSnapshot(command.offset(), command.kind(), command.sizeBytes(),
+                  opened.leaderEpochId());
         }
         loop.execute(new Attempt(call.getTarget(), opened.snapshotId())::start);
       } else if (response instanceof Failure failure && isUploadLimit(failure) && shouldRetry(failure)) {
@@ -144,7 +148,7 @@ public final class SnapshotUpload {
         return;
       }
       digest.update(chunk);
-      client.callNode(leader, new LogRequest.WriteSnapshotChunk(location.logId(), snapshotId, position),
+      client.callNode(leader, new SnapshotRequest.WriteSnapshotChunk(location.logId(), snapshotId, position),
           List.of(Unpooled.wrappedBuffer(chunk)), timeout, (response, unused) -> loop.dispatch(() -> {
             pendingChunkCount--;
             if (response instanceof Failure failure) {
@@ -157,9 +161,9 @@ public final class SnapshotUpload {
 
     private void finish() {
       String sha256 = SnapshotChunks.finishDigest(digest);
-      LogRequest request = new LogRequest.FinishSnapshot(location.logId(), snapshotId, sha256);
+      LogRequest request = new SnapshotRequest.FinishSnapshot(location.logId(), snapshotId, sha256);
       client.callLeader(location, request, timeout).exceptionally(Failures::unwrapFailure).thenAccept(response -> {
-        if (response instanceof Response.SnapshotPublished published) {
+        if (response instanceof SnapshotResponse.SnapshotPublished published) {
           completeUpload(published.snapshot(), sha256);
         } else if (response instanceof Failure failure && failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
           result.completeExceptionally(TidemarkException.of(failure));
@@ -202,7 +206,7 @@ public final class SnapshotUpload {
     }
 
     private void abortUpload(Duration abortTimeout, Runnable continuation) {
-      client.commitCommand(location, new Command.AbortSnapshot(snapshotId), abortTimeout)
+      client.commitCommand(location, new SnapshotCommand.AbortSnapshot(snapshotId), abortTimeout)
           .whenComplete((unused, ignored) -> continuation.run());
     }
   }

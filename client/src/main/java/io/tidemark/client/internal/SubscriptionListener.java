@@ -6,13 +6,13 @@ import io.tidemark.client.TidemarkException;
 /** Receives the events of a subscription, on the client's event loop. */
 public interface SubscriptionListener {
   /** Precedes the other calls, with the id of the history up to the start or to the last of the next records, or 0. */
-  default void onHistory(long historyId) {}
+  default void onHistory(long leaderEpochId) {}
 
   /**
    * Returns whether the listener has room for the next {@code sizeBytes} of records. If not, they are dropped, and
-   * requested again once the listener has run {@code onRoom}, on any thread.
+   * requested again once the listener has run {@code onCapacity}, on any thread.
    */
-  default boolean admitRecords(int sizeBytes, Runnable onRoom) {
+  default boolean admitRecords(int sizeBytes, Runnable onCapacity) {
     return true;
   }
 

@@ -13,12 +13,12 @@ import java.time.Duration;
  * @param consumerName the consumer on whose behalf to read, or empty
  * @param timeout how long to look for a replica before failing, or zero for no limit; a subscription that follows the
  *        log has no limit once it has opened
- * @param historyId 0, or the {@link SubscriptionListener#onHistory id} with which the records below {@code fromOffset}
- *        were read
+ * @param leaderEpochId 0, or the {@link SubscriptionListener#onHistory id} with which the records below
+ *        {@code fromOffset} were read
  * @param isBareOffset whether {@code fromOffset} may be of any history, so that it is refused above a restore
  */
 public record SubscriptionSpec(long fromOffset, boolean follow, boolean local, int nodeId, String consumerName,
-    Duration timeout, long historyId, boolean isBareOffset) {
+    Duration timeout, long leaderEpochId, boolean isBareOffset) {
   /** Starts at {@code fromOffset} whatever precedes it. */
   public SubscriptionSpec(long fromOffset, boolean follow, boolean local, int nodeId, String consumerName,
       Duration timeout) {
@@ -30,7 +30,7 @@ public record SubscriptionSpec(long fromOffset, boolean follow, boolean local, i
   }
 
   /** Returns this specification for a reader that has the records below {@code fromOffset} from that history. */
-  public SubscriptionSpec withHistoryId(long id) {
+  public SubscriptionSpec withLeaderEpochId(long id) {
     return new SubscriptionSpec(fromOffset, follow, local, nodeId, consumerName, timeout, id, false);
   }
 

@@ -10,9 +10,10 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.LogStatus;
 import io.tidemark.client.internal.ScriptedCluster.Request;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import java.util.Map;
@@ -35,7 +36,7 @@ class AsyncClientTest {
 
   @Test
   void keepsTheTokenOfACommandAcrossLeaders() {
-    CompletableFuture<Response> result = client.commitCommand(LOCATION, new Command.Trim(5), TIMEOUT);
+    CompletableFuture<Response> result = client.commitCommand(LOCATION, new PolicyCommand.Trim(5), TIMEOUT);
     Request first = cluster.takeRequest(0);
     cluster.electLeader(4);
     first.refuse(ErrorCode.NOT_LEADER);
@@ -50,7 +51,7 @@ class AsyncClientTest {
 
   @Test
   void reportsARefusalAfterAnUnansweredAttemptAsUnknown() {
-    CompletableFuture<Response> result = client.commitCommand(LOCATION, new Command.Trim(5), TIMEOUT);
+    CompletableFuture<Response> result = client.commitCommand(LOCATION, new PolicyCommand.Trim(5), TIMEOUT);
     cluster.takeRequest(0);
     cluster.electLeader(4);
     cluster.killNode(1);
@@ -61,7 +62,7 @@ class AsyncClientTest {
 
   @Test
   void reportsARememberedRefusalAfterAnUnansweredAttempt() {
-    CompletableFuture<Response> result = client.commitCommand(LOCATION, new Command.Trim(5), TIMEOUT);
+    CompletableFuture<Response> result = client.commitCommand(LOCATION, new PolicyCommand.Trim(5), TIMEOUT);
     cluster.takeRequest(0).refuse(ErrorCode.NOT_LEADER);
     cluster.takeRequest(100).answer(Failure.of(ErrorCode.INVALID_ARGUMENT, "refused").toConclusive());
 
@@ -71,7 +72,7 @@ class AsyncClientTest {
   @Test
   void repeatsAnExpiredCommandOnlyIfNoAttemptCanHaveTakenEffect() {
     Failure expiry = Failure.of(ErrorCode.OUTCOME_UNKNOWN, "expired").toConclusive();
-    CompletableFuture<Response> result = client.commitCommand(LOCATION, new Command.Trim(5), TIMEOUT);
+    CompletableFuture<Response> result = client.commitCommand(LOCATION, new PolicyCommand.Trim(5), TIMEOUT);
     cluster.takeRequest(0).answer(expiry);
     cluster.takeRequest(100).refuse(ErrorCode.NOT_LEADER);
     cluster.takeRequest(100).answer(expiry);
@@ -81,7 +82,7 @@ class AsyncClientTest {
 
   @Test
   void timesOutAnUnansweredCommandAsUnknown() {
-    CompletableFuture<Response> result = client.commitCommand(LOCATION, new Command.Trim(5), TIMEOUT);
+    CompletableFuture<Response> result = client.commitCommand(LOCATION, new PolicyCommand.Trim(5), TIMEOUT);
     assertThat(cluster.takeLogRequests(TIMEOUT.toMillis())).hasSize(1);
     assertThat(getFailure(result).getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
   }
@@ -89,7 +90,7 @@ class AsyncClientTest {
   @Test
   void neverSendsACommandWithoutALeaderAndTimesOutAsNoQuorum() {
     cluster.electLeader(0);
-    CompletableFuture<Response> result = client.commitCommand(LOCATION, new Command.Trim(5), TIMEOUT);
+    CompletableFuture<Response> result = client.commitCommand(LOCATION, new PolicyCommand.Trim(5), TIMEOUT);
     assertThat(cluster.takeLogRequests(TIMEOUT.toMillis())).isEmpty();
     assertThat(getFailure(result).getCode()).isEqualTo(ErrorCode.NO_QUORUM);
   }
@@ -118,7 +119,7 @@ class AsyncClientTest {
   @Test
   void doesNotFollowANameToALogThatWasCreatedAgain() {
     cluster.electLeader(0);
-    client.commitCommand(LOCATION, new Command.Trim(5), TIMEOUT);
+    client.commitCommand(LOCATION, new PolicyCommand.Trim(5), TIMEOUT);
     cluster.takeRequest(1100).answer(new Response.LogLocation(8, "orders", ScriptedCluster.NODES, 2));
     cluster.electLeader(2);
 
@@ -128,7 +129,7 @@ class AsyncClientTest {
   @Test
   void failsUnfinishedAndLaterCallsWhenClosed() {
     CompletableFuture<?> query = client.resolveLog("orders", TIMEOUT);
-    CompletableFuture<?> command = client.commitCommand(LOCATION, new Command.Trim(5), TIMEOUT);
+    CompletableFuture<?> command = client.commitCommand(LOCATION, new PolicyCommand.Trim(5), TIMEOUT);
     assertThat(cluster.takeRequests(0)).hasSize(2);
 
     client.close();
@@ -153,13 +154,14 @@ class AsyncClientTest {
     request.answer(Response.DONE);
 
     assertThat(request.message()).isEqualTo(new LogRequest.Control(LOCATION.logId(), 0,
-        ClientOptions.DEFAULTS.getActor(), new Command.Checkpoint("indexer", 6, 30)));
+        ClientOptions.DEFAULTS.getActor(), new ConsumerCommand.Checkpoint("indexer", 6, 30)));
     assertThat(merged).isCompletedWithValue(30L);
   }
 
   @Test
   void givesATokenToACheckpointThatNoEpochProtectsFromARewind() {
-    client.commitCommand(LOCATION, new Command.Checkpoint("indexer", Command.Checkpoint.ANY_EPOCH, 5), TIMEOUT);
+    client.commitCommand(LOCATION, new ConsumerCommand.Checkpoint("indexer", ConsumerCommand.Checkpoint.ANY_EPOCH, 5),
+        TIMEOUT);
     assertThat(((LogRequest.Control) cluster.takeRequest(0).message()).token()).isNotZero();
   }
 

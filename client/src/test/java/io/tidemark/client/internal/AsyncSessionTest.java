@@ -12,11 +12,12 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.ScriptedCluster.Request;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.protocol.model.NumberHistory;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.NumberRange;
+import io.tidemark.protocol.model.SequenceRanges;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.protocol.record.RecordDigests;
 import java.util.ArrayList;
@@ -48,7 +49,7 @@ class AsyncSessionTest {
     List<CompletableFuture<Long>> waiting = List.of(appendRecord(1), appendRecord(1), appendRecord(1));
     assertThat(cluster.takeRequests(100)).isEmpty();
 
-    first.answer(new Response.Appended(0));
+    first.answer(new SessionResponse.Appended(0));
 
     assertThat(RecordBatches.getRecordCount(Unpooled.wrappedBuffer(cluster.takeRequest(0).payload()), 0)).isEqualTo(3);
     assertThat(waiting).noneMatch(CompletableFuture::isDone);
@@ -61,11 +62,11 @@ class AsyncSessionTest {
     List<Request> window = cluster.takeRequests(0);
     assertThat(window).hasSize(Limits.SESSION_WINDOW_BATCHES);
 
-    window.get(1).answer(new Response.Appended(51));
+    window.get(1).answer(new SessionResponse.Appended(51));
     assertThat(cluster.takeRequests(0)).isEmpty();
     assertThat(offsets).isEmpty();
 
-    window.get(0).answer(new Response.Appended(50));
+    window.get(0).answer(new SessionResponse.Appended(50));
     assertThat(offsets).containsExactly(50L, 51L);
     assertThat(cluster.takeRequests(0)).extracting(AsyncSessionTest::getSequence).containsExactly(8L, 9L);
   }
@@ -104,7 +105,7 @@ class AsyncSessionTest {
 
     cluster.electLeader(2);
     Request resent = cluster.takeRequest(50);
-    resent.answer(new Response.Appended(9));
+    resent.answer(new SessionResponse.Appended(9));
 
     assertThat(resent.getNodeId()).isEqualTo(2);
     assertThat(offset).isCompletedWithValue(9L);
@@ -117,7 +118,7 @@ class AsyncSessionTest {
     int frameCount = cluster.getFrameCount();
 
     for (Request request : window.subList(1, window.size())) {
-      request.answer(new Response.Appended(getSequence(request)));
+      request.answer(new SessionResponse.Appended(getSequence(request)));
       cluster.takeRequests(100);
     }
     assertThat(cluster.getFrameCount()).isEqualTo(frameCount);
@@ -182,7 +183,7 @@ class AsyncSessionTest {
 
     cluster.killNode(1);
     cluster.electLeader(2);
-    cluster.takeRequest(25).answer(new Response.Appended(4));
+    cluster.takeRequest(25).answer(new SessionResponse.Appended(4));
 
     assertThat(earlier).isCompletedWithValue(4L);
     assertThat(getFailure(later).getCode()).isEqualTo(ErrorCode.DISK_FULL);
@@ -233,7 +234,7 @@ class AsyncSessionTest {
     assertThat(getFailure(appendRecord(MAX_RECORD_BYTES + 1)).getCode()).isEqualTo(ErrorCode.RECORD_TOO_LARGE);
     assertThat(getFailure(appendRecord(1)).getCode()).isEqualTo(ErrorCode.RECORD_TOO_LARGE);
 
-    cluster.takeRequest(0).answer(new Response.Appended(0));
+    cluster.takeRequest(0).answer(new SessionResponse.Appended(0));
 
     assertThat(earlier).isCompletedWithValue(0L);
     assertThat(getFailure(session.flush()).getCode()).isEqualTo(ErrorCode.RECORD_TOO_LARGE);
@@ -251,7 +252,7 @@ class AsyncSessionTest {
         List.of(new NumberRange(0, 1, 41), new NumberRange(1, 1, 50)), true));
     assertThat(session.getLastNumber()).isEqualTo(40);
 
-    request.answer(new Response.Appended(0));
+    request.answer(new SessionResponse.Appended(0));
 
     assertThat(session.getLastNumber()).isEqualTo(50);
   }
@@ -272,7 +273,7 @@ class AsyncSessionTest {
     appender.join(100);
     assertThat(appender.isAlive()).isTrue();
 
-    cluster.takeRequests(0).forEach(request -> request.answer(new Response.Appended(getSequence(request))));
+    cluster.takeRequests(0).forEach(request -> request.answer(new SessionResponse.Appended(getSequence(request))));
 
     appender.join(TIMEOUT.toMillis());
     assertThat(appender.isAlive()).isFalse();
@@ -282,18 +283,18 @@ class AsyncSessionTest {
   void closesOnlyAfterItsRecordsAreAcknowledgedEvenIfTheirFuturesWereCancelled() {
     appendRecord(1).cancel(false);
     CompletableFuture<Response> closed = session.close();
-    cluster.takeRequest(100).answer(new Response.Appended(0));
+    cluster.takeRequest(100).answer(new SessionResponse.Appended(0));
 
     Request request = cluster.takeRequest(0);
     request.answer(Response.DONE);
 
-    assertThat(((LogRequest.Control) request.message()).command()).isEqualTo(new Command.CloseSession(3, 0));
+    assertThat(((LogRequest.Control) request.message()).command()).isEqualTo(new SessionCommand.CloseSession(3, 0));
     assertThat(closed).isCompletedWithValue(Response.DONE);
   }
 
   @Test
   void sendsNothingAndHasNoTimerWhileIdle() {
-    appendAndTakeRequest().answer(new Response.Appended(0));
+    appendAndTakeRequest().answer(new SessionResponse.Appended(0));
     int frameCount = cluster.getFrameCount();
 
     cluster.loop.advanceMillis(60_000);
@@ -304,7 +305,8 @@ class AsyncSessionTest {
 
   private AsyncSession openSession() {
     CompletableFuture<AsyncSession> opened = client.openSession(LOCATION, "outbox", TIMEOUT);
-    cluster.takeRequest(0).answer(new Response.SessionOpened(3, 40, MAX_RECORD_BYTES, NumberHistory.EMPTY, 0, false));
+    cluster.takeRequest(0)
+        .answer(new SessionResponse.SessionOpened(3, 40, MAX_RECORD_BYTES, SequenceRanges.EMPTY, 0, false));
     return opened.join();
   }
 

@@ -15,6 +15,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.model.MissingRange;
@@ -28,8 +29,8 @@ import org.junit.jupiter.api.Test;
 
 class AsyncSubscriptionTest implements SubscriptionListener {
   private static final int WINDOW_BYTES = 4000;
-  private static final Response RECORDS = new Response.Records(100, false);
-  private static final Response LEADER_RECORDS = new Response.Records(100, true);
+  private static final Response RECORDS = new ReadResponse.Records(100, false);
+  private static final Response LEADER_RECORDS = new ReadResponse.Records(100, true);
   private static final Response.LogLocation OUTDATED_LOCATION =
       new Response.LogLocation(7, "orders", LOCATION.replicas().subList(0, 4), 1);
 
@@ -127,7 +128,7 @@ class AsyncSubscriptionTest implements SubscriptionListener {
     Request first = subscribe(SubscriptionSpec.followFrom(0), 0, 5);
     cluster.pauseNode(first.getNodeId());
     Request second = takeResubscription(750, 0);
-    second.answer(new Response.Records(5, false), encodeBatch(0, 5));
+    second.answer(new ReadResponse.Records(5, false), encodeBatch(0, 5));
     cluster.takeRequests(0);
 
     cluster.pauseNode(second.getNodeId());
@@ -163,7 +164,7 @@ class AsyncSubscriptionTest implements SubscriptionListener {
   @Test
   void idleLocalFollowerLooksForAReplicaWithAMajorityButNeedsNone() {
     client.subscribe(ScriptedCluster.LOCATION, new SubscriptionSpec(0, true, true, 0, "", Duration.ZERO), this);
-    cluster.takeRequest(0).answer(new Response.Subscribed(0, 0, 0));
+    cluster.takeRequest(0).answer(new ReadResponse.Subscribed(0, 0, 0));
 
     List<Boolean> localFlags = new ArrayList<>();
     for (int millis = 0; millis < 3000 && !localFlags.contains(true); millis += 10) {
@@ -189,7 +190,7 @@ class AsyncSubscriptionTest implements SubscriptionListener {
   void pingsLessOftenWithAQuietTimeAndStillLeavesAPausedReplica() {
     client.subscribe(LOCATION, SubscriptionSpec.followFrom(0), this).setQuietTime(Duration.ofSeconds(2));
     Request request = cluster.takeRequest(0);
-    request.answer(new Response.Subscribed(0, 0));
+    request.answer(new ReadResponse.Subscribed(0, 0));
     int frameCount = cluster.getFrameCount();
 
     assertThat(cluster.takeRequests(10_000)).isEmpty();
@@ -310,7 +311,7 @@ class AsyncSubscriptionTest implements SubscriptionListener {
   private Request subscribe(SubscriptionSpec spec, long startOffset, long endOffset) {
     subscription = client.subscribe(LOCATION, spec, this);
     Request request = cluster.takeRequest(0);
-    request.answer(new Response.Subscribed(startOffset, endOffset));
+    request.answer(new ReadResponse.Subscribed(startOffset, endOffset));
     return request;
   }
 
@@ -319,7 +320,7 @@ class AsyncSubscriptionTest implements SubscriptionListener {
         .filter(request -> request.message() instanceof LogRequest.Subscribe).toList();
     assertThat(requests).extracting(request -> ((LogRequest.Subscribe) request.message()).fromOffset())
         .containsExactly(expectedOffset);
-    requests.get(0).answer(new Response.Subscribed(expectedOffset, expectedOffset));
+    requests.get(0).answer(new ReadResponse.Subscribed(expectedOffset, expectedOffset));
     return requests.get(0);
   }
 }

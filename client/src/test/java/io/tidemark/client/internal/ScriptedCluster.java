@@ -15,7 +15,9 @@ import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
@@ -211,8 +213,8 @@ final class ScriptedCluster implements Network {
       }
       if (message instanceof NodeRequest.Ping) {
         deliver(requestId, Response.DONE, bytes);
-      } else if (message instanceof LogRequest.DescribeReplica) {
-        deliver(requestId, new Response.ReplicaReport(
+      } else if (message instanceof ReplicaRequest.DescribeReplica) {
+        deliver(requestId, new StatusResponse.ReplicaReport(
             new ReplicaStatus(nodeId, 1, ReplicaStatus.State.ACTIVE, term, leaderId, 10, 10, 10, 0, 0, 0, "",
                 MembershipStatus.of(Membership.createInitial(List.of(1, 2, 3))))),
             bytes);

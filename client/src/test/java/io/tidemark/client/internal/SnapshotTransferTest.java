@@ -9,10 +9,12 @@ import io.tidemark.client.internal.ScriptedCluster.Request;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotRequest;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -54,24 +56,24 @@ class SnapshotTransferTest {
     cluster.killNode(1);
     cluster.electLeader(2);
     Request abort = cluster.takeRequest(100);
-    assertThat(((LogRequest.Control) abort.message()).command()).isEqualTo(new Command.AbortSnapshot(11));
+    assertThat(((LogRequest.Control) abort.message()).command()).isEqualTo(new SnapshotCommand.AbortSnapshot(11));
     abort.answer(Response.DONE);
     Request begin = cluster.takeRequest(0);
     assertThat(((LogRequest.Control) begin.message()).command())
-        .isEqualTo(new Command.BeginSnapshot(5, "ledger", content.length, 77));
-    begin.answer(new Response.UploadOpened(12));
+        .isEqualTo(new SnapshotCommand.BeginSnapshot(5, "ledger", content.length, 77));
+    begin.answer(new SnapshotResponse.UploadOpened(12));
 
     for (int round = 0; round < 2; round++) {
       for (Request request : cluster.takeRequests(0)) {
-        int position = (int) ((LogRequest.WriteSnapshotChunk) request.message()).position();
+        int position = (int) ((SnapshotRequest.WriteSnapshotChunk) request.message()).position();
         System.arraycopy(request.payload(), 0, received, position, request.payload().length);
         request.answer(Response.DONE);
       }
     }
     Request finish = cluster.takeRequest(0);
-    finish.answer(new Response.SnapshotPublished(snapshot));
+    finish.answer(new SnapshotResponse.SnapshotPublished(snapshot));
 
-    assertThat(finish.message()).isEqualTo(new LogRequest.FinishSnapshot(LOCATION.logId(), 12, snapshot.sha256()));
+    assertThat(finish.message()).isEqualTo(new SnapshotRequest.FinishSnapshot(LOCATION.logId(), 12, snapshot.sha256()));
     assertThat(received).isEqualTo(content);
     assertThat(result).isCompletedWithValue(snapshot);
   }
@@ -84,19 +86,19 @@ class SnapshotTransferTest {
     Request abort = cluster.takeRequest(0);
     abort.answer(Response.DONE);
 
-    assertThat(((LogRequest.Control) abort.message()).command()).isEqualTo(new Command.AbortSnapshot(11));
+    assertThat(((LogRequest.Control) abort.message()).command()).isEqualTo(new SnapshotCommand.AbortSnapshot(11));
     assertThat(result).isCompletedExceptionally();
   }
 
   @Test
   void uploadWaitsForOneOfTheOpenUploadsToFinish() {
     CompletableFuture<SnapshotInfo> result = new SnapshotUpload(client, ScriptedCluster.LOCATION,
-        new Command.BeginSnapshot(0, "ledger", 1), (position, chunk) -> {}, Runnable::run).start();
+        new SnapshotCommand.BeginSnapshot(0, "ledger", 1), (position, chunk) -> {}, Runnable::run).start();
 
     cluster.takeRequest(0).answer(Failure.of(ErrorCode.LIMIT_EXCEEDED, "16 uploads; " + Limits.UPLOAD_LIMIT_ADVICE));
 
     assertThat(((LogRequest.Control) cluster.takeRequest(400).message()).command())
-        .isInstanceOf(Command.BeginSnapshot.class);
+        .isInstanceOf(SnapshotCommand.BeginSnapshot.class);
     assertThat(result).isNotDone();
   }
 
@@ -159,8 +161,8 @@ class SnapshotTransferTest {
 
   private CompletableFuture<SnapshotInfo> startUpload(SnapshotUpload.Source source) {
     CompletableFuture<SnapshotInfo> result = new SnapshotUpload(client, LOCATION,
-        new Command.BeginSnapshot(5, "ledger", content.length), source, cluster.loop).start();
-    cluster.takeRequest(0).answer(new Response.UploadOpened(11, 77));
+        new SnapshotCommand.BeginSnapshot(5, "ledger", content.length), source, cluster.loop).start();
+    cluster.takeRequest(0).answer(new SnapshotResponse.UploadOpened(11, 77));
     return result;
   }
 
@@ -182,7 +184,7 @@ class SnapshotTransferTest {
   }
 
   private void serveChunk(Request request, boolean corrupt) {
-    LogRequest.ReadSnapshotChunk read = (LogRequest.ReadSnapshotChunk) request.message();
+    SnapshotRequest.ReadSnapshotChunk read = (SnapshotRequest.ReadSnapshotChunk) request.message();
     byte[] chunk = Arrays.copyOfRange(content, (int) read.position(), (int) read.position() + read.length());
     chunk[0] ^= (byte) (corrupt ? 1 : 0);
     request.answer(Response.DONE, chunk);

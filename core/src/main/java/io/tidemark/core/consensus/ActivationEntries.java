@@ -26,19 +26,19 @@ final class ActivationEntries {
     this.leader = leader;
   }
 
-  /** Appends the first entries of the term that {@code ballot} has won, and returns the index of the first. */
-  long appendTermStart(Ballot ballot) {
-    List<Long> unanimousNonces = ballot.getUnanimousNonces();
-    ballot.getGrants().forEach((voterId, grant) -> {
+  /** Appends the first entries of the term that {@code tally} has won, and returns the index of the first. */
+  long appendTermStart(VoteTally tally) {
+    List<Long> unanimousNonces = tally.getUnanimousNonces();
+    tally.getGrants().forEach((voterId, grant) -> {
       if (grant.active() || !unanimousNonces.isEmpty()) {
         recordActivation(voterId, grant.envelope());
       }
     });
-    long index = appendNonces(EntryType.TERM_START, unanimousNonces, ballot.mayFollowRestore(), ballot.showsRestore());
-    ballot.getGrants().values().forEach(grant -> appendTrustDecision(grant.envelope()));
+    long index = appendNonces(EntryType.TERM_START, unanimousNonces, tally.mayFollowRestore(), tally.showsRestore());
+    tally.getGrants().values().forEach(grant -> appendTrustDecision(grant.envelope()));
     if (!context.guard().isActive()) {
       int nodeId = context.config().nodeId();
-      appendRejoin(nodeId, Objects.requireNonNull(ballot.getGrants().get(nodeId)).envelope());
+      appendRejoin(nodeId, Objects.requireNonNull(tally.getGrants().get(nodeId)).envelope());
     }
     return index;
   }
@@ -68,8 +68,8 @@ final class ActivationEntries {
     ReplicaLog log = context.log();
     Optional<Membership> membership = Optional.of(log.getMemberships().getCommitted())
         .filter(_ -> RecoveryTerms.mayBeOfLaterHistory(log.getTerm(), log.getMembership().term()));
-    return leader.appendPayload(type, NonceList.CODEC
-        .encode(new NonceList(nonces, context.activations().getActivations(), mayFollowRestore, membership,
+    return leader.appendPayload(type, ActivationPayload.CODEC
+        .encode(new ActivationPayload(nonces, context.activations().getActivations(), mayFollowRestore, membership,
             followsRestore)));
   }
 }

@@ -2,18 +2,18 @@ package io.tidemark.core.consensus;
 
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.Activation;
-import io.tidemark.protocol.model.HistoryStart;
 import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.TimelineStart;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
  * Recognizes a run that a later run of the same node has superseded: a process that was paused while its host was
- * replaced, or one that started with an outdated witness. Such a run takes itself to be active, although it lacks what
- * the later one has reported. The later run's rejoin entry is on a majority of the other voters, so every candidate
- * that can win and every leader knows it. A run that a unanimous election activates is named in the vote requests, so
- * every voter knows it, and a vote tells a superseded candidate.
+ * replaced, or one that started with an outdated durability marker. Such a run takes itself to be active, although it
+ * lacks what the later one has reported. The later run's rejoin entry is on a majority of the other voters, so every
+ * candidate that can win and every leader knows it. A run that a unanimous election activates is named in the vote
+ * requests, so every voter knows it, and a vote tells a superseded candidate.
  *
  * <p>
  * The table is part of the hard state, and is stored before the entry that changes it. Truncation does not undo it: a
@@ -53,7 +53,7 @@ final class ActivationTable {
    * that leader can only have been elected in another history. An activation that the table lacks is no evidence:
    * release 0.1.0 stores none, and the table is pruned.
    */
-  boolean isOfSkippedHistory(int leaderId, PeerMessage.Consensus envelope, List<HistoryStart> starts) {
+  boolean isOfSkippedHistory(int leaderId, PeerMessage.Consensus envelope, List<TimelineStart> starts) {
     Activation known = log.getHardState().getActivation(leaderId);
     Activation claimed = envelope.senderActivation().orElse(known);
     return claimed.nonce() != known.nonce() && !log.getHardState().lost()

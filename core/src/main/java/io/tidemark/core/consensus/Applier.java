@@ -1,15 +1,15 @@
 package io.tidemark.core.consensus;
 
-import io.tidemark.core.log.CapturedCheckpoint;
+import io.tidemark.core.log.CapturedRaftSnapshot;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.log.SegmentTable;
-import io.tidemark.core.log.StateCheckpoint;
 import io.tidemark.core.watermark.VisiblePoint;
 import io.tidemark.core.watermark.Watermarks;
-import io.tidemark.protocol.model.HistoryStart;
+import io.tidemark.protocol.model.TimelineStart;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -22,7 +22,7 @@ final class Applier {
   private final ReplicaLog log;
   private final Watermarks watermarks;
   private final StateMachine stateMachine;
-  private final Deque<CapturedCheckpoint> unsavedCheckpoints = new ArrayDeque<>();
+  private final Deque<CapturedRaftSnapshot> unsavedCheckpoints = new ArrayDeque<>();
 
   private boolean reading;
   /** An entry at or after the one that last moved the floor. */
@@ -30,7 +30,7 @@ final class Applier {
   /** A committed floor whose entry this replica may not have received yet. */
   private long leaderFloorOffset = -1;
 
-  Applier(ConsensusContext context, StateMachine stateMachine, StateCheckpoint checkpoint) {
+  Applier(ConsensusContext context, StateMachine stateMachine, RaftSnapshot checkpoint) {
     this.context = context;
     this.stateMachine = stateMachine;
     log = context.log();
@@ -38,7 +38,7 @@ final class Applier {
     restoreCheckpoint(checkpoint);
   }
 
-  void restoreCheckpoint(StateCheckpoint checkpoint) {
+  void restoreCheckpoint(RaftSnapshot checkpoint) {
     unsavedCheckpoints.clear();
     stateMachine.restoreState(checkpoint.state());
     watermarks.advanceVisible(new VisiblePoint(checkpoint.tail()));
@@ -52,8 +52,8 @@ final class Applier {
   }
 
   /** Returns the last histories that the applied and the unapplied entries start, oldest first. */
-  List<HistoryStart> listHistoryStarts() {
-    return log.getTerms().listHistoryStarts(stateMachine.getHistoryStarts());
+  List<TimelineStart> listTimelineStarts() {
+    return log.getTerms().listTimelineStarts(stateMachine.getTimelineStarts());
   }
 
   void applyCommittedEntries() {
@@ -131,7 +131,7 @@ final class Applier {
   private void applyEntry(Entry entry) {
     EntryHeader header = entry.header();
     if (header.startsSegment() && header.index() - 1 > log.getSegments().getLastStart().getIndex()) {
-      unsavedCheckpoints.add(new CapturedCheckpoint(header.getTailBefore(), stateMachine.captureState(),
+      unsavedCheckpoints.add(new CapturedRaftSnapshot(header.getTailBefore(), stateMachine.captureState(),
           log.getMemberships().getApplied()));
       log.getSegments().addStart(header.getTailBefore());
     }

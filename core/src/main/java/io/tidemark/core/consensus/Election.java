@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>
  * A timeout ends no campaign, because its votes may only be late. It starts a pre-vote, which a voter grants only after
- * it has sent its vote. So a slow campaign is won, and only one that lacks votes is replaced. See journal/88.
+ * it has sent its vote. So a slow campaign is won, and only one that lacks votes is replaced. See
+ * journal/decisions/88-election-storm.md.
  */
 final class Election {
   private static final int MAX_BACKOFF_SHIFT = 3;
@@ -53,13 +54,13 @@ final class Election {
   private final Set<Integer> otherHistoryVoters = new TreeSet<>();
   private final VoteHistory history;
   private final StateMachine stateMachine;
-  private final VoterHistories voterHistories;
+  private final VoterTimelines voterTimelines;
   private final long startNanos;
 
   private Phase phase = Phase.IDLE;
-  private Ballot preVoteBallot;
+  private VoteTally preVoteTally;
   /** The votes for this replica in the current term, until the term has a leader. */
-  private @Nullable Ballot campaign;
+  private @Nullable VoteTally campaign;
   private long round;
   private boolean transferring;
   private long deadlineNanos;
@@ -76,9 +77,9 @@ final class Election {
     log = context.log();
     startNanos = context.getNanoTime();
     history = new VoteHistory(log, config.nonce());
-    voterHistories = new VoterHistories(config.nodeId());
-    preVoteBallot = createBallot();
-    List<Integer> voters = preVoteBallot.getVoters();
+    voterTimelines = new VoterTimelines(config.nodeId());
+    preVoteTally = createTally();
+    List<Integer> voters = preVoteTally.getVoters();
     scheduleAfterRank(voters.get((int) (config.logId() % voters.size())) - 1);
   }
 
@@ -95,7 +96,7 @@ final class Election {
 
   /** Returns the peers whose logs were of another history at their last reply to a pre-vote. */
   List<Integer> findDivergedPeers() {
-    return voterHistories.findDivergedVoters(log.getMembership()).stream()
+    return voterTimelines.findDivergedVoters(log.getMembership()).stream()
         .filter(peer -> !findSilentPeers().contains(peer)).toList();
   }
 
@@ -109,9 +110,9 @@ final class Election {
     return config.electionTimeoutNanos() << MAX_BACKOFF_SHIFT;
   }
 
-  /** Returns the ballot if this replica has won the current term. */
-  Optional<Ballot> findWonBallot() {
-    return Optional.ofNullable(campaign).filter(ballot -> ballot.hasGrant(config.nodeId()) && ballot.isWon());
+  /** Returns the tally if this replica has won the current term. */
+  Optional<VoteTally> findWonTally() {
+    return Optional.ofNullable(campaign).filter(tally -> tally.hasGrant(config.nodeId()) && tally.isWon());
   }
 
   /** Ends any campaign, because the term has a leader, and restarts the election timeout. */
@@ -170,8 +171,8 @@ final class Election {
     }
     phase = Phase.PRE_VOTE;
     transferring = transfer;
-    preVoteBallot = createBallot();
-    addOwnGrant(preVoteBallot);
+    preVoteTally = createTally();
+    addOwnGrant(preVoteTally);
     round++;
     preVoteCount++;
     listPeers().forEach(this::sendPreVoteRequest);
@@ -193,11 +194,11 @@ final class Election {
       // Two candidates that both completed their rounds would split the vote, which costs an election timeout.
       phase = Phase.IDLE;
     }
-    VoterHistories.LogSummary summary = summarizeLog();
+    VoterTimelines.LogSummary summary = summarizeLog();
     context.outbox().send(senderId, new ConsensusMessage.PreVoteReply(envelope.senderNonce(), request.round(), granted,
         context.guard().isVoteLost(), history.getToken(), log.getHardState().rollback(), context.guard().isRemoved(),
         summary.starts(), summary.committedTerm(), summary.lastTerm()));
-    if (phase == Phase.PRE_VOTE && !preVoteBallot.hasGrant(senderId) && preVoteBallot.getVoters().contains(senderId)
+    if (phase == Phase.PRE_VOTE && !preVoteTally.hasGrant(senderId) && preVoteTally.getVoters().contains(senderId)
         && !isAtLeastAsCurrent(request.lastIndex(), request.lastTerm())) {
       // The sender is reachable, has no leader and cannot get this vote, so it need not wait for the next round.
       sendPreVoteRequest(senderId);
@@ -211,9 +212,9 @@ final class Election {
     } else {
       activeVoters.remove(senderId);
     }
-    voterHistories.recordLog(senderId, VoterHistories.LogSummary.of(reply));
-    voterHistories.recordLog(config.nodeId(), summarizeLog());
-    if (context.isRecoveringBesideProvenPeer(envelope) && voterHistories.hasDiverged(senderId)) {
+    voterTimelines.recordLog(senderId, VoterTimelines.LogSummary.of(reply));
+    voterTimelines.recordLog(config.nodeId(), summarizeLog());
+    if (context.isRecoveringBesideProvenPeer(envelope) && voterTimelines.hasDiverged(senderId)) {
       otherHistoryVoters.add(senderId);
     } else {
       otherHistoryVoters.remove(senderId);
@@ -221,7 +222,7 @@ final class Election {
     voteTokensByVoter.put(senderId, reply.voteToken());
     if (phase == Phase.PRE_VOTE && reply.candidateNonce() == config.nonce() && reply.round() == round
         && reply.granted()) {
-      addGrant(preVoteBallot, senderId, envelope, reply.lost(), reply.rollback(), reply.removed());
+      addGrant(preVoteTally, senderId, envelope, reply.lost(), reply.rollback(), reply.removed());
       startCampaignIfViable();
     }
   }
@@ -277,13 +278,13 @@ final class Election {
   private boolean hasPrecedence(int senderId, ConsensusMessage.PreVoteRequest request) {
     LogPosition last = log.getTail().position();
     boolean isAhead = request.lastTerm() != last.term() || request.lastIndex() != last.index();
-    return !transferring && preVoteBallot.getVoters().contains(senderId)
+    return !transferring && preVoteTally.getVoters().contains(senderId)
         && (request.transfer() || isAhead || computeRank(senderId) < computeRank(config.nodeId()));
   }
 
   /** Rotates with the log's id, so that no node wins every tie. */
   private int computeRank(int nodeId) {
-    List<Integer> voters = preVoteBallot.getVoters();
+    List<Integer> voters = preVoteTally.getVoters();
     return Math.floorMod(voters.indexOf(nodeId) - config.logId(), voters.size());
   }
 
@@ -308,25 +309,25 @@ final class Election {
       phase = Phase.IDLE;
       return;
     }
-    if (!preVoteBallot.isWon() || findWonBallot().isPresent()
-        || (!preVoteBallot.hasActiveQuorum() && !voterHistories.permitsElection(log.getMembership()))) {
+    if (!preVoteTally.isWon() || findWonTally().isPresent()
+        || (!preVoteTally.hasActiveQuorum() && !voterTimelines.permitsElection(log.getMembership()))) {
       return;
     }
     phase = Phase.VOTE;
-    Ballot ballot = createBallot();
-    campaign = ballot;
+    VoteTally tally = createTally();
+    campaign = tally;
     long term =
-        Math.max(log.getTerm() + 1, preVoteBallot.computeMinimumTerm(context.host().getTimeMillis(), config.nonce()));
-    Map<Integer, Activation> activations = preVoteBallot.computeActivations(term);
-    ballot.limitActivations(activations);
-    castVote(term, new HeldVote(config.nodeId(), config.nonce()), ballot.getVoters(), activations);
+        Math.max(log.getTerm() + 1, preVoteTally.computeMinimumTerm(context.host().getTimeMillis(), config.nonce()));
+    Map<Integer, Activation> activations = preVoteTally.computeActivations(term);
+    tally.limitActivations(activations);
+    castVote(term, new HeldVote(config.nodeId(), config.nonce()), tally.getVoters(), activations);
     context.host().reportEvent(ReplicaEvent.CAMPAIGN_STARTED, "term " + log.getTerm());
     LogPosition last = log.getTail().position();
     for (int peer : listPeers()) {
       Long nonce = context.outbox().getLastSeenNonces().get(peer);
       if (nonce != null) {
         context.outbox().send(peer, new ConsensusMessage.VoteRequest(nonce, last.index(), last.term(),
-            voteTokensByVoter.getOrDefault(peer, 0L), ballot.getVoters(), activations));
+            voteTokensByVoter.getOrDefault(peer, 0L), tally.getVoters(), activations));
       }
     }
   }
@@ -336,7 +337,7 @@ final class Election {
     log.saveHardState(log.getHardState().withVote(term, true));
     Map<Integer, Activation> peerActivations = new TreeMap<>(activations);
     peerActivations.remove(config.nodeId());
-    context.guard().clearWitnessHash();
+    context.guard().clearDurabilityMarkerHash();
     context.activations().mergeActivations(peerActivations);
     history.recordVote(electorate);
     heldVote = vote;
@@ -350,20 +351,20 @@ final class Election {
     deadlineNanos = context.getNanoTime() + timeoutNanos + context.host().nextRandom(timeoutNanos / 2);
   }
 
-  private void addOwnGrant(Ballot ballot) {
+  private void addOwnGrant(VoteTally tally) {
     ConsensusMessage.Vote vote = createVote(config.nodeId(), config.nonce());
-    addGrant(ballot, config.nodeId(), context.outbox().createEnvelope(vote), vote.lost(), vote.rollback(),
+    addGrant(tally, config.nodeId(), context.outbox().createEnvelope(vote), vote.lost(), vote.rollback(),
         vote.removed());
   }
 
-  private void addGrant(Ballot ballot, int voterId, PeerMessage.Consensus envelope, boolean lost,
+  private void addGrant(VoteTally tally, int voterId, PeerMessage.Consensus envelope, boolean lost,
       Optional<LogPosition> rollback, boolean removed) {
-    ballot.addGrant(voterId,
-        new Ballot.Grant(envelope, context.activations().isCounted(voterId, envelope), lost, rollback, removed));
+    tally.addGrant(voterId,
+        new VoteTally.Grant(envelope, context.activations().isCounted(voterId, envelope), lost, rollback, removed));
   }
 
-  private Ballot createBallot() {
-    return new Ballot(log.getMembership(), log.getTail().position());
+  private VoteTally createTally() {
+    return new VoteTally(log.getMembership(), log.getTail().position());
   }
 
   private ConsensusMessage.Vote createVote(int candidateId, long candidateNonce) {
@@ -371,8 +372,8 @@ final class Election {
         context.guard().isRemoved(), Optional.of(log.getHardState().getActivation(candidateId)));
   }
 
-  private VoterHistories.LogSummary summarizeLog() {
-    return new VoterHistories.LogSummary(log.getTerms().listHistoryStarts(stateMachine.getHistoryStarts()),
+  private VoterTimelines.LogSummary summarizeLog() {
+    return new VoterTimelines.LogSummary(log.getTerms().listTimelineStarts(stateMachine.getTimelineStarts()),
         log.getCommittedTerm(), log.getTail().position().term());
   }
 

@@ -4,7 +4,7 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogTail;
-import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.watermark.CommitPoint;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
@@ -82,7 +82,7 @@ final class Follower {
    */
   boolean detectUnverifiableDisk(PeerMessage.Consensus envelope, ConsensusMessage.FromLeader message) {
     boolean isLeaderOfOtherHistory = context.isRecoveringBesideProvenPeer(envelope)
-        && context.activations().isOfSkippedHistory(leaderId, envelope, applier.listHistoryStarts());
+        && context.activations().isOfSkippedHistory(leaderId, envelope, applier.listTimelineStarts());
     if (!(context.guard().mayBeOfOtherHistory() || isLeaderOfOtherHistory)
         || listPositions(message).stream().findFirst().filter(commit -> commit.term() == term).isEmpty()) {
       return false;
@@ -148,7 +148,7 @@ final class Follower {
     }
   }
 
-  void onInstallCheckpoint(StateCheckpoint checkpoint) {
+  void onInstallSnapshot(RaftSnapshot checkpoint) {
     LogPosition base = checkpoint.tail().position();
     if (base.index() > log.getCommittedPrefix().index() && !log.contains(base)) {
       if (log.getTail().getIndex() >= base.index()) {
@@ -192,8 +192,8 @@ final class Follower {
       return;
     }
     long membershipIndex = log.getMemberships().getApplied().map(Membership::index).orElse(0L);
-    boolean isNews = membershipIndex != reportedMembershipIndex && !context.isReadReplica();
-    if (isNews || (reportRequired && context.getNanoTime() - nextChangeReportNanos >= 0)) {
+    boolean hasChanged = membershipIndex != reportedMembershipIndex && !context.isReadReplica();
+    if (hasChanged || (reportRequired && context.getNanoTime() - nextChangeReportNanos >= 0)) {
       reportedMembershipIndex = membershipIndex;
       nextChangeReportNanos = context.getNanoTime() + context.config().heartbeatNanos() / 2;
       context.outbox().send(leaderId, new ConsensusMessage.ChangeProgress(membershipIndex,

@@ -40,7 +40,7 @@ public final class Leader {
   /** Set once a membership in which this node is no voter is committed. */
   private boolean leaving;
 
-  Leader(ConsensusContext context, StateMachine stateMachine, ReadBarriers ownBarriers, Ballot ballot) {
+  Leader(ConsensusContext context, StateMachine stateMachine, ReadBarriers ownBarriers, VoteTally tally) {
     this.context = context;
     this.stateMachine = stateMachine;
     config = context.config();
@@ -52,8 +52,8 @@ public final class Leader {
     transfer = new LeadershipTransfer(context, this);
     watchdog = new ProgressWatchdog(context);
     activationEntries = new ActivationEntries(context, this);
-    unanimousNonces = ballot.getUnanimousNonces();
-    termStartIndex = activationEntries.appendTermStart(ballot);
+    unanimousNonces = tally.getUnanimousNonces();
+    termStartIndex = activationEntries.appendTermStart(tally);
     termStartOffset = log.getTail().getEndOffset();
   }
 

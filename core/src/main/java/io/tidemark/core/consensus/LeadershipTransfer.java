@@ -153,7 +153,7 @@ public final class LeadershipTransfer {
 
   /**
    * A handover helps only if the other disks are faster by the whole limit. Where all are slow, it would stop appends
-   * and add an election to the load; see journal/61.
+   * and add an election to the load; see journal/measurements/61-many-logs-under-overload.md.
    */
   private boolean isDiskStalled() {
     long limitNanos = leader.canAppend() ? config.leaderStallNanos() : 2 * config.electionTimeoutNanos();

@@ -4,8 +4,9 @@ import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
 import java.util.List;
@@ -45,7 +46,7 @@ public final class MembershipChange {
   }
 
   /** Accepts the target of {@code request} unless a later one exists, and answers with the progress so far. */
-  public Response handleRequest(LogRequest.ChangeMembership request) {
+  public Response handleRequest(ReplicaRequest.ChangeMembership request) {
     MembershipTarget target = MembershipTarget.of(request);
     MembershipTarget latest = requested != null ? requested : MembershipTarget.of(memberships.getCurrent());
     if (target.epoch() > latest.epoch() || target.epoch() <= 0) {
@@ -59,7 +60,7 @@ public final class MembershipChange {
       return Failure.of(ErrorCode.INVALID_ARGUMENT, "epoch=" + target.epoch() + " already stands for voters "
           + latest.voters() + " and read replicas " + latest.readReplicas() + "; use a higher epoch");
     }
-    return new Response.MembershipReport(getStatus());
+    return new StatusResponse.MembershipReport(getStatus());
   }
 
   public MembershipStatus getStatus() {
@@ -110,7 +111,7 @@ public final class MembershipChange {
       return false;
     }
     nextCheckNanos = context.getNanoTime() + context.config().heartbeatNanos();
-    waitingFor = findObstacle(current).orElse("");
+    waitingFor = findBlockingReason(current).orElse("");
     if (waitingFor.isEmpty()) {
       appendMembership(MembershipTarget.of(current), current.joint() ? current.targetVoters() : current.voters(),
           !current.joint());
@@ -118,7 +119,7 @@ public final class MembershipChange {
     return waitingFor.isEmpty();
   }
 
-  private Optional<String> findObstacle(Membership current) {
+  private Optional<String> findBlockingReason(Membership current) {
     for (int learnerId : current.listMembers(Membership.Role.LEARNER)) {
       if (leader.findFollower(learnerId).filter(FollowerStatus::responsive).isEmpty()) {
         return Optional.of("waiting for node " + learnerId + ", which does not answer");

@@ -2,8 +2,8 @@ package io.tidemark.core.consensus;
 
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.RecoveredLog;
-import io.tidemark.core.log.StateCheckpoint;
 import io.tidemark.protocol.model.Membership;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -96,7 +96,7 @@ final class MembershipLog {
     refresh();
   }
 
-  void resetTo(StateCheckpoint checkpoint) {
+  void resetTo(RaftSnapshot checkpoint) {
     unapplied.clear();
     applied = checkpoint.membership();
     refresh();

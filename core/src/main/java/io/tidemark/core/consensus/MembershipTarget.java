@@ -3,7 +3,7 @@ package io.tidemark.core.consensus;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.model.Membership;
 import java.util.List;
 import java.util.Optional;
@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** The membership that a request asks for. Both lists are ascending. */
 record MembershipTarget(long epoch, List<Integer> voters, List<Integer> readReplicas) {
-  static MembershipTarget of(LogRequest.ChangeMembership request) {
+  static MembershipTarget of(ReplicaRequest.ChangeMembership request) {
     return new MembershipTarget(request.epoch(), request.voters().stream().sorted().toList(),
         request.readReplicas().stream().sorted().toList());
   }

@@ -19,7 +19,7 @@ final class MemoryShare {
   }
 
   /** Returns the most that this replica's cache may keep. */
-  long getCacheRoomBytes() {
+  long getFreeCacheBytes() {
     return memory.getLimitBytes() - (memory.getCachedBytes() - ownCachedBytes);
   }
 

@@ -1,14 +1,14 @@
 package io.tidemark.core.consensus;
 
 import io.tidemark.core.Invariants;
+import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogStorage;
 import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.log.RecoveredLog;
 import io.tidemark.core.log.SegmentTable;
-import io.tidemark.core.log.StateCheckpoint;
-import io.tidemark.core.log.WitnessStore;
 import io.tidemark.core.watermark.Watermarks;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.LogRequest;
@@ -37,7 +37,7 @@ public final class RaftReplica {
   private final Applier applier;
   private final Election election;
   private final ReadBarriers barriers;
-  private final Feeds feeds;
+  private final ReadReplicaStreams readReplicaStreams;
 
   private @Nullable Leader leader;
   /** Valid only while its term is the current one. */
@@ -49,18 +49,18 @@ public final class RaftReplica {
 
   /** Starts a replica. {@code founding} is true only in the run for which the log was created. */
   public RaftReplica(ConsensusConfig config, ReplicaHost host, LogStorage storage, RecoveredLog recovered,
-      WitnessStore witnessStore, StateMachine stateMachine, boolean founding) {
+      DurabilityMarkerStore durabilityMarkerStore, StateMachine stateMachine, boolean founding) {
     this.config = config;
     log = new ReplicaLog(config, host, storage, recovered);
     ActivationTable activations = new ActivationTable(log);
-    guard = new RestartGuard(config, host, log, activations, witnessStore);
+    guard = new RestartGuard(config, host, log, activations, durabilityMarkerStore);
     context = new ConsensusContext(config, host, log, activations, guard, new Outbox(config, host, log, guard));
     snapshots = new SnapshotRecovery(context);
     this.stateMachine = stateMachine;
     applier = new Applier(context, stateMachine, recovered.checkpoint());
     election = new Election(context, stateMachine);
     barriers = new ReadBarriers(context);
-    feeds = new Feeds(context, applier);
+    readReplicaStreams = new ReadReplicaStreams(context, applier);
     leaderContactNanos = host.getNanoTime();
     guard.start(founding);
   }
@@ -150,12 +150,15 @@ public final class RaftReplica {
         && getSegments().getFirstStart().getEndOffset() <= getWatermarks().getFloor().offset();
   }
 
-  /** Returns whether the witness has shown that the disk is not from the replica's last activation. */
+  /** Returns whether the durability marker has shown that the disk is not from the replica's last activation. */
   public boolean mayBeOfOtherHistory() {
     return guard.mayBeOfOtherHistory();
   }
 
-  /** Returns whether the witness or marker has shown that the voters have changed since the disk's last entry. */
+  /**
+   * Returns whether the durability or persistent marker has shown that the voters have changed since the disk's last
+   * entry.
+   */
   public boolean isRemoved() {
     return guard.isRemoved();
   }
@@ -181,7 +184,10 @@ public final class RaftReplica {
     return log.getHardState().lost();
   }
 
-  /** Returns whether the witness has shown that the disk was restored or damaged since the replica was last active. */
+  /**
+   * Returns whether the durability marker has shown that the disk was restored or damaged since the replica was last
+   * active.
+   */
   public boolean isRolledBack() {
     return log.getHardState().isRolledBack();
   }
@@ -308,7 +314,8 @@ public final class RaftReplica {
       case ConsensusMessage.FromLeader message when currentTerm -> followLeader(senderId, envelope, message, entries);
       case ConsensusMessage.Heartbeat _,ConsensusMessage.Announcement _ ->
           context.outbox().send(senderId, new ConsensusMessage.StaleTerm());
-      case ConsensusMessage.Feed message -> feeds.onMessage(senderId, message, entries, leader != null);
+      case ConsensusMessage.EntryStream message ->
+          readReplicaStreams.onMessage(senderId, message, entries, leader != null);
       case ConsensusMessage.ToLeader message when currentTerm && leader != null ->
           Objects.requireNonNull(leader).onMessage(senderId, envelope, message);
       default -> {
@@ -366,7 +373,7 @@ public final class RaftReplica {
     applier.applyCommittedEntries();
     guard.refresh();
     if (context.isReadReplica()) {
-      guard.refreshReadReplicaWitness(getLeaderId() != 0);
+      guard.refreshReadReplicaDurabilityMarker(getLeaderId() != 0);
     }
     snapshots.refresh(getLeaderId() != 0);
     if (leader != null) {
@@ -383,7 +390,7 @@ public final class RaftReplica {
   public void close() {
     stepDown("the replica is stopping");
     barriers.failAll();
-    feeds.close();
+    readReplicaStreams.close();
     log.close();
   }
 
@@ -398,10 +405,10 @@ public final class RaftReplica {
     if (leader != null) {
       return;
     }
-    Optional<Ballot> ballot = election.findWonBallot();
-    if (ballot.isPresent()) {
+    Optional<VoteTally> tally = election.findWonTally();
+    if (tally.isPresent()) {
       election.onLeaderKnown();
-      leader = new Leader(context, stateMachine, barriers, ballot.get());
+      leader = new Leader(context, stateMachine, barriers, tally.get());
       context.host().reportEvent(ReplicaEvent.ELECTED, "term " + log.getTerm());
     } else if (context.getNanoTime() - election.getDeadlineNanos() >= 0) {
       leaderConnected = false;
@@ -426,7 +433,7 @@ public final class RaftReplica {
     } else if (follower != null && follower.getTerm() == log.getTerm()) {
       follower.sendProgress(isCoalescingWithoutReaders());
     }
-    feeds.sendMessages(leader != null);
+    readReplicaStreams.sendMessages(leader != null);
   }
 
   /** Returns the index up to which nobody is expected to read. The cached entries of many logs lengthen GC pauses. */
@@ -461,12 +468,12 @@ public final class RaftReplica {
     switch (message) {
       case ConsensusMessage.AppendEntries append -> follower.onAppendEntries(append, entries);
       case ConsensusMessage.Heartbeat heartbeat -> follower.onHeartbeat(heartbeat);
-      case ConsensusMessage.InstallCheckpoint install -> {
+      case ConsensusMessage.InstallSnapshot install -> {
         guard.mergeActivations(install.activations());
-        follower.onInstallCheckpoint(StateCheckpoint.CODEC.decode(install.checkpoint()));
+        follower.onInstallSnapshot(RaftSnapshot.CODEC.decode(install.checkpoint()));
       }
       case ConsensusMessage.ReadIndexReply reply -> barriers.onReply(reply);
-      case ConsensusMessage.Announcement announcement -> feeds.onAnnouncement(leaderId, announcement);
+      case ConsensusMessage.Announcement announcement -> readReplicaStreams.onAnnouncement(leaderId, announcement);
       case ConsensusMessage.TimeoutNow _ -> election.startPreVote(true);
     }
   }

@@ -25,15 +25,15 @@ public final class RecoveryTerms {
    */
   static long chooseFirstTerm(long lastTerm, long timeMillis, long nonce) {
     long clockTerm = Math.clamp(timeMillis / 1000, 0, MAX_CLOCK_SECONDS) * TERMS_PER_HISTORY;
-    return Math.max(computeNextHistoryStart(lastTerm), clockTerm) + Math.floorMod(nonce, TERMS_PER_HISTORY / 2);
+    return Math.max(computeNextTimelineStart(lastTerm), clockTerm) + Math.floorMod(nonce, TERMS_PER_HISTORY / 2);
   }
 
-  private static long computeNextHistoryStart(long term) {
+  private static long computeNextTimelineStart(long term) {
     return (term / TERMS_PER_HISTORY + 1) * TERMS_PER_HISTORY;
   }
 
   public static boolean isOfLaterHistory(long term, long earlierTerm) {
-    return term >= computeNextHistoryStart(earlierTerm);
+    return term >= computeNextTimelineStart(earlierTerm);
   }
 
   /**

@@ -6,10 +6,10 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogStorage;
 import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.log.RecoveredLog;
 import io.tidemark.core.log.SegmentTable;
-import io.tidemark.core.log.StateCheckpoint;
 import io.tidemark.core.watermark.CommitPoint;
 import io.tidemark.core.watermark.DurablePoint;
 import io.tidemark.core.watermark.Watermarks;
@@ -206,7 +206,7 @@ final class ReplicaLog {
     requireFlush();
   }
 
-  void installCheckpoint(StateCheckpoint checkpoint) {
+  void installCheckpoint(RaftSnapshot checkpoint) {
     tail = checkpoint.tail();
     terms.resetTo(tail.position());
     cache.resetTo(tail.getIndex() + 1);
@@ -296,7 +296,7 @@ final class ReplicaLog {
       cache.removeFirst();
     }
     long nowNanos = host.getUptimeNanos();
-    long maxBytes = Math.min(config.tailCacheBytes(), memory.getCacheRoomBytes());
+    long maxBytes = Math.min(config.tailCacheBytes(), memory.getFreeCacheBytes());
     while (cache.getFirstIndex() <= maxIndex
         && (cache.getSizeBytes() > maxBytes || nowNanos - cache.getFirstArrivalNanos() > CACHE_AGE_NANOS)) {
       cache.removeFirst();

@@ -2,8 +2,8 @@ package io.tidemark.core.consensus;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.ReadTarget;
-import io.tidemark.core.log.StateCheckpoint;
 import io.tidemark.core.watermark.CommitPoint;
 import io.tidemark.core.watermark.DurablePoint;
 import io.tidemark.protocol.message.ConsensusMessage;
@@ -295,7 +295,7 @@ final class Replicator {
       if (checkpoint.isPresent()) {
         long baseIndex = checkpoint.get().tail().getIndex();
         context.outbox().send(nodeId,
-            new ConsensusMessage.InstallCheckpoint(StateCheckpoint.CODEC.encode(checkpoint.get()),
+            new ConsensusMessage.InstallSnapshot(RaftSnapshot.CODEC.encode(checkpoint.get()),
                 context.activations().getActivations()));
         restartAt(baseIndex + 1, true);
         if (rejoinIndex <= baseIndex) {

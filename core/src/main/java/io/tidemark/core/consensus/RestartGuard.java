@@ -1,11 +1,11 @@
 package io.tidemark.core.consensus;
 
+import io.tidemark.core.log.DurabilityMarker;
+import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.HardState;
-import io.tidemark.core.log.ReplicaMarker;
-import io.tidemark.core.log.Witness;
-import io.tidemark.core.log.WitnessStore;
+import io.tidemark.core.log.PersistentMarker;
 import io.tidemark.core.watermark.CommitPoint;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.model.Activation;
@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a replica is active. A disk restored from an old copy passes every checksum, so a started replica
- * counts toward no quorum until it has proof that it has forgotten nothing that matters: a matching witness, a
- * committed rejoin entry, or the first entry of a leader that every voter elected.
+ * counts toward no quorum until it has proof that it has forgotten nothing that matters: a matching durability marker,
+ * a committed rejoin entry, or the first entry of a leader that every voter elected.
  */
 final class RestartGuard {
   private static final long NONE = Long.MAX_VALUE;
@@ -27,48 +27,54 @@ final class RestartGuard {
   private final ReplicaHost host;
   private final ReplicaLog log;
   private final ActivationTable activations;
-  private final WitnessStore witnessStore;
+  private final DurabilityMarkerStore durabilityMarkerStore;
 
   private boolean active;
   /** Set once this run must end. It then sends nothing more. */
   private boolean revoked;
-  /** Whether the witness or marker showed that the log had left this node, or gained voters that the disk lacks. */
+  /**
+   * Whether the durability or persistent marker showed that the log had left this node, or gained voters that the disk
+   * lacks.
+   */
   private boolean removed;
-  /** Whether the witness showed that the disk's entries are not from the node's last activation. */
+  /** Whether the durability marker showed that the disk's entries are not from the node's last activation. */
   private boolean ofOtherActivation;
-  /** Whether a witness or a leader has shown that the entries of a read replica are of the current history. */
+  /**
+   * Whether a durability marker or a leader has shown that the entries of a read replica are of the current history.
+   */
   private boolean historyConfirmed;
   /** The proof that the replica has. It becomes active once its disk no longer marks it as faulty. */
   private @Nullable ReplicaEvent proof;
   /** The nonce of this run, or of the earlier one whose activation it has inherited. */
   private long activationNonce;
-  /** Present while an operator's word is the only proof. No witness carries that into the next run. */
+  /** Present while an operator's word is the only proof. No durability marker carries that into the next run. */
   private @Nullable DiskTrust trust;
   private long unanimousEntryIndex = NONE;
   private long committedRejoinIndex = NONE;
-  private LogPosition witnessedCommit = LogPosition.START;
-  private @Nullable Witness writtenWitness;
+  private LogPosition markedCommit = LogPosition.START;
+  private @Nullable DurabilityMarker writtenDurabilityMarker;
 
   RestartGuard(ConsensusConfig config, ReplicaHost host, ReplicaLog log, ActivationTable activations,
-      WitnessStore witnessStore) {
+      DurabilityMarkerStore durabilityMarkerStore) {
     this.config = config;
     this.host = host;
     this.log = log;
     this.activations = activations;
-    this.witnessStore = witnessStore;
+    this.durabilityMarkerStore = durabilityMarkerStore;
     activationNonce = config.nonce();
   }
 
-  /** Examines the witness. {@code founding} is true only in the first run of a voter of a new log. */
+  /** Examines the durability marker. {@code founding} is true only in the first run of a voter of a new log. */
   void start(boolean founding) {
-    Optional<Witness> witness = witnessStore.readWitness().filter(this::matchesDisk);
+    Optional<DurabilityMarker> durabilityMarker =
+        durabilityMarkerStore.readDurabilityMarker().filter(this::matchesDisk);
     if (founding) {
       activationNonce = Activation.FOUNDING.nonce();
       acceptProof(ReplicaEvent.ACTIVE_BY_FOUNDING);
-    } else if (witness.isPresent()) {
-      LogPosition commit = witness.get().commit();
+    } else if (durabilityMarker.isPresent()) {
+      LogPosition commit = durabilityMarker.get().commit();
       log.advanceCommit(new CommitPoint(commit), commit);
-      activationNonce = witness.get().activationNonce();
+      activationNonce = durabilityMarker.get().activationNonce();
       acceptProof(ReplicaEvent.ACTIVE_BY_WITNESS);
     } else {
       recordRollback();
@@ -142,8 +148,8 @@ final class RestartGuard {
     if (type != EntryType.TERM_START && type != EntryType.REJOIN) {
       return;
     }
-    NonceList list = NonceList.decode(entry);
-    writeInactiveWitness(0);
+    ActivationPayload list = ActivationPayload.decode(entry);
+    writeInactiveDurabilityMarker(0);
     if (!active && list.nonces().contains(config.nonce())) {
       // A leader of release 1 names only the nonce.
       storeOwnActivation(entry.header().getPosition());
@@ -163,7 +169,7 @@ final class RestartGuard {
    */
   private void replaceMembershipIfDiscarded(Entry entry) {
     if (!revoked && log.getMemberships().isAnnouncedDiscarded(entry.header().term())) {
-      NonceList.decode(entry).membership().filter(log.getMemberships().getCommitted()::isNewerThan)
+      ActivationPayload.decode(entry).membership().filter(log.getMemberships().getCommitted()::isNewerThan)
           .ifPresent(this::replaceMembership);
     }
   }
@@ -177,7 +183,7 @@ final class RestartGuard {
 
   void mergeActivations(Map<Integer, Activation> announced) {
     // A kill can leave the old or the new table on the disk, and neither may look restored.
-    writeInactiveWitness(0);
+    writeInactiveDurabilityMarker(0);
     activations.mergeActivations(announced);
     restartIfSuperseded();
   }
@@ -187,21 +193,26 @@ final class RestartGuard {
       replaceMembershipIfDiscarded(entry);
     }
     if (!active && entry.header().type() == EntryType.REJOIN
-        && NonceList.decode(entry).nonces().contains(config.nonce())) {
+        && ActivationPayload.decode(entry).nonces().contains(config.nonce())) {
       committedRejoinIndex = Math.min(committedRejoinIndex, entry.getIndex());
     }
   }
 
-  /** Must precede the removal of the entries after {@code lastKept}, so that the disk always matches the witness. */
+  /**
+   * Must precede the removal of the entries after {@code lastKept}, so that the disk always matches the durability
+   * marker.
+   */
   void prepareTruncation(LogPosition lastKept) {
     log.limitDurable(lastKept);
     if (unanimousEntryIndex > lastKept.index()) {
       unanimousEntryIndex = NONE;
     }
-    writeWitness();
+    writeDurabilityMarker();
   }
 
-  /** Activates the replica if it has its proof, and updates the witness. Must precede any report of a flush. */
+  /**
+   * Activates the replica if it has its proof, and updates the durability marker. Must precede any report of a flush.
+   */
   void refresh() {
     if (revoked) {
       return;
@@ -210,7 +221,7 @@ final class RestartGuard {
       endTrustIfSettled(trust);
     } else if (active) {
       forgetRollbackIfCommitted();
-      writeWitness();
+      writeDurabilityMarker();
     } else if (proof != null) {
       acceptProof(proof);
     } else if (log.getWatermarks().getDurable().getIndex() >= unanimousEntryIndex) {
@@ -225,22 +236,24 @@ final class RestartGuard {
   }
 
   /**
-   * A read replica has no activation of its own, so its witness names those of the voters. It gets that witness once it
-   * holds a committed entry of a live leader's term, and therefore only entries of that leader's log.
+   * A read replica has no activation of its own, so its durability marker names those of the voters. It gets that
+   * durability marker once it holds a committed entry of a live leader's term, and therefore only entries of that
+   * leader's log.
    */
-  void refreshReadReplicaWitness(boolean hasLeader) {
+  void refreshReadReplicaDurabilityMarker(boolean hasLeader) {
     historyConfirmed |= hasLeader && log.getCommittedPrefix().term() == log.getTerm();
     if (historyConfirmed && log.getHardState().activations().equals(log.getDurableHardState().activations())) {
-      writeInactiveWitness(hashActivations());
+      writeInactiveDurabilityMarker(hashActivations());
     }
   }
 
   /** Must precede a vote's change of the activations. Clears a read replica's hash, but keeps a voter's nonce. */
-  void clearWitnessHash() {
+  void clearDurabilityMarkerHash() {
     long hash = hashActivations();
     if (hash != log.getHardState().getActivation(config.nodeId()).nonce()
-        && witnessStore.readWitness().filter(witness -> witness.activationNonce() == hash).isPresent()) {
-      writeInactiveWitness(0);
+        && durabilityMarkerStore.readDurabilityMarker()
+            .filter(durabilityMarker -> durabilityMarker.activationNonce() == hash).isPresent()) {
+      writeInactiveDurabilityMarker(0);
     }
   }
 
@@ -264,7 +277,7 @@ final class RestartGuard {
   /** Ends the replica's part in quorums and reads for the rest of this run, and keeps the next from inheriting it. */
   void revokeActivation() {
     if (active && trust == null) {
-      witnessStore.writeWitness(Witness.UNPROVEN);
+      durabilityMarkerStore.writeDurabilityMarker(DurabilityMarker.UNPROVEN);
     }
     active = false;
     revoked = true;
@@ -277,16 +290,17 @@ final class RestartGuard {
     }
   }
 
-  private void writeInactiveWitness(long nonce) {
+  private void writeInactiveDurabilityMarker(long nonce) {
     if (!active && !revoked && proof == null && !ofOtherActivation) {
-      storeWitness(createInactiveWitness(log.getHardState().rollback(), nonce));
+      storeDurabilityMarker(createInactiveDurabilityMarker(log.getHardState().rollback(), nonce));
     }
   }
 
-  /** Returns a witness that activates no disk, and keeps the evidence of a rollback or removal. */
-  private Witness createInactiveWitness(Optional<LogPosition> rollback, long nonce) {
-    return rollback.map(end -> Witness.createRollback(end, nonce, removed))
-        .orElse(new Witness(0, false, LogPosition.START, LogPosition.START, nonce, Witness.State.UNPROVEN));
+  /** Returns a durability marker that activates no disk, and keeps the evidence of a rollback or removal. */
+  private DurabilityMarker createInactiveDurabilityMarker(Optional<LogPosition> rollback, long nonce) {
+    return rollback.map(end -> DurabilityMarker.createRollback(end, nonce, removed))
+        .orElse(new DurabilityMarker(0, false, LogPosition.START, LogPosition.START, nonce,
+            DurabilityMarker.State.UNPROVEN));
   }
 
   /** Never returns 0. */
@@ -294,27 +308,30 @@ final class RestartGuard {
     return log.getDurableHardState().activations().values().stream().mapToLong(Activation::nonce).sum() | 1;
   }
 
-  /** The witness keeps the evidence through another restore, and the hard state keeps it through a reboot. */
+  /** The durability marker keeps the evidence through another restore, and the hard state keeps it through a reboot. */
   private void recordRollback() {
     HardState state = log.getHardState();
-    Optional<LogPosition> rollback = witnessStore.readWitness()
-        .filter(witness -> witness.state() != Witness.State.UNPROVEN)
-        .map(witness -> witness.durable().chooseNewer(state.rollback().orElse(LogPosition.START))).or(state::rollback);
-    removed = witnessStore.readWitness().filter(witness -> witness.state() == Witness.State.REMOVED).isPresent();
-    Optional<ReplicaMarker> marker = witnessStore.readMarker()
+    Optional<LogPosition> rollback = durabilityMarkerStore.readDurabilityMarker()
+        .filter(durabilityMarker -> durabilityMarker.state() != DurabilityMarker.State.UNPROVEN)
+        .map(durabilityMarker -> durabilityMarker.durable().chooseNewer(state.rollback().orElse(LogPosition.START)))
+        .or(state::rollback);
+    removed = durabilityMarkerStore.readDurabilityMarker()
+        .filter(durabilityMarker -> durabilityMarker.state() == DurabilityMarker.State.REMOVED).isPresent();
+    Optional<PersistentMarker> marker = durabilityMarkerStore.readPersistentMarker()
         .filter(stored -> stored.isAheadOf(state.term(), log.getTail().position()));
     if (marker.isPresent()) {
       rollback = Optional.of(marker.get().durable().chooseNewer(rollback.orElse(LogPosition.START)));
       removed |= marker.get().removed()
           || !log.getMembership().listMembers(Membership.Role.VOTER).containsAll(marker.get().voters());
     }
-    long lastNonce = witnessStore.readWitness()
-        .filter(witness -> log.getTail().getIndex() > 0 && !(state.lost() && witness.state() == Witness.State.ACTIVE))
-        .map(Witness::activationNonce).orElse(0L);
+    long lastNonce = durabilityMarkerStore.readDurabilityMarker()
+        .filter(durabilityMarker -> log.getTail().getIndex() > 0
+            && !(state.lost() && durabilityMarker.state() == DurabilityMarker.State.ACTIVE))
+        .map(DurabilityMarker::activationNonce).orElse(0L);
     ofOtherActivation =
         lastNonce != 0 && lastNonce != state.getActivation(config.nodeId()).nonce() && lastNonce != hashActivations();
     historyConfirmed = log.getTail().getIndex() == 0 || lastNonce == hashActivations();
-    witnessStore.writeWitness(createInactiveWitness(rollback, lastNonce));
+    durabilityMarkerStore.writeDurabilityMarker(createInactiveDurabilityMarker(rollback, lastNonce));
     if (!rollback.equals(state.rollback())) {
       log.saveHardState(state.withRollback(rollback));
     }
@@ -350,7 +367,7 @@ final class RestartGuard {
     if (log.getHardState().equals(log.getDurableHardState())) {
       trust = null;
       restartIfSuperseded();
-      writeWitness();
+      writeDurabilityMarker();
     }
   }
 
@@ -360,11 +377,11 @@ final class RestartGuard {
   }
 
   /**
-   * The witness is not written between the proof and the activation, although the table of activations can change. It
-   * must therefore not keep a former read replica's hash of that table.
+   * The durability marker is not written between the proof and the activation, although the table of activations can
+   * change. It must therefore not keep a former read replica's hash of that table.
    */
   private void acceptEntryProof(ReplicaEvent event) {
-    writeInactiveWitness(0);
+    writeInactiveDurabilityMarker(0);
     acceptProof(event);
   }
 
@@ -392,24 +409,24 @@ final class RestartGuard {
     if (revoked) {
       return;
     }
-    writeWitness();
+    writeDurabilityMarker();
     host.reportEvent(event, "the replica counts toward quorums; it is durable to offset "
         + log.getWatermarks().getDurable().position().endOffset());
     host.requestDrain();
   }
 
-  private boolean matchesDisk(Witness witness) {
+  private boolean matchesDisk(DurabilityMarker durabilityMarker) {
     HardState state = log.getDurableHardState();
-    boolean isSameHistory = witness.state() == Witness.State.ACTIVE
-        && witness.activationNonce() == state.getActivation(config.nodeId()).nonce();
-    boolean remembersVote = state.term() > witness.term()
-        || (state.term() == witness.term() && (state.voted() || !witness.voted()));
-    boolean holdsEntries = witness.durable().index() <= log.getCommittedPrefix().index()
-        || log.contains(witness.durable());
+    boolean isSameHistory = durabilityMarker.state() == DurabilityMarker.State.ACTIVE
+        && durabilityMarker.activationNonce() == state.getActivation(config.nodeId()).nonce();
+    boolean remembersVote = state.term() > durabilityMarker.term()
+        || (state.term() == durabilityMarker.term() && (state.voted() || !durabilityMarker.voted()));
+    boolean holdsEntries = durabilityMarker.durable().index() <= log.getCommittedPrefix().index()
+        || log.contains(durabilityMarker.durable());
     return isSameHistory && !state.isFaulty() && remembersVote && holdsEntries;
   }
 
-  private void writeWitness() {
+  private void writeDurabilityMarker() {
     if (!active || trust != null) {
       return;
     }
@@ -417,20 +434,22 @@ final class RestartGuard {
     // A commit point must not outlive the term that announced it, or an older leader could contradict it after a
     // restart. While a checkpoint is being installed, the durable point still belongs to the replaced log.
     if (log.isTermDurable() && durable.index() >= log.getSegments().getFirstStart().getIndex()) {
-      witnessedCommit = log.getCommittedPrefix().min(durable);
+      markedCommit = log.getCommittedPrefix().min(durable);
     }
     HardState state = log.getDurableHardState();
-    storeWitness(
-        new Witness(state.term(), state.voted(), durable, witnessedCommit, activationNonce, Witness.State.ACTIVE));
+    storeDurabilityMarker(
+        new DurabilityMarker(state.term(), state.voted(), durable, markedCommit, activationNonce,
+            DurabilityMarker.State.ACTIVE));
   }
 
-  private void storeWitness(Witness witness) {
-    if (!witness.equals(writtenWitness)) {
-      witnessStore.writeWitness(witness);
-      writtenWitness = witness;
-      if (witness.state() == Witness.State.ACTIVE) {
-        witnessStore.writeMarker(new ReplicaMarker(witness.durable(), witness.commit(),
-            log.getMemberships().getCommitted().voters(), false));
+  private void storeDurabilityMarker(DurabilityMarker durabilityMarker) {
+    if (!durabilityMarker.equals(writtenDurabilityMarker)) {
+      durabilityMarkerStore.writeDurabilityMarker(durabilityMarker);
+      writtenDurabilityMarker = durabilityMarker;
+      if (durabilityMarker.state() == DurabilityMarker.State.ACTIVE) {
+        durabilityMarkerStore
+            .writePersistentMarker(new PersistentMarker(durabilityMarker.durable(), durabilityMarker.commit(),
+                log.getMemberships().getCommitted().voters(), false));
       }
     }
   }

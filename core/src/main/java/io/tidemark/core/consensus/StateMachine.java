@@ -3,7 +3,7 @@ package io.tidemark.core.consensus;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.watermark.Floor;
-import io.tidemark.protocol.model.HistoryStart;
+import io.tidemark.protocol.model.TimelineStart;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -28,7 +28,7 @@ public interface StateMachine {
   }
 
   /** Returns the last histories that the applied entries have started, oldest first. */
-  List<HistoryStart> getHistoryStarts();
+  List<TimelineStart> getTimelineStarts();
 
   /** Returns whether entries of this total size leave less than the reserve of the log's budget. */
   boolean exceedsBudget(SegmentTable segments, long entryBytes);

@@ -1,7 +1,7 @@
 package io.tidemark.core.consensus;
 
-import io.tidemark.protocol.model.HistoryStart;
 import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.TimelineStart;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -40,10 +40,10 @@ final class TermIndex {
   }
 
   /** Returns {@code appliedStarts}, followed by the other histories that start after the base, oldest first. */
-  List<HistoryStart> listHistoryStarts(List<HistoryStart> appliedStarts) {
+  List<TimelineStart> listTimelineStarts(List<TimelineStart> appliedStarts) {
     List<Long> terms = List.copyOf(termsByFirstIndex.values());
-    Stream<HistoryStart> loggedStarts = IntStream.range(1, terms.size())
-        .mapToObj(index -> new HistoryStart(terms.get(index - 1), terms.get(index)))
+    Stream<TimelineStart> loggedStarts = IntStream.range(1, terms.size())
+        .mapToObj(index -> new TimelineStart(terms.get(index - 1), terms.get(index)))
         .filter(start -> RecoveryTerms.isOfLaterHistory(start.term(), start.previousTerm()));
     return Stream.concat(appliedStarts.stream(), loggedStarts).distinct().toList();
   }

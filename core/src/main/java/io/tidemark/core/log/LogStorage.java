@@ -31,13 +31,13 @@ public interface LogStorage {
    * Queues the atomic replacement of all entries and checkpoints by {@code checkpoint}, which is later than every saved
    * one. The next appended entry follows it and starts a segment.
    */
-  void installCheckpoint(StateCheckpoint checkpoint);
+  void installCheckpoint(RaftSnapshot checkpoint);
 
   /** Starts the queued writes. Callbacks run in order, each once all writes queued before it are durable. */
   void flush(Runnable onDurable);
 
   /** Stores the checkpoint before a segment whose first entry is committed and durable. */
-  void saveCheckpoint(CapturedCheckpoint checkpoint);
+  void saveCheckpoint(CapturedRaftSnapshot checkpoint);
 
   /** Removes the segments and checkpoints before {@code start}, whose checkpoint was saved or installed earlier. */
   void deleteSegmentsBefore(LogTail start);
@@ -66,5 +66,5 @@ public interface LogStorage {
   void readEntries(ReadTarget target, long maxIndex, int maxBytes, Consumer<List<Entry>> onRead);
 
   /** Reads the checkpoint at {@code index}; absent if it was removed or is damaged, which is reported as above. */
-  void readCheckpoint(long index, Consumer<Optional<StateCheckpoint>> onRead);
+  void readCheckpoint(long index, Consumer<Optional<RaftSnapshot>> onRead);
 }

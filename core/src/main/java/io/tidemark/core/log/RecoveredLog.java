@@ -15,5 +15,5 @@ import java.util.NavigableMap;
  * @param committedTerm the term of the last entry after the checkpoint whose type
  *        {@linkplain EntryType#provesCommittedTerm proves a commit}, or 0
  */
-public record RecoveredLog(HardState hardState, List<LogTail> segmentStarts, StateCheckpoint checkpoint,
+public record RecoveredLog(HardState hardState, List<LogTail> segmentStarts, RaftSnapshot checkpoint,
     NavigableMap<Long, Long> termStarts, List<Membership> memberships, long committedTerm, LogTail tail) {}

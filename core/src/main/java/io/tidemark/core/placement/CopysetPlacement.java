@@ -53,11 +53,11 @@ public final class CopysetPlacement {
     if (first == null) {
       return List.of();
     }
-    if (hasRoomForPeers(first, PREFERRED_PEER_COUNT)) {
+    if (hasCapacityForPeers(first, PREFERRED_PEER_COUNT)) {
       int spreadLimit = layout.getRackCount() >= RACKS_PER_VOTER_FOR_FULL_SPREAD * voterCount ? 1 : rackLimit;
       for (int peerLimit : List.of(PREFERRED_PEER_COUNT, MAX_PEER_COUNT)) {
         List<Integer> voters = buildCopyset(first, spreadLimit,
-            node -> computePenalty(node) == 0 && hasRoomForPeers(node, peerLimit));
+            node -> computePenalty(node) == 0 && hasCapacityForPeers(node, peerLimit));
         if (voters.size() == voterCount) {
           return voters;
         }
@@ -113,14 +113,14 @@ public final class CopysetPlacement {
         && voters.stream().noneMatch(nodeId -> layout.getNode(nodeId).getNode().role() == PlacedNode.Role.LEAVING);
   }
 
-  private boolean hasRoomForPeers(NodeLoad node, int peerLimit) {
+  private boolean hasCapacityForPeers(NodeLoad node, int peerLimit) {
     return node.getPeerCount() + voterCount - 1 <= peerLimit;
   }
 
   /** One full node refuses the log, so it outweighs any number of nodes that are down, as one of those does drained. */
   private int computePenalty(NodeLoad node) {
     int base = ClusterLayout.VOTER_COUNT + 1;
-    return (node.hasRoomFor(requiredBytes) ? 0 : base * base) + (node.getNode().up() ? 0 : base)
+    return (node.hasCapacityFor(requiredBytes) ? 0 : base * base) + (node.getNode().up() ? 0 : base)
         + (node.getNode().role() == PlacedNode.Role.SERVING ? 0 : 1);
   }
 

@@ -61,7 +61,7 @@ final class DestinationChoice {
   }
 
   static boolean canHost(NodeLoad node, PlacedLog log) {
-    return node.getNode().acceptsRepairs() && node.hasRoomForMove(log)
+    return node.getNode().acceptsRepairs() && node.hasCapacityForMove(log)
         && !log.voters().contains(node.getNodeId()) && !log.readReplicas().contains(node.getNodeId());
   }
 

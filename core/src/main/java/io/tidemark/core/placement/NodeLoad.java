@@ -1,7 +1,7 @@
 package io.tidemark.core.placement;
 
 import io.tidemark.core.log.LogDescriptor;
-import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.core.space.SpaceDivision;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -48,12 +48,12 @@ public final class NodeLoad {
   }
 
   /** Returns whether the node's free budget covers the required bytes and the overhead of one more log. */
-  public boolean hasRoomFor(long logRequiredBytes) {
+  public boolean hasCapacityFor(long logRequiredBytes) {
     return logRequiredBytes <= computeFreeBytes(1);
   }
 
   /** Returns whether a replica of {@code log} can move here. */
-  public boolean hasRoomForMove(PlacedLog log) {
+  public boolean hasCapacityForMove(PlacedLog log) {
     return log.requiredBytes() <= computeFreeBytes(1) + node.getMoveToleranceBytes();
   }
 
@@ -74,13 +74,14 @@ public final class NodeLoad {
 
   /** Returns whether a replica of {@code log} is likely to fail here, now or once the log has grown. */
   boolean isLastResortFor(PlacedLog log) {
-    boolean mayOutgrow = node.isTooSmallFor(log.referenceBytes()) && (log.fixedBytes() == 0 || !hasRoomForBudget(log));
+    boolean mayOutgrow =
+        node.isTooSmallFor(log.referenceBytes()) && (log.fixedBytes() == 0 || !hasCapacityForBudget(log));
     return avoided || node.isVacating() || node.isTooSmallFor(log.budgetBytes()) || mayOutgrow
-        || !hasRoomFor(log.requiredBytes());
+        || !hasCapacityFor(log.requiredBytes());
   }
 
   /** Returns whether a replica of {@code log} can move here while every log keeps its budget. */
-  boolean hasRoomForBudget(PlacedLog log) {
+  boolean hasCapacityForBudget(PlacedLog log) {
     return log.budgetBytes() <= computeFreeBytes(1) + requiredBytes - budgetBytes + node.getMoveToleranceBytes();
   }
 

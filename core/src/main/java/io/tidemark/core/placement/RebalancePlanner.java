@@ -70,7 +70,7 @@ public final class RebalancePlanner {
     for (PlacedLog log : layout.getLogs()) {
       if (log.logId() <= LogDescriptor.METADATA_LOG_ID || log.moving()
           || !DestinationChoice.canHost(destination, log) || destination.isLastResortFor(log)
-          || !destination.hasRoomForBudget(log)) {
+          || !destination.hasCapacityForBudget(log)) {
         continue;
       }
       for (int sourceId : log.voters()) {

@@ -5,19 +5,24 @@ import io.tidemark.core.consensus.FollowerStatus;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.consensus.ReplicaHost;
+import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.LogStorage;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RecoveredLog;
-import io.tidemark.core.log.WitnessStore;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.core.session.ProducerWindow;
+import io.tidemark.core.state.LeaderEpochIndex;
+import io.tidemark.core.state.LogState;
+import io.tidemark.core.state.LogTimes;
+import io.tidemark.core.state.Proposal;
 import io.tidemark.core.watermark.Watermarks;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.ReplicaStatus;
@@ -47,13 +52,13 @@ public final class Replica {
 
   /** Starts a replica. {@code founding} is true only in the run for which the log was created. */
   public Replica(ConsensusConfig config, LogDescriptor descriptor, ReplicaHost host, LogStorage storage,
-      RecoveredLog recovered, WitnessStore witnessStore, boolean founding) {
+      RecoveredLog recovered, DurabilityMarkerStore durabilityMarkerStore, boolean founding) {
     this.config = config;
     this.descriptor = descriptor;
     this.host = host;
     this.storage = storage;
     state = new LogState(descriptor, this::onEntryApplied);
-    raft = new RaftReplica(config, host, storage, recovered, witnessStore, state, founding);
+    raft = new RaftReplica(config, host, storage, recovered, durabilityMarkerStore, state, founding);
   }
 
   public RaftReplica getRaft() {
@@ -75,7 +80,7 @@ public final class Replica {
   }
 
   /** Returns the history of the applied records. Installing a checkpoint replaces the object, so do not keep it. */
-  public TermHistory getHistory() {
+  public LeaderEpochIndex getHistory() {
     return state.getHistory();
   }
 
@@ -85,8 +90,8 @@ public final class Replica {
   }
 
   /** Returns one page of the applied named sessions. */
-  public Response.SessionList listSessions(String afterName) {
-    return new Response.SessionList(state.getSessions().listSessions(afterName));
+  public SessionResponse.SessionList listSessions(String afterName) {
+    return new SessionResponse.SessionList(state.getSessions().listSessions(afterName));
   }
 
   /** Returns the applied state for lookups by time; empty before format 3. Do not keep it either. */
@@ -116,7 +121,7 @@ public final class Replica {
   }
 
   /** Passes the request to the leader role, or refuses it if this replica does not lead. */
-  public Response changeMembership(LogRequest.ChangeMembership request) {
+  public Response changeMembership(ReplicaRequest.ChangeMembership request) {
     Leader leader = raft.getLeader();
     return leader == null ? createNotLeaderFailure() : leader.getMembershipChange().handleRequest(request);
   }

@@ -8,12 +8,21 @@ import io.tidemark.core.log.EntryType;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.core.session.ProducerTable;
 import io.tidemark.core.session.SessionTable;
+import io.tidemark.core.state.CommandDeduplicationTable;
+import io.tidemark.core.state.DataEntries;
+import io.tidemark.core.state.HistoryCheck;
+import io.tidemark.core.state.LogState;
+import io.tidemark.core.state.Proposal;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.record.ProducerHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,10 +45,13 @@ import org.jspecify.annotations.Nullable;
 final class Sequencer {
   /**
    * Proposals that arrive while this many rounds are uncommitted share the next round. More rounds only queue behind
-   * the replicas' flushes, and cost more system calls; see journal/25.
+   * the replicas' flushes, and cost more system calls; see journal/decisions/25-append-path.md.
    */
   private static final int MAX_ROUNDS_IN_FLIGHT = 2;
-  /** The same while many logs compete, and the fixed cost of an entry limits the throughput; see journal/60. */
+  /**
+   * The same while many logs compete, and the fixed cost of an entry limits the throughput; see
+   * journal/measurements/60-many-logs-profile.md.
+   */
   private static final int MAX_COALESCING_ROUNDS_IN_FLIGHT = 1;
   /** A round of this size starts without waiting, so that a long round trip does not limit throughput. */
   private static final int FULL_ROUND_BYTES = 512 << 10;
@@ -51,14 +63,14 @@ final class Sequencer {
   private static final int NUMBER_RANGE_HEAP_BYTES = 40;
 
   /** An answer that waits for entry {@code index}. Without a response of its own it gets that of the entry. */
-  private record HeldAnswer(long index, @Nullable Response response, Consumer<Response> onResponse) {}
+  private record PendingResponse(long index, @Nullable Response response, Consumer<Response> onResponse) {}
 
   private final Leader leader;
   private final RaftReplica raft;
   private final LogState state;
   private final Consumer<Proposal> onRepropose;
   private final Deque<Proposal> queue = new ArrayDeque<>();
-  private final Deque<HeldAnswer> heldAnswers = new ArrayDeque<>();
+  private final Deque<PendingResponse> pendingResponses = new ArrayDeque<>();
   /** The callbacks of all attempts of each command that is appended and not yet applied. */
   private final Map<Long, List<Consumer<Response>>> attemptsByToken = new HashMap<>();
   private final Deque<Long> roundEndIndexes = new ArrayDeque<>();
@@ -132,10 +144,10 @@ final class Sequencer {
   }
 
   void onEntryApplied(EntryHeader header, Response entryResponse) {
-    while (!heldAnswers.isEmpty() && heldAnswers.getFirst().index() <= header.index()) {
-      HeldAnswer answer = heldAnswers.removeFirst();
+    while (!pendingResponses.isEmpty() && pendingResponses.getFirst().index() <= header.index()) {
+      PendingResponse answer = pendingResponses.removeFirst();
       answer.onResponse()
-          .accept(Objects.requireNonNullElse(answer.response(), CommandHistory.toConclusive(entryResponse)));
+          .accept(Objects.requireNonNullElse(answer.response(), CommandDeduplicationTable.toConclusive(entryResponse)));
     }
     while (!roundEndIndexes.isEmpty() && roundEndIndexes.getFirst() <= header.index()) {
       roundEndIndexes.removeFirst();
@@ -144,8 +156,8 @@ final class Sequencer {
 
   /** Answers every open proposal with {@code failure}. Those that were appended may still commit. */
   void failAll(Failure failure) {
-    while (!heldAnswers.isEmpty()) {
-      heldAnswers.removeFirst().onResponse().accept(failure);
+    while (!pendingResponses.isEmpty()) {
+      pendingResponses.removeFirst().onResponse().accept(failure);
     }
     while (!queue.isEmpty()) {
       refuse(queue.removeFirst(), failure);
@@ -200,7 +212,7 @@ final class Sequencer {
         refuse(batch, answer);
       } else {
         batch.bytes().release();
-        heldAnswers.add(new HeldAnswer(index, answer, batch.onResponse()));
+        pendingResponses.add(new PendingResponse(index, answer, batch.onResponse()));
       }
       return;
     }
@@ -210,14 +222,14 @@ final class Sequencer {
       appendOpenBatches();
     }
     long baseOffset = leader.getTail().getEndOffset() + openRecordCount;
-    var appended = new Response.Appended(baseOffset, sessions.getMaxTimestamp(append.sessionId()));
+    var appended = new SessionResponse.Appended(baseOffset, sessions.getMaxTimestamp(append.sessionId()));
     sessions.recordBatch(append.sessionId(), append.sequence(), append.lastNumber(), baseOffset, header);
     openBatches.add(batch);
     hasOpenDigest |= DataEntries.hasDigest(batch, state.getRetention().getFormatVersion());
     openBatchBytes += batch.getSize();
     openRecordCount += batch.getRecordCount();
     openRangeCount += rangeCount;
-    heldAnswers.add(new HeldAnswer(leader.getTail().getIndex() + 1, appended, batch.onResponse()));
+    pendingResponses.add(new PendingResponse(leader.getTail().getIndex() + 1, appended, batch.onResponse()));
   }
 
   /**
@@ -279,17 +291,18 @@ final class Sequencer {
   }
 
   /** The id is not part of the applied answer, because replicas may remember different parts of the history. */
-  private Response addHistoryId(LogRequest.@Nullable Control request, Response response) {
-    return request != null && request.command() instanceof Command.BeginSnapshot begin
-        && response instanceof Response.UploadOpened opened
-            ? new Response.UploadOpened(opened.snapshotId(), state.getHistory().findHistoryId(begin.offset()))
+  private Response addLeaderEpochId(LogRequest.@Nullable Control request, Response response) {
+    return request != null && request.command() instanceof SnapshotCommand.BeginSnapshot begin
+        && response instanceof SnapshotResponse.UploadOpened opened
+            ? new SnapshotResponse.UploadOpened(opened.snapshotId(),
+                state.getHistory().findLeaderEpochId(begin.offset()))
             : response;
   }
 
   private void appendControl(Proposal.Control control, SessionTable sessions) {
     appendOpenBatches();
     LogRequest.Control request = control.request();
-    if (request != null && request.command() instanceof Command.CloseSession(long sessionId, long sessionToken)
+    if (request != null && request.command() instanceof SessionCommand.CloseSession(long sessionId, long sessionToken)
         && sessions.isOtherSession(sessionId, sessionToken)) {
       refuse(control, Response.DONE);
       return;
@@ -311,27 +324,27 @@ final class Sequencer {
       return;
     }
     if (request != null) {
-      Optional<Response> answer = state.findAnswer(request).or(() -> state.getRetention()
+      Optional<Response> answer = state.findCachedResponse(request).or(() -> state.getRetention()
           .checkCommand(raft.getSegments(), leader.getTail().bytePosition(), request.command()));
       if (answer.isPresent()) {
-        refuse(control, addHistoryId(request, answer.get()));
+        refuse(control, addLeaderEpochId(request, answer.get()));
         return;
       }
     }
     ByteBuf frame = leader.allocateFrame(control.getSize()).writeBytes(control.payload());
     EntryHeader header = appendEntry(control.type(), 0, frame);
-    if (request != null && request.command() instanceof Command.MarkDeleted) {
+    if (request != null && request.command() instanceof PolicyCommand.MarkDeleted) {
       deletionIndex = header.index();
     }
     List<Consumer<Response>> attempts = new ArrayList<>(List.of(control.onResponse()));
     if (token != 0) {
       attemptsByToken.put(token, attempts);
     }
-    heldAnswers.add(new HeldAnswer(header.index(), null, response -> {
+    pendingResponses.add(new PendingResponse(header.index(), null, response -> {
       attemptsByToken.remove(token);
-      attempts.forEach(attempt -> attempt.accept(addHistoryId(request, response)));
+      attempts.forEach(attempt -> attempt.accept(addLeaderEpochId(request, response)));
     }));
-    if (request != null && request.command() instanceof Command.SessionCommand command) {
+    if (request != null && request.command() instanceof SessionCommand command) {
       sessions.applyCommand(header, request.token(), request.actor(), command, 0,
           state.getRetention().getFormatVersion());
     }
@@ -357,7 +370,7 @@ final class Sequencer {
     if (lastIndex <= raft.getWatermarks().getVisible().getIndex()) {
       onEarlierEntriesApplied.accept(Response.DONE);
     } else {
-      heldAnswers.add(new HeldAnswer(lastIndex, Response.DONE,
+      pendingResponses.add(new PendingResponse(lastIndex, Response.DONE,
           response -> (response instanceof Failure ? control.onResponse() : onEarlierEntriesApplied).accept(response)));
     }
   }

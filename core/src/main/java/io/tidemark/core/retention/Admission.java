@@ -1,11 +1,16 @@
 package io.tidemark.core.retention;
 
 import io.tidemark.core.log.SegmentTable;
+import io.tidemark.core.space.Budget;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,20 +37,20 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   }
 
   Optional<Failure> checkCommand(Command command) {
-    if ((command instanceof Command.ReopenConsumer || command instanceof Command.RecordRead)
+    if ((command instanceof ConsumerCommand.ReopenConsumer || command instanceof ConsumerCommand.RecordRead)
         && data.formatVersion < FormatVersion.V2) {
       return Optional.of(Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
           "log '" + data.getLogName() + "' cannot apply this command until it has format 2"));
     }
-    if (command instanceof Command.ResumeConsumer && data.formatVersion < FormatVersion.V3) {
+    if (command instanceof ConsumerCommand.ResumeConsumer && data.formatVersion < FormatVersion.V3) {
       return Optional.of(Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
           "log '" + data.getLogName() + "' cannot apply this command until it has format 3"));
     }
     long pinnedBytes = data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition);
-    if (command instanceof Command.BeginSnapshot begin) {
+    if (command instanceof SnapshotCommand.BeginSnapshot begin) {
       return checkUpload(begin, pinnedBytes);
     }
-    if (command instanceof Command.SetBudget change && change.budgetBytes() < data.budget.totalBytes()
+    if (command instanceof PolicyCommand.SetBudget change && change.budgetBytes() < data.budget.totalBytes()
         && data.scaleFirstSnapshotRoom(pinnedBytes) >= new Budget(change.budgetBytes(), data.budget.settings())
             .getEvictionBytes()) {
       return Optional.of(createDiskFull("cannot shrink to " + Units.formatSize(change.budgetBytes())));
@@ -56,19 +61,19 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
         data.refusal.map(refusal -> endBytePosition - refusal.bytePosition()).orElse(0L));
     // Refused producers keep opening sessions, so those leave half of the reserve to the consumers.
     boolean isReserveUsed =
-        usedReserveBytes > (command instanceof Command.SessionCommand ? reserveBytes / 2 : reserveBytes);
+        usedReserveBytes > (command instanceof SessionCommand ? reserveBytes / 2 : reserveBytes);
     if (isReserveUsed && !canReleaseSpace(command)) {
       return Optional.of(createDiskFull("accepts only commands that can free space"));
     }
     // The other commands can use up the whole 5% of a small log, so the holders have a reserve of the same size.
     boolean isBeyondBudget = usedReserveBytes > 2 * reserveBytes && pinnedBytes > data.getGrantedBytes();
-    return isBeyondBudget && command instanceof Command.Checkpoint checkpoint
+    return isBeyondBudget && command instanceof ConsumerCommand.Checkpoint checkpoint
         ? checkCheckpointDistance(checkpoint)
         : Optional.empty();
   }
 
   /** Beyond the budget, a holder needs a logarithmic number of entries to leave its segment, not one per record. */
-  private Optional<Failure> checkCheckpointDistance(Command.Checkpoint checkpoint) {
+  private Optional<Failure> checkCheckpointDistance(ConsumerCommand.Checkpoint checkpoint) {
     long offset = findHolder(checkpoint.name()).map(ConsumerRecord::getCheckpointOffset).orElse(checkpoint.offset());
     int nextIndex = segments.findSegment(offset) + 1;
     if (checkpoint.offset() == offset || nextIndex == segments.getStarts().size()
@@ -82,7 +87,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
             + "' only at offset " + minOffset + " or above"));
   }
 
-  private Optional<Failure> checkUpload(Command.BeginSnapshot begin, long pinnedBytes) {
+  private Optional<Failure> checkUpload(SnapshotCommand.BeginSnapshot begin, long pinnedBytes) {
     SnapshotCatalog snapshots = data.snapshots;
     long spareBytes = getSpareBytes();
     String kind = getKind(begin);
@@ -101,10 +106,10 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   }
 
   /** {@code spareBytes} is the part of {@code pinnedBytes} that is reserved for snapshots and free for this one. */
-  private Optional<Failure> checkUploadSize(Command.BeginSnapshot begin, String kind, long pinnedBytes,
+  private Optional<Failure> checkUploadSize(SnapshotCommand.BeginSnapshot begin, String kind, long pinnedBytes,
       long spareBytes) {
     long availableBytes = getUploadLimitBytes(begin) - pinnedBytes + spareBytes
-        + sumStoredBytes(listExpendableSnapshots(kind));
+        + sumStoredBytes(listEvictableSnapshots(kind));
     if (isHoldingKind(kind) && begin.sizeBytes() > Math.max(0, availableBytes)) {
       // The use already includes the room for this replacement, so the disks have it whatever the budget has become.
       availableBytes = Math.max(availableBytes,
@@ -120,7 +125,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
     if (begin.sizeBytes() > Math.max(0, availableBytes)) {
       return Optional.of(SnapshotCommands.createUploadTooLarge(data, begin.sizeBytes(), availableBytes));
     }
-    return data.canGrow || leavesRoomForReplacement(begin)
+    return data.canGrow || leavesCapacityForReplacement(begin)
         ? Optional.empty()
         : Optional.of(Failure.of(ErrorCode.DISK_FULL, "a snapshot of " + Units.formatSize(begin.sizeBytes())
             + " at offset " + begin.offset() + " would leave log '" + data.getLogName() + "' no room to replace it; "
@@ -128,10 +133,10 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   }
 
   /** Returns the older snapshots that the leader must remove before it receives the chunks of an open upload. */
-  List<SnapshotInfo> selectSnapshotsToRemove(Command.BeginSnapshot begin) {
+  List<SnapshotInfo> selectSnapshotsToRemove(SnapshotCommand.BeginSnapshot begin) {
     List<SnapshotInfo> selected = new ArrayList<>();
     long missingBytes = computeExcessBytes(begin);
-    for (SnapshotInfo snapshot : listExpendableSnapshots(getKind(begin))) {
+    for (SnapshotInfo snapshot : listEvictableSnapshots(getKind(begin))) {
       if (missingBytes > 0) {
         selected.add(snapshot);
         missingBytes -= snapshot.sizeBytes();
@@ -141,23 +146,23 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   }
 
   /** Before a refusal, only an upload for which the floor waits may displace a snapshot. */
-  private List<SnapshotInfo> listExpendableSnapshots(String kind) {
+  private List<SnapshotInfo> listEvictableSnapshots(String kind) {
     return data.refusal.isPresent() || isHoldingKind(kind) ? data.listOlderSnapshots() : List.of();
   }
 
   /** Returns by how much the pinned use with the open uploads exceeds the limit; negative if there is room. */
-  private long computeExcessBytes(Command.BeginSnapshot begin) {
+  private long computeExcessBytes(SnapshotCommand.BeginSnapshot begin) {
     return data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition) - getSpareBytes()
         - getUploadLimitBytes(begin);
   }
 
-  private long getUploadLimitBytes(Command.BeginSnapshot begin) {
+  private long getUploadLimitBytes(SnapshotCommand.BeginSnapshot begin) {
     return data.budget.getPercentage(UPLOAD_LIMIT_PERCENT)
         + (isHoldingKind(getKind(begin)) || advancesLimit(begin) ? data.extraUploadBytes : 0);
   }
 
   /** Returns whether the snapshot would move a limit on the floor, not necessarily the lowest, to a later segment. */
-  private boolean advancesLimit(Command.BeginSnapshot begin) {
+  private boolean advancesLimit(SnapshotCommand.BeginSnapshot begin) {
     return data.listLimits().stream().anyMatch(limit -> isLimitOfKind(limit, getKind(begin))
         && begin.offset() > limit.offset()
         && segments.findSegment(begin.offset()) != segments.findSegment(limit.offset()));
@@ -171,7 +176,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
     return data.getSnapshotBytes() - data.snapshots.getStoredBytes() - data.snapshots.getUploadBytes();
   }
 
-  private static String getKind(Command.BeginSnapshot begin) {
+  private static String getKind(SnapshotCommand.BeginSnapshot begin) {
     return begin.kind().isEmpty() ? SnapshotInfo.DEFAULT_KIND : begin.kind();
   }
 
@@ -190,7 +195,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
       return bytes;
     }
     long spareBytes = snapshots.getReservedBytes() - snapshots.getStoredBytes() - snapshots.getUploadBytes();
-    long replacementBytes = data.listEssentialSnapshots().stream()
+    long replacementBytes = data.listPinnedSnapshots().stream()
         .filter(snapshot -> isInFirstSegment(snapshot.offset()) && isHoldingKind(snapshot.kind()))
         .mapToLong(SnapshotCatalog::getStoredSize).max().orElse(0);
     if (data.budget.settings().maxBytes() > 0) {
@@ -215,7 +220,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
    * Returns the space with which the upload would be accepted and displace no snapshot, or 0 if the budget is no
    * obstacle or the controller would not grant more.
    */
-  long computeBudgetForUpload(Command.BeginSnapshot begin) {
+  long computeBudgetForUpload(SnapshotCommand.BeginSnapshot begin) {
     if (begin.sizeBytes() > Budget.MAX_BYTES / 8) {
       return 0;
     }
@@ -228,7 +233,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   }
 
   /** Records are cut only after the snapshot has committed, so one that lets them be cut may exceed max-bytes. */
-  private long computeGrantBeyondMaxBytes(Command.BeginSnapshot begin) {
+  private long computeGrantBeyondMaxBytes(SnapshotCommand.BeginSnapshot begin) {
     String kind = getKind(begin);
     long missingBytes = Math.max(computeExcessBytes(begin) + begin.sizeBytes(),
         computeUseAtReplacement(begin, findPinnedOffset(begin)) - getUploadLimitBytes(begin));
@@ -240,14 +245,14 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   }
 
   /** Returns whether the upload would be refused for lack of space, or would displace a snapshot. */
-  private boolean needsMoreSpace(Command.BeginSnapshot begin) {
+  private boolean needsMoreSpace(SnapshotCommand.BeginSnapshot begin) {
     return checkUpload(begin, data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition))
         .map(failure -> failure.code() == ErrorCode.DISK_FULL || !mustAwaitOpenUpload(begin, getSpareBytes()))
         .orElseGet(() -> begin.sizeBytes() > Math.max(0, -computeExcessBytes(begin))
-            && !listExpendableSnapshots(getKind(begin)).isEmpty());
+            && !listEvictableSnapshots(getKind(begin)).isEmpty());
   }
 
-  private long computeRaisedBudget(Command.BeginSnapshot begin) {
+  private long computeRaisedBudget(SnapshotCommand.BeginSnapshot begin) {
     String kind = getKind(begin);
     long sizeBytes = begin.sizeBytes();
     long uploadBytes = data.snapshots.getUploadBytes();
@@ -256,7 +261,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
       return 0;
     }
     long heldBytes = uploadBytes + sizeBytes
-        + data.listEssentialSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum()
+        + data.listPinnedSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum()
         - data.snapshots.findNewest(kind).map(SnapshotCatalog::getStoredSize).orElse(0L);
     long storedBytes = data.snapshots.getStoredBytes();
     long usedBytes = pinnedBytes - data.getSnapshotBytes() + sizeBytes
@@ -266,18 +271,18 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   }
 
   /** A snapshot that is larger than the one it replaces keeps a part of the room that the next upload needs. */
-  private boolean leavesRoomForReplacement(Command.BeginSnapshot begin) {
+  private boolean leavesCapacityForReplacement(SnapshotCommand.BeginSnapshot begin) {
     return isReplaceableWithinBudget(begin)
         && computeUseAtReplacement(begin, findPinnedOffset(begin)) <= getUploadLimitBytes(begin);
   }
 
   /** Space beyond max-bytes may cover the records that other kinds pin, but not those that the snapshot itself pins. */
-  private boolean isReplaceableWithinBudget(Command.BeginSnapshot begin) {
+  private boolean isReplaceableWithinBudget(SnapshotCommand.BeginSnapshot begin) {
     return computeUseAtReplacement(begin, begin.offset()) <= data.budget.getPercentage(UPLOAD_LIMIT_PERCENT);
   }
 
   /** Returns the offset from which records still count when the next snapshot is replaced. */
-  private long findPinnedOffset(Command.BeginSnapshot begin) {
+  private long findPinnedOffset(SnapshotCommand.BeginSnapshot begin) {
     String kind = getKind(begin);
     // Kinds whose snapshots hold the floor together must not wait for each other.
     return data.snapshots.findNewest(kind).isPresent() && isHoldingKind(kind)
@@ -292,14 +297,14 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
    * Returns the use with the snapshot, room to replace the largest one, and the records from {@code pinnedOffset} on;
    * or 0 if the snapshot needs no such check.
    */
-  private long computeUseAtReplacement(Command.BeginSnapshot begin, long pinnedOffset) {
+  private long computeUseAtReplacement(SnapshotCommand.BeginSnapshot begin, long pinnedOffset) {
     String kind = getKind(begin);
     // The limit on one snapshot has its own check and message.
     if (begin.sizeBytes() > data.budget.getSnapshotBytes()
         || begin.sizeBytes() <= data.snapshots.findNewest(kind).map(SnapshotCatalog::getStoredSize).orElse(0L)) {
       return 0;
     }
-    List<SnapshotInfo> essential = data.listEssentialSnapshots();
+    List<SnapshotInfo> essential = data.listPinnedSnapshots();
     long otherBytes = data.getUsedBytes(segments, Math.max(data.floorOffset, pinnedOffset), endBytePosition)
         - data.getSnapshotBytes() + essential.stream().filter(snapshot -> !snapshot.kind().equals(kind))
             .mapToLong(SnapshotCatalog::getStoredSize).sum();
@@ -308,7 +313,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   }
 
   /** The open upload may be abandoned, and the room for both must not cause a cut, an eviction or a refusal. */
-  private boolean mustAwaitOpenUpload(Command.BeginSnapshot begin, long spareBytes) {
+  private boolean mustAwaitOpenUpload(SnapshotCommand.BeginSnapshot begin, long spareBytes) {
     return !data.snapshots.listUploadsOf(begin.kind()).isEmpty() && begin.sizeBytes() > spareBytes
         && (data.snapshots.getUploadBytes() + begin.sizeBytes() > data.budget.getSnapshotBytes()
             || data.getUsedBytes(segments, data.floorOffset, endBytePosition) + begin.sizeBytes()
@@ -317,24 +322,24 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
 
   private boolean canReleaseSpace(Command command) {
     return switch (command) {
-      case Command.Checkpoint checkpoint -> confirmsHistory(checkpoint) || findHolder(checkpoint.name())
+      case ConsumerCommand.Checkpoint checkpoint -> confirmsHistory(checkpoint) || findHolder(checkpoint.name())
           .filter(holder -> checkpoint.offset() > holder.getCheckpointOffset()).isPresent();
-      case Command.OpenConsumer open -> findHolder(open.name()).isPresent();
-      case Command.RecordRead read -> findHolder(read.name()).isPresent();
-      case Command.ReopenConsumer reopen -> findHolder(reopen.name()).isPresent();
-      case Command.RewindConsumer rewind -> findHolder(rewind.name()).isPresent();
-      case Command.RegisterConsumer register ->
+      case ConsumerCommand.OpenConsumer open -> findHolder(open.name()).isPresent();
+      case ConsumerCommand.RecordRead read -> findHolder(read.name()).isPresent();
+      case ConsumerCommand.ReopenConsumer reopen -> findHolder(reopen.name()).isPresent();
+      case ConsumerCommand.RewindConsumer rewind -> findHolder(rewind.name()).isPresent();
+      case ConsumerCommand.RegisterConsumer register ->
           findHolder(register.name()).isPresent() || isHoldingKind(register.snapshotKind());
-      case Command.SessionCommand _ -> false;
+      case SessionCommand _ -> false;
       default -> true;
     };
   }
 
   /** A projection needs one such checkpoint after a power loss, before it applies a record. */
-  private boolean confirmsHistory(Command.Checkpoint checkpoint) {
+  private boolean confirmsHistory(ConsumerCommand.Checkpoint checkpoint) {
     ConsumerRecord consumer = data.consumers.get(checkpoint.name());
     return consumer != null && consumer.isRegistered() && consumer.getOwnership().restoredEndOffset().isPresent()
-        && checkpoint.historyId() != 0 && checkpoint.epoch() == consumer.epoch()
+        && checkpoint.leaderEpochId() != 0 && checkpoint.epoch() == consumer.epoch()
         && checkpoint.offset() == consumer.getCheckpointOffset();
   }
 

@@ -6,7 +6,8 @@ import static io.tidemark.core.retention.RefusedException.validateText;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
@@ -19,7 +20,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
   static final int MAX_CONSUMER_COUNT = 4096;
   private static final int MAX_UNREGISTERED_NAMES = 1024;
 
-  Response registerConsumer(Command.RegisterConsumer command) {
+  Response registerConsumer(ConsumerCommand.RegisterConsumer command) {
     String name = validateName("consumer name", command.name());
     validateText("owner", command.owner());
     if (!command.snapshotKind().isEmpty()) {
@@ -47,13 +48,14 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
         : consumer);
   }
 
-  Response openConsumer(Command.OpenConsumer command) {
+  Response openConsumer(ConsumerCommand.OpenConsumer command) {
     ConsumerRecord consumer = requireRegistered(data, command.name());
-    Optional<Command.ConsumerOptions> options = command.options().filter(_ -> tracksOwnership());
+    Optional<ConsumerCommand.ConsumerOptions> options = command.options().filter(_ -> tracksOwnership());
     ConsumerRecord updated = options.map(consumer::withOptions).orElse(consumer);
-    Optional<ConsumerRecord.Progress> rewindStart = options.flatMap(Command.ConsumerOptions::maxCheckpointOffset)
-        .filter(offset -> offset < consumer.getCheckpointOffset())
-        .map(offset -> resolveStart(offset, updated.snapshotKind()));
+    Optional<ConsumerRecord.Progress> rewindStart =
+        options.flatMap(ConsumerCommand.ConsumerOptions::maxCheckpointOffset)
+            .filter(offset -> offset < consumer.getCheckpointOffset())
+            .map(offset -> resolveStart(offset, updated.snapshotKind()));
     if (!updated.equals(consumer)) {
       validateText("owner", updated.owner());
       if (!updated.snapshotKind().isEmpty()) {
@@ -67,13 +69,13 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     return storeConsumer(takeOver(opened, Ownership.Holder.INSTANCE, EpochUse.EXCLUSIVE));
   }
 
-  Response moveCheckpoint(Command.Checkpoint command) {
+  Response moveCheckpoint(ConsumerCommand.Checkpoint command) {
     ConsumerRecord consumer = requireRegistered(data, command.name());
-    if (command.epoch() != Command.Checkpoint.ANY_EPOCH) {
+    if (command.epoch() != ConsumerCommand.Checkpoint.ANY_EPOCH) {
       requireEpoch(consumer, command.epoch());
     }
     long previousOffset = consumer.getCheckpointOffset();
-    if (tracksOwnership() && command.epoch() == Command.Checkpoint.ANY_EPOCH && command.readEpoch() != 0
+    if (tracksOwnership() && command.epoch() == ConsumerCommand.Checkpoint.ANY_EPOCH && command.readEpoch() != 0
         && command.offset() != previousOffset && !acceptsFromReader(consumer, command)) {
       throw new RefusedException(ErrorCode.CONSUMER_FENCED, describeConsumer(data, consumer.name())
           + " was opened elsewhere, moved or registered again, or its log may have been restored; read again with "
@@ -88,7 +90,8 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     requireReadable(data, entry, command.offset(), consumer.snapshotKind());
     if (command.offset() > previousOffset) {
       // A reader of a discarded history has the kept records too, so a checkpoint of those confirms nothing.
-      boolean hasReadEpoch = command.readEpoch() != 0 && command.readEpoch() != Command.Checkpoint.UNKNOWN_EPOCH;
+      boolean hasReadEpoch =
+          command.readEpoch() != 0 && command.readEpoch() != ConsumerCommand.Checkpoint.UNKNOWN_EPOCH;
       boolean confirmsHistory = !isFromOperator(command)
           && (hasReadEpoch || command.offset() > consumer.getOwnership().restoredEndOffset().orElse(0L));
       ConsumerRecord held = updateHolder(consumer, command);
@@ -97,18 +100,18 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
       if (data.snapshots.hasSnapshotAt(previousOffset)) {
         data.removeObsoleteSnapshots();
       }
-    } else if (command.historyId() != 0) {
+    } else if (command.leaderEpochId() != 0) {
       data.putConsumer(confirmHistory(consumer));
     }
     return Response.DONE;
   }
 
-  private static boolean isFromOperator(Command.Checkpoint command) {
-    return command.epoch() == Command.Checkpoint.ANY_EPOCH && command.readEpoch() == 0;
+  private static boolean isFromOperator(ConsumerCommand.Checkpoint command) {
+    return command.epoch() == ConsumerCommand.Checkpoint.ANY_EPOCH && command.readEpoch() == 0;
   }
 
-  private boolean acceptsFromReader(ConsumerRecord consumer, Command.Checkpoint command) {
-    return command.readEpoch() == Command.Checkpoint.UNKNOWN_EPOCH
+  private boolean acceptsFromReader(ConsumerRecord consumer, ConsumerCommand.Checkpoint command) {
+    return command.readEpoch() == ConsumerCommand.Checkpoint.UNKNOWN_EPOCH
         ? consumer.acceptsWithoutEpoch(command.offset(), actor)
         : command.readEpoch() == data.computeReadEpoch(consumer);
   }
@@ -118,7 +121,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
         .orElse(consumer);
   }
 
-  Response recordRead(Command.RecordRead command) {
+  Response recordRead(ConsumerCommand.RecordRead command) {
     ConsumerRecord consumer = requireRegistered(data, command.name());
     if (command.readEpoch() != data.computeReadEpoch(consumer) || !consumer.mayHaveReplacedReader()) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT,
@@ -128,14 +131,14 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     return Response.DONE;
   }
 
-  Response rewindConsumer(Command.RewindConsumer command) {
+  Response rewindConsumer(ConsumerCommand.RewindConsumer command) {
     ConsumerRecord consumer = requireRegistered(data, command.name());
     ConsumerRecord rewound =
         takeOver(moveBack(consumer, command.offset()), Ownership.Holder.READER, EpochUse.AWAITING_READER);
     return storeConsumer(keepPossibleRestore(rewound, consumer.getOwnership().restoredEndOffset()));
   }
 
-  Response resumeConsumer(Command.ResumeConsumer command) {
+  Response resumeConsumer(ConsumerCommand.ResumeConsumer command) {
     ConsumerRecord consumer = requireRegistered(data, command.name());
     if (consumer.kafkaSuspension().isEmpty()) {
       return storeConsumer(consumer);
@@ -159,7 +162,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
         .orElse(consumer);
   }
 
-  Response reopenConsumer(Command.ReopenConsumer command) {
+  Response reopenConsumer(ConsumerCommand.ReopenConsumer command) {
     ConsumerRecord consumer = requireRegistered(data, command.name());
     requireEpoch(consumer, command.epoch());
     long previousOffset = consumer.getCheckpointOffset();
@@ -204,7 +207,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     return consumer.withRewind(start, data.computeEpoch(entry));
   }
 
-  Response evictConsumer(Command.EvictConsumer command) {
+  Response evictConsumer(ConsumerCommand.EvictConsumer command) {
     ConsumerRecord consumer = requireRegistered(data, command.name());
     if (validateText("reason", command.reason()).isBlank()) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "reason is blank; an eviction's record needs one");
@@ -224,7 +227,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     return evicted;
   }
 
-  Response unregisterConsumer(Command.UnregisterConsumer command) {
+  Response unregisterConsumer(ConsumerCommand.UnregisterConsumer command) {
     ConsumerRecord consumer = requireKnown(data, command.name());
     new DecisionWriter(data, entry, actor).addDecision(Decision.Type.UNREGISTRATION, consumer.name(),
         "unregistered at checkpoint " + consumer.getCheckpointOffset());
@@ -310,12 +313,12 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
   }
 
   /** Makes the sender of a checkpoint the holder. A different holder is fenced, and a decision names what it lost. */
-  private ConsumerRecord updateHolder(ConsumerRecord consumer, Command.Checkpoint command) {
+  private ConsumerRecord updateHolder(ConsumerRecord consumer, ConsumerCommand.Checkpoint command) {
     if (!tracksOwnership()) {
       return consumer;
     }
     Ownership ownership = consumer.getOwnership();
-    if (command.epoch() != Command.Checkpoint.ANY_EPOCH) {
+    if (command.epoch() != ConsumerCommand.Checkpoint.ANY_EPOCH) {
       return consumer.withOwnership(ownership.withHolder(Ownership.Holder.INSTANCE));
     }
     Ownership.Holder sender = command.readEpoch() == 0 ? Ownership.Holder.NONE : Ownership.Holder.READER;
@@ -355,7 +358,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
   }
 
   static Response createResult(RetentionData data, EntryHeader entry, ConsumerRecord consumer) {
-    return new Response.ConsumerResult(
+    return new ConsumerResponse.ConsumerResult(
         consumer.toInfo(LogExtent.approximateAt(entry, data.descriptor.firstOffset()), data.originTimeMillis));
   }
 }

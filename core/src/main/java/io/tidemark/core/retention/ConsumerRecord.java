@@ -1,7 +1,7 @@
 package io.tidemark.core.retention;
 
 import io.tidemark.core.log.EntryHeader;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.EpochUse;
 import io.tidemark.protocol.model.KafkaSuspension;
@@ -76,7 +76,7 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
         baseline, Optional.of(newOwnership), epochBase, kafkaSuspension, kafkaMetadata);
   }
 
-  ConsumerRecord withOptions(Command.ConsumerOptions options) {
+  ConsumerRecord withOptions(ConsumerCommand.ConsumerOptions options) {
     return new ConsumerRecord(name, epoch, options.evictable(), options.snapshotKind(),
         options.owner().isEmpty() ? owner : options.owner(), evictionDecisionId, current, recent, baseline, ownership,
         epochBase, kafkaSuspension, kafkaMetadata);

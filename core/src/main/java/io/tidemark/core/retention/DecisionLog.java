@@ -1,5 +1,6 @@
 package io.tidemark.core.retention;
 
+import io.tidemark.core.space.Budget;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.model.Decision;

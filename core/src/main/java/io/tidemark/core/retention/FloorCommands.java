@@ -17,7 +17,7 @@ record FloorCommands(RetentionData data, EntryHeader entry) {
   Response trimLog(String actor, long toOffset) {
     LogExtent extent = LogExtent.approximateAt(entry, data.descriptor.firstOffset());
     return advanceFloor(new LeaderCommand.AdvanceFloor(toOffset, actor, RetentionPlanner.TRIM_REASON,
-        new LeaderCommand.CutFacts(0, entry.firstOffset(), extent.estimateBytesFrom(0), Map.of())));
+        new LeaderCommand.TrimSummary(0, entry.firstOffset(), extent.estimateBytesFrom(0), Map.of())));
   }
 
   Response advanceFloor(LeaderCommand.AdvanceFloor command) {
@@ -29,27 +29,27 @@ record FloorCommands(RetentionData data, EntryHeader entry) {
     long newOffset = Math.min(reachableOffset, data.getSafeLimit());
     String limitedBy = newOffset < reachableOffset ? data.describeHolder() : "";
     if (newOffset > previousOffset) {
-      moveFloor(newOffset, command.actor(), command.reason(), command.facts());
+      moveFloor(newOffset, command.actor(), command.reason(), command.summary());
     }
     return new Response.Trimmed(data.floorOffset, previousOffset, limitedBy);
   }
 
   Response evictForSpace(LeaderCommand.EvictForSpace command) {
-    long targetOffset = command.facts().toOffset();
+    long targetOffset = command.summary().toOffset();
     Predicate<ConsumerRecord> isEvicted = consumer -> data.isEvictableBelow(consumer, targetOffset);
-    boolean isPlanCurrent = data.floorOffset == command.facts().fromOffset()
+    boolean isPlanCurrent = data.floorOffset == command.summary().fromOffset()
         && data.budget.totalBytes() == command.budgetBytes() && targetOffset <= entry.firstOffset();
     if (isPlanCurrent && data.getSafeLimit() < targetOffset && data.computeSafeLimit(isEvicted) >= targetOffset) {
       ConsumerCommands consumers = new ConsumerCommands(data, entry, DecisionWriter.SYSTEM_ACTOR);
       for (ConsumerRecord evicted : data.consumers.values().stream().filter(isEvicted).toList()) {
         consumers.recordEviction(evicted, command.reason());
       }
-      moveFloor(targetOffset, DecisionWriter.SYSTEM_ACTOR, command.reason(), command.facts());
+      moveFloor(targetOffset, DecisionWriter.SYSTEM_ACTOR, command.reason(), command.summary());
     }
     return Response.DONE;
   }
 
-  private void moveFloor(long newOffset, String actor, String reason, LeaderCommand.CutFacts facts) {
+  private void moveFloor(long newOffset, String actor, String reason, LeaderCommand.TrimSummary summary) {
     long previousOffset = data.floorOffset;
     long safeLimit = Math.min(entry.firstOffset(), data.computeSafeLimit(_ -> false));
     checkInvariant(newOffset > previousOffset && newOffset <= safeLimit,
@@ -61,10 +61,10 @@ record FloorCommands(RetentionData data, EntryHeader entry) {
     }
     data.removeObsoleteSnapshots();
     // An entry between the plan and this one may have changed the range, so the planned size is scaled to it.
-    double fraction = (double) (newOffset - previousOffset) / Math.max(1, facts.toOffset() - facts.fromOffset());
-    List<Integer> replicasLeftBehind = facts.durableOffsets().entrySet().stream()
+    double fraction = (double) (newOffset - previousOffset) / Math.max(1, summary.toOffset() - summary.fromOffset());
+    List<Integer> replicasLeftBehind = summary.durableOffsets().entrySet().stream()
         .filter(replica -> replica.getValue() < newOffset).map(Map.Entry::getKey).sorted().toList();
     new DecisionWriter(data, entry, actor).addDecision(Decision.Type.FLOOR_ADVANCE, data.getLogName(), reason,
-        previousOffset, Math.round(facts.freedBytes() * fraction), replicasLeftBehind);
+        previousOffset, Math.round(summary.freedBytes() * fraction), replicasLeftBehind);
   }
 }

@@ -3,7 +3,8 @@ package io.tidemark.core.retention;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.KafkaCommit;
 import io.tidemark.protocol.model.KafkaSuspension;
@@ -18,7 +19,7 @@ record KafkaCommits(RetentionData data, EntryHeader entry) {
   static final int MAX_TOTAL_METADATA_LENGTH = 1 << 20;
 
   /** Runs {@code change}, which applies {@code command}, unless that is a Kafka commit that must be refused. */
-  Response applyCommand(Command.CheckpointCommand command, Supplier<Response> change) {
+  Response applyCommand(ConsumerCommand.CheckpointCommand command, Supplier<Response> change) {
     if (data.formatVersion < FormatVersion.V3) {
       return change.get();
     }
@@ -34,12 +35,14 @@ record KafkaCommits(RetentionData data, EntryHeader entry) {
     boolean wasUnregistered = data.unregisteredNames.contains(command.name());
     Response response = change.get();
     ConsumerRecord consumer = ConsumerCommands.requireRegistered(data, command.name());
-    boolean isRewind = command instanceof Command.RewindConsumer || command instanceof Command.RegisterConsumer
-        && previous.map(found -> consumer.getCheckpointOffset() < found.getCheckpointOffset()).orElse(wasUnregistered);
+    boolean isRewind =
+        command instanceof ConsumerCommand.RewindConsumer || command instanceof ConsumerCommand.RegisterConsumer
+            && previous.map(found -> consumer.getCheckpointOffset() < found.getCheckpointOffset())
+                .orElse(wasUnregistered);
     data.putConsumer(consumer.withKafkaState(
         findRewindCause(command).filter(_ -> isRewind).map(this::createSuspension).or(() -> suspension),
         command.kafkaCommit().map(KafkaCommit::metadata).or(consumer::kafkaMetadata)));
-    return response instanceof Response.ConsumerResult
+    return response instanceof ConsumerResponse.ConsumerResult
         ? ConsumerCommands.createResult(data, entry, ConsumerCommands.requireRegistered(data, command.name()))
         : response;
   }
@@ -63,7 +66,7 @@ record KafkaCommits(RetentionData data, EntryHeader entry) {
   }
 
   /** Returns no cause for the command of a Kafka reader or member, which moves only its own position. */
-  private static Optional<Cause> findRewindCause(Command.CheckpointCommand command) {
+  private static Optional<Cause> findRewindCause(ConsumerCommand.CheckpointCommand command) {
     return command.kafkaCommit().isEmpty()
         ? Optional.of(Cause.REWIND)
         : command.kafkaCommit().filter(commit -> commit.sender() == KafkaCommit.Sender.TOOL).map(_ -> Cause.RESET);

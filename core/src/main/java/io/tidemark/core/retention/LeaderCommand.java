@@ -2,6 +2,7 @@ package io.tidemark.core.retention;
 
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotResponse;
 import java.util.Map;
 import java.util.Optional;
 
@@ -16,7 +17,7 @@ public sealed interface LeaderCommand {
    * @param freedBytes the size of the segments that moving the floor from {@code fromOffset} to {@code toOffset} frees
    * @param durableOffsets the durable offset of each voter that is known to be below {@code toOffset}, by node id
    */
-  record CutFacts(long fromOffset, long toOffset, long freedBytes, Map<Integer, Long> durableOffsets) {}
+  record TrimSummary(long fromOffset, long toOffset, long freedBytes, Map<Integer, Long> durableOffsets) {}
 
   /**
    * Cuts to the lower of {@code toOffset} and the safe limit. Answered with {@link Response.Trimmed}.
@@ -24,21 +25,22 @@ public sealed interface LeaderCommand {
    * @param token that of the client's trim, or 0
    */
   @WireTag(1)
-  record AdvanceFloor(long toOffset, String actor, String reason, CutFacts facts, long token) implements LeaderCommand {
+  record AdvanceFloor(long toOffset, String actor, String reason, TrimSummary summary,
+      long token) implements LeaderCommand {
     /** Creates a cut that no client has asked for. */
-    public AdvanceFloor(long toOffset, String actor, String reason, CutFacts facts) {
-      this(toOffset, actor, reason, facts, 0);
+    public AdvanceFloor(long toOffset, String actor, String reason, TrimSummary summary) {
+      this(toOffset, actor, reason, summary, 0);
     }
   }
 
   /**
-   * Evicts every evictable consumer below {@code facts.toOffset()} and cuts to there. Does nothing unless the floor and
-   * the budget are as planned, the cut is impossible without the evictions, and it is possible with them.
+   * Evicts every evictable consumer below {@code summary.toOffset()} and cuts to there. Does nothing unless the floor
+   * and the budget are as planned, the cut is impossible without the evictions, and it is possible with them.
    */
   @WireTag(2)
-  record EvictForSpace(long budgetBytes, String reason, CutFacts facts) implements LeaderCommand {}
+  record EvictForSpace(long budgetBytes, String reason, TrimSummary summary) implements LeaderCommand {}
 
-  /** Publishes an upload that a majority has flushed. Answered with {@link Response.SnapshotPublished}. */
+  /** Publishes an upload that a majority has flushed. Answered with {@link SnapshotResponse.SnapshotPublished}. */
   @WireTag(3)
   record CommitSnapshot(long snapshotId, String sha256) implements LeaderCommand {}
 

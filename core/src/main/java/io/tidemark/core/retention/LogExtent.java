@@ -3,6 +3,7 @@ package io.tidemark.core.retention;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.SegmentTable;
+import io.tidemark.core.space.SegmentOverhead;
 import io.tidemark.protocol.model.LogPosition;
 import java.util.Collections;
 import java.util.Comparator;

@@ -4,10 +4,11 @@ import static io.tidemark.core.retention.RefusedException.validateInput;
 import static io.tidemark.core.retention.RefusedException.validateText;
 
 import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.space.Budget;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.MalformedDataException;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.LogSettings;
@@ -22,7 +23,7 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
   private static final int MAX_LISTED_CONSUMERS = 5;
 
   /** Lowering {@code max-bytes} takes effect at once; raising it does when the controller has made room. */
-  Response updateSettings(Command.UpdateSettings command) {
+  Response updateSettings(PolicyCommand.UpdateSettings command) {
     LogSettings previous = data.budget.settings();
     LogSettings settings = validateInput(() -> previous.withChanges(command.changes()));
     settings.snapshotKinds().stream().filter(kind -> !previous.snapshotKinds().contains(kind))
@@ -40,7 +41,7 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     return new Response.Settings(settings, data.budget.totalBytes());
   }
 
-  Response setBudget(Command.SetBudget command) {
+  Response setBudget(PolicyCommand.SetBudget command) {
     if (command.budgetBytes() < Budget.MIN_BYTES || command.budgetBytes() > Budget.MAX_BYTES) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "budgetBytes=" + command.budgetBytes() + " is outside ["
           + Budget.MIN_BYTES + ", " + Budget.MAX_BYTES + "]");
@@ -75,7 +76,7 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     return Response.DONE;
   }
 
-  Response recordLogDeletion(Command.RecordLogDeletion command) {
+  Response recordLogDeletion(PolicyCommand.RecordLogDeletion command) {
     if (!data.isMetadataLog()) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "only the metadata log records the deletion of others");
     }
@@ -84,7 +85,7 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     return Response.DONE;
   }
 
-  Response recordTrustedDisk(Command.RecordTrustedDisk command) {
+  Response recordTrustedDisk(PolicyCommand.RecordTrustedDisk command) {
     addDecision(Decision.Type.DISK_TRUSTED, "node " + command.nodeId(), validateText("reason", command.reason()));
     return Response.DONE;
   }

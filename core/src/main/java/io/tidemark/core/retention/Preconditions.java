@@ -4,8 +4,10 @@ import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Precondition;
 import java.util.Map;
@@ -61,7 +63,7 @@ public final class Preconditions {
     }
     Response response = retention.applyCommand(entry, request.actor(), command);
     if (!(response instanceof Failure)) {
-      if (command instanceof Command.UpdateSettings) {
+      if (command instanceof PolicyCommand.UpdateSettings) {
         settingsEpoch = data.computeEpoch(entry).getValue();
       }
       updateRewind(command, previous, data.consumers.get(name));
@@ -71,44 +73,46 @@ public final class Preconditions {
 
   private Optional<Failure> checkSettings(LogRequest.Control request) {
     return request.precondition().flatMap(Precondition::settingsEpoch)
-        .filter(epoch -> request.command() instanceof Command.UpdateSettings && epoch != settingsEpoch)
+        .filter(epoch -> request.command() instanceof PolicyCommand.UpdateSettings && epoch != settingsEpoch)
         .map(_ -> Failure.of(ErrorCode.CONDITION_FAILED, "the log's settings were updated after the position token "
             + "was issued; get the settings and their token again"));
   }
 
   private Optional<Failure> checkConsumer(RetentionData data, ConsumerRecord consumer, LogRequest.Control request) {
     return switch (request.command()) {
-      case Command.Checkpoint checkpoint when mayUndoRewind(consumer, checkpoint) ->
+      case ConsumerCommand.Checkpoint checkpoint when mayUndoRewind(consumer, checkpoint) ->
           Optional.of(createFenced(data, consumer, "was rewound or registered again, so a checkpoint at "
               + checkpoint.offset() + " could skip records from offset " + consumer.getCheckpointOffset()
               + " on. Give the position token of the read with --position-token, or skip them with --force"));
-      case Command.Checkpoint checkpoint when isOfEarlierRead(data, consumer, checkpoint) ->
+      case ConsumerCommand.Checkpoint checkpoint when isOfEarlierRead(data, consumer, checkpoint) ->
           Optional.of(createFenced(data, consumer,
               "was opened, moved or registered again since this read began, or its "
                   + "log may have been restored; read again from its checkpoint " + consumer.getCheckpointOffset()
                   + ", and give the position token of that read"));
-      case Command.EvictConsumer _ -> checkEpoch(data, consumer, request);
-      case Command.UnregisterConsumer _ -> checkEpoch(data, consumer, request);
+      case ConsumerCommand.EvictConsumer _ -> checkEpoch(data, consumer, request);
+      case ConsumerCommand.UnregisterConsumer _ -> checkEpoch(data, consumer, request);
       // The floor and the end move while a request is delayed.
-      case Command.RegisterConsumer register when register.fromOffset() < 0 && !consumer.isRegistered() ->
+      case ConsumerCommand.RegisterConsumer register when register.fromOffset() < 0 && !consumer.isRegistered() ->
           checkEpoch(data, consumer, request);
       default -> Optional.empty();
     };
   }
 
   /** A reader that names no epoch matches none. */
-  private static boolean isOfEarlierRead(RetentionData data, ConsumerRecord consumer, Command.Checkpoint checkpoint) {
-    return checkpoint.epoch() == Command.Checkpoint.ANY_EPOCH && checkpoint.readEpoch() != 0 && consumer.isRegistered()
+  private static boolean isOfEarlierRead(RetentionData data, ConsumerRecord consumer,
+      ConsumerCommand.Checkpoint checkpoint) {
+    return checkpoint.epoch() == ConsumerCommand.Checkpoint.ANY_EPOCH && checkpoint.readEpoch() != 0
+        && consumer.isRegistered()
         && checkpoint.offset() != consumer.getCheckpointOffset()
         && checkpoint.readEpoch() != data.computeReadEpoch(consumer);
   }
 
-  private boolean mayUndoRewind(ConsumerRecord consumer, Command.Checkpoint checkpoint) {
+  private boolean mayUndoRewind(ConsumerRecord consumer, ConsumerCommand.Checkpoint checkpoint) {
     Ownership ownership = consumer.getOwnership();
     // This is all that shows a rewind from before format 3.
     boolean awaitsReader = ownership.epochUse().awaitsReader() && ownership.holder() == Ownership.Holder.READER
         && consumer.getCheckpointOffset() < ownership.takeoverEndOffset();
-    return checkpoint.epoch() == Command.Checkpoint.ANY_EPOCH && checkpoint.readEpoch() == 0
+    return checkpoint.epoch() == ConsumerCommand.Checkpoint.ANY_EPOCH && checkpoint.readEpoch() == 0
         && checkpoint.kafkaCommit().isEmpty()
         && consumer.isRegistered() && checkpoint.offset() > consumer.getCheckpointOffset()
         && (awaitsReader || rewindEndOffsets.containsKey(consumer.name()));
@@ -135,7 +139,7 @@ public final class Preconditions {
       return;
     }
     // A rewind to the checkpoint itself also asks for the later records again.
-    if (previous == null || !previous.isRegistered() || command instanceof Command.RewindConsumer
+    if (previous == null || !previous.isRegistered() || command instanceof ConsumerCommand.RewindConsumer
         || current.getCheckpointOffset() < previous.getCheckpointOffset()) {
       // The offset is 0 at the first registration of a name.
       rewindEndOffsets.put(name, current.getOwnership().takeoverEndOffset());
@@ -148,13 +152,13 @@ public final class Preconditions {
   /** Returns the consumer whose checkpoint {@code command} can move or release, or an empty string. */
   private static String getConsumerName(Command command) {
     return switch (command) {
-      case Command.RegisterConsumer register -> register.name();
-      case Command.OpenConsumer open -> open.name();
-      case Command.ReopenConsumer reopen -> reopen.name();
-      case Command.Checkpoint checkpoint -> checkpoint.name();
-      case Command.RewindConsumer rewind -> rewind.name();
-      case Command.EvictConsumer evict -> evict.name();
-      case Command.UnregisterConsumer unregister -> unregister.name();
+      case ConsumerCommand.RegisterConsumer register -> register.name();
+      case ConsumerCommand.OpenConsumer open -> open.name();
+      case ConsumerCommand.ReopenConsumer reopen -> reopen.name();
+      case ConsumerCommand.Checkpoint checkpoint -> checkpoint.name();
+      case ConsumerCommand.RewindConsumer rewind -> rewind.name();
+      case ConsumerCommand.EvictConsumer evict -> evict.name();
+      case ConsumerCommand.UnregisterConsumer unregister -> unregister.name();
       default -> "";
     };
   }

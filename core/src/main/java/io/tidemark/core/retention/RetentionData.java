@@ -3,6 +3,8 @@ package io.tidemark.core.retention;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.SegmentTable;
+import io.tidemark.core.space.Budget;
+import io.tidemark.core.space.SegmentOverhead;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.codec.Codec;
@@ -155,7 +157,7 @@ final class RetentionData {
    * those at the checkpoint of a consumer that declares another kind come last.
    */
   List<SnapshotInfo> listOlderSnapshots() {
-    Set<SnapshotInfo> essential = Set.copyOf(listEssentialSnapshots());
+    Set<SnapshotInfo> essential = Set.copyOf(listPinnedSnapshots());
     Set<SnapshotInfo> checkpointed = snapshots.findCheckpointed(consumers.values());
     return snapshots.listSnapshots().stream()
         .filter(snapshot -> formatVersion >= FormatVersion.V2 && SnapshotCatalog.getStoredSize(snapshot) > 0
@@ -166,7 +168,7 @@ final class RetentionData {
   /** Returns the stored snapshots that have a successor, and stay because a consumer restores from them. */
   List<SnapshotInfo> listReplacedSnapshots() {
     Set<String> seenKinds = new HashSet<>();
-    return listEssentialSnapshots().stream()
+    return listPinnedSnapshots().stream()
         .filter(snapshot -> !seenKinds.add(snapshot.kind()) && SnapshotCatalog.getStoredSize(snapshot) > 0).toList();
   }
 
@@ -174,8 +176,8 @@ final class RetentionData {
     return listReplacedSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum();
   }
 
-  List<SnapshotInfo> listEssentialSnapshots() {
-    return snapshots.listEssential(consumers.values(), formatVersion);
+  List<SnapshotInfo> listPinnedSnapshots() {
+    return snapshots.listPinned(consumers.values(), formatVersion);
   }
 
   /**

@@ -1,10 +1,12 @@
 package io.tidemark.core.retention;
 
 import io.tidemark.core.log.LogTail;
+import io.tidemark.core.space.Budget;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.KafkaSuspension;
 import io.tidemark.protocol.model.RetentionExplanation;
@@ -51,9 +53,9 @@ public final class RetentionExplainer {
     }
   }
 
-  public Response.Usage describeUsage() {
+  public RetentionResponse.Usage describeUsage() {
     Admission admission = new Admission(data, extent.segments(), extent.end().bytePosition());
-    return new Response.Usage(data.getGrantedBytes(), data.budget.settings().maxBytes(),
+    return new RetentionResponse.Usage(data.getGrantedBytes(), data.budget.settings().maxBytes(),
         admission.computeReportedBytes(data.floorOffset),
         admission.computeReportedBytes(data.getSafeLimit()), appendBytesPerSecond, data.fencingToken,
         data.canGrow, data.deleted, data.decisions.computeUncountedBytes(data.budget), data.requestedBudgetBytes,

@@ -12,7 +12,7 @@ public final class RetentionPlanner {
   static final String TRIM_REASON = "trim requested";
 
   /** A routine cut frees at least this fraction of retain-bytes, which bounds the rate of decision records. */
-  private static final int MIN_CUT_DIVISOR = 32;
+  private static final int MIN_TRIM_DIVISOR = 32;
   /** Covers the entry that ends a refusal, which would otherwise be able to start the next one. */
   private static final int REFUSAL_END_MARGIN_BYTES = 1 << 10;
 
@@ -24,24 +24,24 @@ public final class RetentionPlanner {
    * @param durableOffsets the durable offset that each voter last reported, by node id
    * @param mayAwaitBudget false once the log has waited long enough for the controller to raise a shared budget
    */
-  public record LeaderFacts(LogExtent extent, long tailBytePosition, long blockedBytePosition,
+  public record PlannerInput(LogExtent extent, long tailBytePosition, long blockedBytePosition,
       Map<Integer, Long> durableOffsets, boolean mayAwaitBudget) {}
 
   private final RetentionData data;
-  private final LeaderFacts facts;
+  private final PlannerInput input;
   private final LogExtent extent;
   /** The end of the log with the waiting append, unless that is so large that evictions are unlikely to make room. */
   private final long demandBytePosition;
   private final long demandBytes;
 
-  public RetentionPlanner(RetentionState state, LeaderFacts facts) {
+  public RetentionPlanner(RetentionState state, PlannerInput input) {
     this.data = state.getData();
-    this.facts = facts;
-    extent = facts.extent();
-    long blockedBytes = facts.blockedBytePosition() - facts.tailBytePosition();
+    this.input = input;
+    extent = input.extent();
+    long blockedBytes = input.blockedBytePosition() - input.tailBytePosition();
     boolean canFit = blockedBytes <= data.budget.getPercentage(75) || data.getUsedBytes(extent.segments(),
-        data.getSafeLimit(), facts.blockedBytePosition()) <= data.budget.getRefusalBytes();
-    demandBytePosition = facts.tailBytePosition() + (canFit ? Math.max(0, blockedBytes) : 0);
+        data.getSafeLimit(), input.blockedBytePosition()) <= data.budget.getRefusalBytes();
+    demandBytePosition = input.tailBytePosition() + (canFit ? Math.max(0, blockedBytes) : 0);
     demandBytes = getUsedBytes(demandBytePosition);
   }
 
@@ -51,15 +51,15 @@ public final class RetentionPlanner {
       return Optional.empty();
     }
     boolean isAwaitingBudget = data.canGrow && data.budget.settings().maxBytes() != data.budget.totalBytes()
-        && facts.mayAwaitBudget();
-    return planCut().or(this::planRefusalEnd)
+        && input.mayAwaitBudget();
+    return planPrefixTruncation().or(this::planRefusalEnd)
         .or(() -> isAwaitingBudget ? Optional.empty() : planEviction().or(this::planRefusalStart));
   }
 
   /** Returns an operator's trim with the leader's facts for its decision record. */
   public LeaderCommand planTrim(String actor, long toOffset, long token) {
     long expectedOffset = Math.clamp(toOffset, data.floorOffset, getSafeOffset());
-    return new LeaderCommand.AdvanceFloor(toOffset, actor, TRIM_REASON, describeCut(expectedOffset), token);
+    return new LeaderCommand.AdvanceFloor(toOffset, actor, TRIM_REASON, summarizeTrim(expectedOffset), token);
   }
 
   /** Returns whether the log has reached the eviction threshold. */
@@ -71,14 +71,14 @@ public final class RetentionPlanner {
    * Returns whether a cut is due that a larger budget would avoid. A log above its budget is excluded, because the
    * controller is waiting for that space.
    */
-  public boolean isCutAvoidable() {
+  public boolean isTrimAvoidable() {
     long retainBytes = data.budget.settings().retainBytes();
     return data.canGrow && data.budget.settings().maxBytes() == 0
         && (retainBytes == 0 || extent.getStoredBytesFrom(data.floorOffset) <= retainBytes)
-        && getUsedBytes(facts.tailBytePosition()) <= data.budget.totalBytes() && planCut().isPresent();
+        && getUsedBytes(input.tailBytePosition()) <= data.budget.totalBytes() && planPrefixTruncation().isPresent();
   }
 
-  private Optional<LeaderCommand> planCut() {
+  private Optional<LeaderCommand> planPrefixTruncation() {
     long retainBytes = data.budget.getRetainBytes(data.getBlobBytes());
     long targetOffset = Math.max(extent.findSegmentOffsetFrom(demandBytePosition - retainBytes),
         extent.findChargedOffsetFrom(demandBytePosition - data.budget.getMaxRetainBytes(data.getBlobBytes())));
@@ -86,11 +86,11 @@ public final class RetentionPlanner {
       return Optional.empty();
     }
     targetOffset = Math.min(targetOffset, getSafeOffset());
-    long minPreferredOffset = isUnderPressure() ? findReliefOffset() : data.floorOffset;
+    long minPreferredOffset = isUnderPressure() ? findEvictionTargetOffset() : data.floorOffset;
     targetOffset = Math.min(targetOffset,
         streamPreferredLimits().filter(offset -> offset >= minPreferredOffset).min().orElse(Long.MAX_VALUE));
-    LeaderCommand.CutFacts cut = describeCut(extent.findSegmentStart(targetOffset).getEndOffset());
-    if (cut.freedBytes() <= 0 || cut.freedBytes() < retainBytes / MIN_CUT_DIVISOR && !isUnderPressure()) {
+    LeaderCommand.TrimSummary cut = summarizeTrim(extent.findSegmentStart(targetOffset).getEndOffset());
+    if (cut.freedBytes() <= 0 || cut.freedBytes() < retainBytes / MIN_TRIM_DIVISOR && !isUnderPressure()) {
       return Optional.empty();
     }
     return Optional.of(new LeaderCommand.AdvanceFloor(cut.toOffset(), DecisionWriter.SYSTEM_ACTOR,
@@ -115,7 +115,7 @@ public final class RetentionPlanner {
     if (!isUnderPressure()) {
       return Optional.empty();
     }
-    long targetOffset = findReliefOffset();
+    long targetOffset = findEvictionTargetOffset();
     // A lower target evicts fewer consumers, and the snapshot kinds of those that stay may lower it again.
     for (long limit = computeLimitAfterEviction(targetOffset); limit < targetOffset;) {
       targetOffset = extent.findSegmentStart(limit).getEndOffset();
@@ -125,7 +125,7 @@ public final class RetentionPlanner {
       }
       limit = computeLimitAfterEviction(targetOffset);
     }
-    LeaderCommand.CutFacts cut = describeCut(targetOffset);
+    LeaderCommand.TrimSummary cut = summarizeTrim(targetOffset);
     if (cut.freedBytes() <= 0 || data.getSafeLimit() >= targetOffset) {
       return Optional.empty();
     }
@@ -155,12 +155,12 @@ public final class RetentionPlanner {
   }
 
   private boolean exceedsRefusalThreshold(int marginBytes) {
-    long endBytePosition = Math.max(facts.tailBytePosition(), facts.blockedBytePosition());
+    long endBytePosition = Math.max(input.tailBytePosition(), input.blockedBytePosition());
     return getUsedBytes(endBytePosition) + marginBytes > data.budget.getRefusalBytes();
   }
 
   /** Returns the lowest segment start at which a floor brings the log below the eviction threshold. */
-  private long findReliefOffset() {
+  private long findEvictionTargetOffset() {
     return extent.findChargedOffsetFrom(demandBytePosition + data.getBlobBytes() - data.budget.getEvictionBytes() + 1);
   }
 
@@ -177,13 +177,13 @@ public final class RetentionPlanner {
   }
 
   private long getHeadroomBytes() {
-    return data.budget.getRefusalBytes() - getUsedBytes(facts.tailBytePosition());
+    return data.budget.getRefusalBytes() - getUsedBytes(input.tailBytePosition());
   }
 
-  private LeaderCommand.CutFacts describeCut(long toOffset) {
-    Map<Integer, Long> behind = new TreeMap<>(facts.durableOffsets());
+  private LeaderCommand.TrimSummary summarizeTrim(long toOffset) {
+    Map<Integer, Long> behind = new TreeMap<>(input.durableOffsets());
     behind.values().removeIf(durableOffset -> durableOffset >= toOffset);
-    return new LeaderCommand.CutFacts(data.floorOffset, toOffset,
+    return new LeaderCommand.TrimSummary(data.floorOffset, toOffset,
         extent.getStoredBytesFrom(data.floorOffset) - extent.getStoredBytesFrom(toOffset), behind);
   }
 

@@ -6,15 +6,22 @@ import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.SegmentTable;
+import io.tidemark.core.space.Budget;
+import io.tidemark.core.space.SegmentOverhead;
 import io.tidemark.core.watermark.Floor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.EpochUse;
 import io.tidemark.protocol.model.LogSettings;
@@ -77,12 +84,12 @@ public final class RetentionState {
 
   /** Applies a client's committed command. A {@link Failure} means that nothing changed. */
   public Response applyCommand(EntryHeader entry, String actor, Command.RetentionCommand command) {
-    if (data.deleted && !(command instanceof Command.MarkDeleted)) {
+    if (data.deleted && !(command instanceof PolicyCommand.MarkDeleted)) {
       return createDeletedFailure();
     }
-    if (data.isMetadataLog() && !(command instanceof Command.RecordTrustedDisk
-        || command instanceof Command.BeginSnapshot || command instanceof Command.AbortSnapshot
-        || command instanceof Command.Trim || command instanceof Command.RecordLogDeletion)) {
+    if (data.isMetadataLog() && !(command instanceof PolicyCommand.RecordTrustedDisk
+        || command instanceof SnapshotCommand.BeginSnapshot || command instanceof SnapshotCommand.AbortSnapshot
+        || command instanceof PolicyCommand.Trim || command instanceof PolicyCommand.RecordLogDeletion)) {
       return Failure.of(ErrorCode.INVALID_ARGUMENT, "the metadata log has no consumers or settings, and only the "
           + "controller snapshots and cuts it");
     }
@@ -91,27 +98,27 @@ public final class RetentionState {
     PolicyCommands policy = new PolicyCommands(data, entry, actor);
     KafkaCommits kafka = new KafkaCommits(data, entry);
     return applyChange(entry, () -> switch (command) {
-      case Command.RegisterConsumer register ->
+      case ConsumerCommand.RegisterConsumer register ->
           kafka.applyCommand(register, () -> consumers.registerConsumer(register));
-      case Command.OpenConsumer open -> consumers.openConsumer(open);
-      case Command.Checkpoint checkpoint -> kafka.applyCommand(checkpoint,
+      case ConsumerCommand.OpenConsumer open -> consumers.openConsumer(open);
+      case ConsumerCommand.Checkpoint checkpoint -> kafka.applyCommand(checkpoint,
           () -> consumers.moveCheckpoint(checkpoint.withOffset(data.resolveOffset(checkpoint.offset()))));
-      case Command.RewindConsumer rewind -> kafka.applyCommand(rewind, () -> consumers.rewindConsumer(rewind));
-      case Command.ResumeConsumer resume -> consumers.resumeConsumer(resume);
-      case Command.RecordRead read -> consumers.recordRead(read);
-      case Command.ReopenConsumer reopen -> kafka.applyCommand(reopen,
+      case ConsumerCommand.RewindConsumer rewind -> kafka.applyCommand(rewind, () -> consumers.rewindConsumer(rewind));
+      case ConsumerCommand.ResumeConsumer resume -> consumers.resumeConsumer(resume);
+      case ConsumerCommand.RecordRead read -> consumers.recordRead(read);
+      case ConsumerCommand.ReopenConsumer reopen -> kafka.applyCommand(reopen,
           () -> consumers.reopenConsumer(reopen.withOffset(data.resolveOffset(reopen.offset()))));
-      case Command.EvictConsumer evict -> consumers.evictConsumer(evict);
-      case Command.UnregisterConsumer unregister -> consumers.unregisterConsumer(unregister);
-      case Command.BeginSnapshot begin -> snapshots.beginSnapshot(begin);
-      case Command.AbortSnapshot abort -> snapshots.abortUpload(abort.snapshotId());
-      case Command.PublishExternalSnapshot publish -> snapshots.publishExternal(publish);
-      case Command.Trim trim -> new FloorCommands(data, entry).trimLog(actor, trim.toOffset());
-      case Command.UpdateSettings update -> policy.updateSettings(update);
-      case Command.MarkDeleted _ -> policy.markDeleted();
-      case Command.RecordLogDeletion deletion -> policy.recordLogDeletion(deletion);
-      case Command.RecordTrustedDisk trust -> policy.recordTrustedDisk(trust);
-      case Command.SetBudget budget -> policy.setBudget(budget);
+      case ConsumerCommand.EvictConsumer evict -> consumers.evictConsumer(evict);
+      case ConsumerCommand.UnregisterConsumer unregister -> consumers.unregisterConsumer(unregister);
+      case SnapshotCommand.BeginSnapshot begin -> snapshots.beginSnapshot(begin);
+      case SnapshotCommand.AbortSnapshot abort -> snapshots.abortUpload(abort.snapshotId());
+      case SnapshotCommand.PublishExternalSnapshot publish -> snapshots.publishExternal(publish);
+      case PolicyCommand.Trim trim -> new FloorCommands(data, entry).trimLog(actor, trim.toOffset());
+      case PolicyCommand.UpdateSettings update -> policy.updateSettings(update);
+      case PolicyCommand.MarkDeleted _ -> policy.markDeleted();
+      case PolicyCommand.RecordLogDeletion deletion -> policy.recordLogDeletion(deletion);
+      case PolicyCommand.RecordTrustedDisk trust -> policy.recordTrustedDisk(trust);
+      case PolicyCommand.SetBudget budget -> policy.setBudget(budget);
     });
   }
 
@@ -143,11 +150,11 @@ public final class RetentionState {
   }
 
   /** Applies the first entry of a term that may follow a restore. Readers that name no history must read again. */
-  public void applyPossibleRestore(EntryHeader entry, long historyId) {
+  public void applyPossibleRestore(EntryHeader entry, long leaderEpochId) {
     if (data.formatVersion >= FormatVersion.V2) {
-      data.generationId = historyId;
-      // The low half of a history id is a hash.
-      data.epochBase += Integer.toUnsignedLong((int) historyId);
+      data.generationId = leaderEpochId;
+      // The low half of a leader epoch id is a hash.
+      data.epochBase += Integer.toUnsignedLong((int) leaderEpochId);
       data.updateOwnerships(ownership -> ownership.withPossibleRestore(entry.firstOffset()));
       new KafkaCommits(data, entry).suspendAfterRestore();
       data.unregisteredNames.forEach(name -> data.restoredEndOffsetsByName.putIfAbsent(name, entry.firstOffset()));
@@ -264,13 +271,14 @@ public final class RetentionState {
             && data.snapshots.findSnapshot(id).isEmpty() && data.snapshots.findUpload(id).isEmpty());
   }
 
-  /** Returns the {@link Response.StartPoint} of a consumer, which need not exist, or the {@link Failure}. */
+  /** Returns the {@link ConsumerResponse.StartPoint} of a consumer, which need not exist, or the {@link Failure}. */
   public Response findStart(String consumerName, LogExtent extent) {
     if (data.deleted) {
       return createDeletedFailure();
     }
     Optional<ConsumerRecord> consumer = Optional.ofNullable(data.consumers.get(consumerName));
-    return new Response.StartPoint(consumer.map(found -> found.toInfo(extent, data.originTimeMillis)), data.floorOffset,
+    return new ConsumerResponse.StartPoint(consumer.map(found -> found.toInfo(extent, data.originTimeMillis)),
+        data.floorOffset,
         data.snapshots.findRestorable(consumer.map(ConsumerRecord::snapshotKind).orElse("")),
         consumer.map(found -> found.getOwnership().epochUse()).orElse(EpochUse.EXCLUSIVE),
         consumer.filter(ConsumerRecord::mayHaveReplacedReader).isPresent(),
@@ -318,14 +326,14 @@ public final class RetentionState {
 
   /** Returns why the leader may not add a client's command to a log that ends at {@code endBytePosition}, if so. */
   public Optional<Failure> checkCommand(SegmentTable segments, long endBytePosition, Command command) {
-    if (command instanceof Command.DeleteSession && data.deleted) {
+    if (command instanceof SessionCommand.DeleteSession && data.deleted) {
       return Optional.of(createDeletedFailure());
     }
-    if (command instanceof Command.DeleteSession && data.formatVersion < FormatVersion.V3) {
+    if (command instanceof SessionCommand.DeleteSession && data.formatVersion < FormatVersion.V3) {
       return Optional.of(Failure.of(ErrorCode.UNSUPPORTED_VERSION,
           "log '" + data.getLogName() + "' cannot delete a session until every node is upgraded"));
     }
-    if (command instanceof Command.RecordLogDeletion && data.formatVersion < FormatVersion.V2) {
+    if (command instanceof PolicyCommand.RecordLogDeletion && data.formatVersion < FormatVersion.V2) {
       return Optional
           .of(Failure.of(ErrorCode.OVERLOADED, "log '" + data.getLogName() + "' still has format version 1"));
     }
@@ -338,8 +346,8 @@ public final class RetentionState {
    * It must name an epoch, because no entry remembers its token, and a late copy must not undo a rewind.
    */
   public boolean isUnchangedCheckpoint(LogTail tail, String actor, Command command) {
-    if (data.deleted || !(command instanceof Command.Checkpoint checkpoint)
-        || checkpoint.epoch() == Command.Checkpoint.ANY_EPOCH && checkpoint.readEpoch() <= 0) {
+    if (data.deleted || !(command instanceof ConsumerCommand.Checkpoint checkpoint)
+        || checkpoint.epoch() == ConsumerCommand.Checkpoint.ANY_EPOCH && checkpoint.readEpoch() <= 0) {
       return false;
     }
     ConsumerRecord consumer = data.consumers.get(checkpoint.name());
@@ -385,7 +393,7 @@ public final class RetentionState {
   }
 
   /** Returns why an upload that directly follows {@code tail} would be refused whatever the budget is, if it would. */
-  public Optional<Failure> validateUpload(LogTail tail, Command.BeginSnapshot begin) {
+  public Optional<Failure> validateUpload(LogTail tail, SnapshotCommand.BeginSnapshot begin) {
     if (data.deleted) {
       return Optional.of(createDeletedFailure());
     }
@@ -398,13 +406,13 @@ public final class RetentionState {
   }
 
   /** Returns what to request from the controller for the upload, which is above {@link #getGrantedBytes}, or 0. */
-  public long computeBudgetForUpload(SegmentTable segments, long endBytePosition, Command.BeginSnapshot begin) {
+  public long computeBudgetForUpload(SegmentTable segments, long endBytePosition, SnapshotCommand.BeginSnapshot begin) {
     return new Admission(data, segments, endBytePosition).computeBudgetForUpload(begin);
   }
 
   /** Returns the older snapshots whose room the upload needs, once {@code begin} has been applied. */
   public List<SnapshotInfo> selectSnapshotsToRemove(SegmentTable segments, long endBytePosition,
-      Command.BeginSnapshot begin) {
+      SnapshotCommand.BeginSnapshot begin) {
     return new Admission(data, segments, endBytePosition).selectSnapshotsToRemove(begin);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.core.retention;
 
+import io.tidemark.core.space.Budget;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.model.SnapshotInfo;
@@ -119,7 +120,7 @@ public final class SnapshotCatalog {
    * Returns the snapshots that only the floor removes: the newest of each kind, and those being restored from. Among
    * several of one kind at a consumer's checkpoint, format 2 takes the newest, and the newest when it was opened.
    */
-  List<SnapshotInfo> listEssential(Collection<ConsumerRecord> consumers, int formatVersion) {
+  List<SnapshotInfo> listPinned(Collection<ConsumerRecord> consumers, int formatVersion) {
     Set<String> seenKinds = new HashSet<>();
     List<SnapshotInfo> essential = new ArrayList<>();
     Map<String, SnapshotInfo> successorsByKind = new HashMap<>();
@@ -145,7 +146,7 @@ public final class SnapshotCatalog {
    */
   void removeObsolete(long floorOffset, Budget budget, Collection<ConsumerRecord> consumers, int formatVersion) {
     snapshots.removeIf(snapshot -> snapshot.offset() < floorOffset);
-    Set<SnapshotInfo> essential = new HashSet<>(listEssential(consumers, formatVersion));
+    Set<SnapshotInfo> essential = new HashSet<>(listPinned(consumers, formatVersion));
     Set<SnapshotInfo> checkpointed = formatVersion >= FormatVersion.V2 ? findCheckpointed(consumers) : Set.of();
     Map<String, Integer> countsByKind = new HashMap<>();
     for (SnapshotInfo snapshot : listSnapshots().reversed()) {

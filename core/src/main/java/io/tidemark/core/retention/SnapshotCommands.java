@@ -9,9 +9,10 @@ import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.Locale;
 import java.util.Optional;
@@ -30,7 +31,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
   private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
 
   /** Makes the checks that no budget affects, changes nothing, and returns the snapshot's kind. */
-  String validateUpload(Command.BeginSnapshot command) {
+  String validateUpload(SnapshotCommand.BeginSnapshot command) {
     String kind = validateManifest(data.resolveOffset(command.offset()), command.kind(), command.sizeBytes());
     if (data.snapshots.listUploads().size() >= MAX_UPLOAD_COUNT) {
       throw new RefusedException(ErrorCode.LIMIT_EXCEEDED, "log '" + data.getLogName() + "' has the maximum of "
@@ -39,7 +40,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
     return kind;
   }
 
-  Response beginSnapshot(Command.BeginSnapshot command) {
+  Response beginSnapshot(SnapshotCommand.BeginSnapshot command) {
     String kind = validateUpload(command);
     long availableBytes = computeAvailableBytes(data, kind, data.snapshots.getUploadBytes());
     if (command.sizeBytes() > availableBytes) {
@@ -49,7 +50,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
         new SnapshotCatalog.Upload(entry.index(), entry.term(), kind, data.resolveOffset(command.offset()),
             command.sizeBytes(), actor));
     data.removeObsoleteSnapshots();
-    return new Response.UploadOpened(entry.index());
+    return new SnapshotResponse.UploadOpened(entry.index());
   }
 
   Response abortUpload(long snapshotId) {
@@ -72,7 +73,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
   Response commitSnapshot(LeaderCommand.CommitSnapshot command) {
     Optional<SnapshotInfo> published = data.snapshots.findSnapshot(command.snapshotId());
     if (published.isPresent()) {
-      return new Response.SnapshotPublished(published.get());
+      return new SnapshotResponse.SnapshotPublished(published.get());
     }
     SnapshotCatalog.Upload upload = data.snapshots.findUpload(command.snapshotId())
         .orElseThrow(() -> new RefusedException(ErrorCode.UNKNOWN_SNAPSHOT, "the upload of snapshot "
@@ -86,7 +87,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
         upload.offset(), upload.sizeBytes(), command.sha256(), "", entry.timeMillis(), upload.actor()));
   }
 
-  Response publishExternal(Command.PublishExternalSnapshot command) {
+  Response publishExternal(SnapshotCommand.PublishExternalSnapshot command) {
     String kind = validateManifest(data.resolveOffset(command.offset()), command.kind(), command.sizeBytes());
     if (validateText("uri", command.uri()).isBlank()) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "uri is blank; give the location of the snapshot");
@@ -116,7 +117,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
   static long computeAvailableBytes(RetentionData data, String kind, long uploadBytes) {
     long maxBytes = data.budget.getSnapshotBytes();
     long heldBytes = uploadBytes
-        + data.listEssentialSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum();
+        + data.listPinnedSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum();
     if (data.formatVersion < FormatVersion.V2) {
       return Math.clamp(2 * maxBytes - heldBytes, 0, maxBytes);
     }
@@ -154,6 +155,6 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
   private Response publishSnapshot(SnapshotInfo snapshot) {
     data.snapshots.addSnapshot(snapshot);
     data.removeObsoleteSnapshots();
-    return new Response.SnapshotPublished(snapshot);
+    return new SnapshotResponse.SnapshotPublished(snapshot);
   }
 }

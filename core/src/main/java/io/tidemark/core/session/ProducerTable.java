@@ -5,6 +5,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.record.ProducerBatch;
 import io.tidemark.protocol.record.ProducerHeader;
 import java.util.ArrayList;
@@ -202,7 +203,7 @@ public final class ProducerTable {
     for (StoredBatch stored : producer.window()) {
       if (stored.sequence() == batch.sequence()) {
         return stored.recordCount() == batch.recordCount() && stored.contentHash() == batch.contentHash()
-            ? new Response.Appended(stored.baseOffset())
+            ? new SessionResponse.Appended(stored.baseOffset())
             : Failure.of(ErrorCode.INVALID_ARGUMENT, "producer " + producer.producerId() + " reused sequence "
                 + batch.sequence() + " for other records, which were not stored. With kafkajs, await each send()");
       }
@@ -223,7 +224,7 @@ public final class ProducerTable {
     // The stored sequences have no gaps, so every record before the window is stored.
     return producer.window().size() == WINDOW_BATCHES
         && isAtOrAfter(producer.window().getFirst().sequence(), batch.sequence() + batch.recordCount())
-            ? new Response.Appended(UNKNOWN_OFFSET)
+            ? new SessionResponse.Appended(UNKNOWN_OFFSET)
             : Failure.of(ErrorCode.OUTCOME_UNKNOWN, "sequence " + batch.sequence() + " of producer "
                 + producer.producerId() + " starts none of the last " + WINDOW_BATCHES + " batches, but overlaps them")
                 .toConclusive();

@@ -7,7 +7,8 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.protocol.model.NumberHistory;
+import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.model.SequenceRanges;
 import io.tidemark.protocol.model.SessionInfo;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +24,7 @@ final class Session {
    * @param deleted whether the name was deleted since, so that the session only answers its last holder
    */
   record Image(long sessionId, long token, String name, boolean fenced, long nextSequence, long lastNumber,
-      long lastUseOffset, List<Long> baseOffsets, NumberHistory numbers, String owner, boolean deleted) {}
+      long lastUseOffset, List<Long> baseOffsets, SequenceRanges numbers, String owner, boolean deleted) {}
 
   private final long sessionId;
   private final long token;
@@ -35,7 +36,7 @@ final class Session {
   private long nextSequence;
   private long lastNumber;
   private long lastUseOffset;
-  private NumberHistory numbers;
+  private SequenceRanges numbers;
   /** 0 until its first use. */
   private long nameDigest;
 
@@ -92,14 +93,14 @@ final class Session {
     return lastUseOffset;
   }
 
-  NumberHistory getNumbers() {
+  SequenceRanges getNumbers() {
     return numbers;
   }
 
   /** Passes the numbers on to the session that replaces this one. */
-  NumberHistory takeNumbers() {
-    NumberHistory taken = numbers;
-    numbers = NumberHistory.EMPTY;
+  SequenceRanges takeNumbers() {
+    SequenceRanges taken = numbers;
+    numbers = SequenceRanges.EMPTY;
     return taken;
   }
 
@@ -107,7 +108,7 @@ final class Session {
   void recordNumbers(long batchLastNumber, long baseOffset, int recordCount, boolean isSparse, long digest) {
     if (!name.isEmpty() && batchLastNumber > lastNumber) {
       long firstNumber = isSparse ? lastNumber + 1 : batchLastNumber - recordCount + 1;
-      numbers = numbers.withBatch(lastNumber, new NumberHistory.Run(firstNumber, batchLastNumber, baseOffset,
+      numbers = numbers.withBatch(lastNumber, new SequenceRanges.Run(firstNumber, batchLastNumber, baseOffset,
           baseOffset + recordCount - 1, digest, isSparse, nextSequence == 0));
     }
   }
@@ -123,7 +124,7 @@ final class Session {
   void markDeleted() {
     fenced = true;
     deleted = true;
-    numbers = NumberHistory.EMPTY;
+    numbers = SequenceRanges.EMPTY;
   }
 
   void fence() {
@@ -136,7 +137,7 @@ final class Session {
     long sequence = append.sequence();
     if (sequence < nextSequence) {
       return sequence >= 0 && nextSequence - sequence <= baseOffsets.length
-          ? new Response.Appended(baseOffsets[(int) (sequence % baseOffsets.length)])
+          ? new SessionResponse.Appended(baseOffsets[(int) (sequence % baseOffsets.length)])
           : Failure.of(ErrorCode.OUTCOME_UNKNOWN, "batch " + sequence + " of session " + sessionId
               + " is older than the last " + baseOffsets.length + " batches, whose offsets the log remembers");
     }

@@ -5,11 +5,12 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.codec.Codec;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.protocol.model.NumberHistory;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.model.SequenceRanges;
 import io.tidemark.protocol.model.SessionInfo;
 import io.tidemark.protocol.record.ProducerHeader;
 import io.tidemark.protocol.record.RecordDigests;
@@ -64,12 +65,13 @@ public final class SessionTable {
   }
 
   /** Applies the command of {@code entry}. {@code maxRecordBytes} only goes into the response. */
-  public Response applyCommand(EntryHeader entry, long token, String actor, Command.SessionCommand command,
+  public Response applyCommand(EntryHeader entry, long token, String actor, SessionCommand command,
       int maxRecordBytes, int formatVersion) {
     return switch (command) {
-      case Command.OpenSession open -> openSession(entry, token, actor, open.name(), maxRecordBytes, formatVersion);
-      case Command.CloseSession close -> closeSession(close.sessionId());
-      case Command.DeleteSession delete -> deleteSession(delete);
+      case SessionCommand.OpenSession open ->
+          openSession(entry, token, actor, open.name(), maxRecordBytes, formatVersion);
+      case SessionCommand.CloseSession close -> closeSession(close.sessionId());
+      case SessionCommand.DeleteSession delete -> deleteSession(delete);
     };
   }
 
@@ -105,7 +107,7 @@ public final class SessionTable {
     return session.checkBatch(append);
   }
 
-  /** Passes a committed batch to {@link NumberHistory#withBatch}. Call it before {@link #recordBatch}. */
+  /** Passes a committed batch to {@link SequenceRanges#withBatch}. Call it before {@link #recordBatch}. */
   public void recordNumbers(long sessionId, long lastNumber, long baseOffset, int recordCount, boolean isSparse,
       long digest) {
     Session session = sessionsById.get(sessionId);
@@ -115,9 +117,9 @@ public final class SessionTable {
   }
 
   /** Returns what the sessions with {@code name} have stored, up to the current one. */
-  public NumberHistory getNumbers(String name) {
+  public SequenceRanges getNumbers(String name) {
     Session session = sessionsByName.get(name);
-    return session == null ? NumberHistory.EMPTY : session.getNumbers();
+    return session == null ? SequenceRanges.EMPTY : session.getNumbers();
   }
 
   /** Returns whether {@code name} still knows a number that it has stored, which only its deletion ends. */
@@ -182,7 +184,7 @@ public final class SessionTable {
       long lastNumber = previous == null ? LogRequest.NO_NUMBER : previous.getLastNumber();
       session = new Session(
           new Session.Image(entry.index(), token, name, false, 0, lastNumber, entry.firstOffset(), List.of(),
-              previous == null ? NumberHistory.EMPTY : previous.takeNumbers(),
+              previous == null ? SequenceRanges.EMPTY : previous.takeNumbers(),
               formatVersion >= FormatVersion.V3 && !name.isEmpty() ? actor : "", false));
       addSession(session);
       // From format 2 on, replaced and anonymous sessions have a limit each, so neither kind displaces the other.
@@ -190,7 +192,7 @@ public final class SessionTable {
           other -> isExpirable(other)
               && (formatVersion < FormatVersion.V2 || other.getName().isEmpty() == name.isEmpty()));
     }
-    return new Response.SessionOpened(session.getSessionId(), session.getLastNumber(), maxRecordBytes,
+    return new SessionResponse.SessionOpened(session.getSessionId(), session.getLastNumber(), maxRecordBytes,
         getNumbers(name), session.getToken(), formatVersion >= FormatVersion.V2);
   }
 
@@ -207,7 +209,7 @@ public final class SessionTable {
   }
 
   /** The caller adds the decision to the response. */
-  private Response deleteSession(Command.DeleteSession command) {
+  private Response deleteSession(SessionCommand.DeleteSession command) {
     Session session = sessionsByName.get(command.name());
     if (session == null || command.sessionId() != 0 && command.sessionId() != session.getSessionId()) {
       return Failure.of(ErrorCode.UNKNOWN_SESSION, "session " + Names.quote(command.name())

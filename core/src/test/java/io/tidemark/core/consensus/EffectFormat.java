@@ -2,7 +2,7 @@ package io.tidemark.core.consensus;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.EntryHeader;
-import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.LogPosition;
@@ -39,8 +39,8 @@ final class EffectFormat {
           + formatPosition(progress.durable()) + (progress.readRound() == 0 ? "" : " round=" + progress.readRound());
       case ConsensusMessage.AppendRejected rejection ->
           "rejected " + rejection.rejectedIndex() + " hint=" + rejection.hintIndex() + "@" + rejection.hintTerm();
-      case ConsensusMessage.InstallCheckpoint install ->
-          "install " + formatPosition(StateCheckpoint.CODEC.decode(install.checkpoint()).tail().position());
+      case ConsensusMessage.InstallSnapshot install ->
+          "install " + formatPosition(RaftSnapshot.CODEC.decode(install.checkpoint()).tail().position());
       case ConsensusMessage.ReadIndexRequest request -> "read-index? id=" + request.requestId();
       case ConsensusMessage.ReadIndexReply reply -> "read-index=" + reply.readIndex() + " id=" + reply.requestId();
       default -> body.getClass().getSimpleName();

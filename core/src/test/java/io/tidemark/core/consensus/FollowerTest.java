@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.LogTail;
-import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.model.LogPosition;
 import java.util.Map;
@@ -117,7 +117,7 @@ class FollowerTest extends ReplicaFixture {
   }
 
   private static ConsensusMessage createInstall(LogPosition position) {
-    var checkpoint = new StateCheckpoint(new LogTail(position, position.index() * EntryHeader.BYTES, 0), new byte[0]);
-    return new ConsensusMessage.InstallCheckpoint(StateCheckpoint.CODEC.encode(checkpoint), Map.of());
+    var checkpoint = new RaftSnapshot(new LogTail(position, position.index() * EntryHeader.BYTES, 0), new byte[0]);
+    return new ConsensusMessage.InstallSnapshot(RaftSnapshot.CODEC.encode(checkpoint), Map.of());
   }
 }

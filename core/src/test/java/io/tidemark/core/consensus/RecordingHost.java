@@ -3,9 +3,9 @@ package io.tidemark.core.consensus;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.tidemark.core.log.DurabilityMarker;
+import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.core.log.Entry;
-import io.tidemark.core.log.Witness;
-import io.tidemark.core.log.WitnessStore;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.Membership;
 import java.util.ArrayList;
@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** A host with a manual clock and no randomness, which records the effects of a replica in their order. */
-final class RecordingHost implements ReplicaHost, WitnessStore {
+final class RecordingHost implements ReplicaHost, DurabilityMarkerStore {
   private static final class UnlimitedMemory implements ReplicationMemory {
     @Override
     public long getLimitBytes() {
@@ -35,7 +35,7 @@ final class RecordingHost implements ReplicaHost, WitnessStore {
   }
 
   private final List<String> effects = new ArrayList<>();
-  private Optional<Witness> witness = Optional.empty();
+  private Optional<DurabilityMarker> durabilityMarker = Optional.empty();
   private long nanoTime;
   private boolean isDrainRequested;
   private boolean holdsSnapshots = true;
@@ -74,22 +74,22 @@ final class RecordingHost implements ReplicaHost, WitnessStore {
   }
 
   @Override
-  public Optional<Witness> readWitness() {
-    return witness;
+  public Optional<DurabilityMarker> readDurabilityMarker() {
+    return durabilityMarker;
   }
 
   /** Only the changes of the durable point are effects. */
   @Override
-  public void writeWitness(Witness written) {
-    if (written.durable().index() != witness.map(previous -> previous.durable().index()).orElse(0L)) {
+  public void writeDurabilityMarker(DurabilityMarker written) {
+    if (written.durable().index() != durabilityMarker.map(previous -> previous.durable().index()).orElse(0L)) {
       effects.add("mark " + EffectFormat.formatPosition(written.durable()));
     }
-    witness = Optional.of(written);
+    durabilityMarker = Optional.of(written);
   }
 
   @Override
-  public void clearWitness() {
-    witness = Optional.empty();
+  public void clearDurabilityMarker() {
+    durabilityMarker = Optional.empty();
   }
 
   @Override

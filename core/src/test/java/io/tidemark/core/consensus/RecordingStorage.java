@@ -1,13 +1,13 @@
 package io.tidemark.core.consensus;
 
-import io.tidemark.core.log.CapturedCheckpoint;
+import io.tidemark.core.log.CapturedRaftSnapshot;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogStorage;
 import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.log.RecoveredLog;
-import io.tidemark.core.log.StateCheckpoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,9 +20,9 @@ import java.util.function.Consumer;
 /** A log in memory that records each write as an effect. A flush completes only when the test says so. */
 final class RecordingStorage implements LogStorage {
   /** What a disk holds. */
-  record Image(HardState hardState, StateCheckpoint checkpoint, List<Entry> entries) {
+  record Image(HardState hardState, RaftSnapshot checkpoint, List<Entry> entries) {
     static Image createEmpty(HardState hardState) {
-      return new Image(hardState, StateCheckpoint.createInitial(0), List.of());
+      return new Image(hardState, RaftSnapshot.createInitial(0), List.of());
     }
 
     RecoveredLog recoverLog() {
@@ -39,7 +39,7 @@ final class RecordingStorage implements LogStorage {
   private final Deque<Runnable> pendingReads = new ArrayDeque<>();
   private final List<Entry> entries;
   private HardState hardState;
-  private StateCheckpoint checkpoint;
+  private RaftSnapshot checkpoint;
   private Image durableImage;
 
   RecordingStorage(Image image, Consumer<String> effects) {
@@ -92,7 +92,7 @@ final class RecordingStorage implements LogStorage {
   }
 
   @Override
-  public void installCheckpoint(StateCheckpoint installed) {
+  public void installCheckpoint(RaftSnapshot installed) {
     checkpoint = installed;
     entries.clear();
     effects.accept("install " + EffectFormat.formatPosition(installed.tail().position()));
@@ -109,7 +109,7 @@ final class RecordingStorage implements LogStorage {
   }
 
   @Override
-  public void saveCheckpoint(CapturedCheckpoint captured) {
+  public void saveCheckpoint(CapturedRaftSnapshot captured) {
     effects.accept("save snapshot " + captured.tail().getIndex());
   }
 
@@ -144,7 +144,7 @@ final class RecordingStorage implements LogStorage {
   }
 
   @Override
-  public void readCheckpoint(long index, Consumer<Optional<StateCheckpoint>> onRead) {
+  public void readCheckpoint(long index, Consumer<Optional<RaftSnapshot>> onRead) {
     pendingReads.add(() -> onRead.accept(Optional.of(checkpoint)));
   }
 }

@@ -11,9 +11,9 @@ import io.tidemark.core.watermark.Floor;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.Activation;
-import io.tidemark.protocol.model.HistoryStart;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.TimelineStart;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +49,7 @@ abstract class ReplicaFixture {
     }
 
     @Override
-    public List<HistoryStart> getHistoryStarts() {
+    public List<TimelineStart> getTimelineStarts() {
       return List.of();
     }
 
@@ -143,7 +143,7 @@ abstract class ReplicaFixture {
   }
 
   final List<String> rebootHost() {
-    host.clearWitness();
+    host.clearDurabilityMarker();
     return restartReplica(storage.getDurableImage());
   }
 

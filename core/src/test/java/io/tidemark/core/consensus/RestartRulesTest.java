@@ -44,10 +44,11 @@ class RestartRulesTest extends ReplicaFixture {
   /** Term 7 has committed the membership of term 5, which the leader of term 6 lacks. */
   @Test
   void keepsCommittedMembershipThatDeposedLeaderLacks() {
-    byte[] payload = NonceList.CODEC.encode(new NonceList(List.of(), Map.of(), false, Optional.of(initialMembership)));
+    byte[] payload = ActivationPayload.CODEC
+        .encode(new ActivationPayload(List.of(), Map.of(), false, Optional.of(initialMembership)));
     List<Integer> voters = initialMembership.voters();
     initialMembership = new Membership(1, 5, 1, voters, voters, false, List.of(6));
-    host.clearWitness();
+    host.clearDurabilityMarker();
     restartReplica(RecordingStorage.Image.createEmpty(HardState.LOST));
 
     List<String> effects =
@@ -111,7 +112,7 @@ class RestartRulesTest extends ReplicaFixture {
 
   @Test
   void marksItsVotesAsLostAfterAStartWithAnEmptyDisk() {
-    host.clearWitness();
+    host.clearDurabilityMarker();
     restartReplica(RecordingStorage.Image.createEmpty(HardState.LOST));
 
     receiveMessage(3, 2, createVoteRequest(createPosition(2, 1)));
@@ -157,9 +158,9 @@ class RestartRulesTest extends ReplicaFixture {
   }
 
   private List<String> receiveRejoinEntry(long rejoiningNonce, LogPosition commit) {
-    var payload = new NonceList(List.of(rejoiningNonce), Map.of(1, new Activation(rejoiningNonce, 1, 3)), false,
+    var payload = new ActivationPayload(List.of(rejoiningNonce), Map.of(1, new Activation(rejoiningNonce, 1, 3)), false,
         Optional.empty());
     return receiveEntries(2, 1, commit,
-        List.of(createEntry(raft.getTail(), 1, EntryType.REJOIN, NonceList.CODEC.encode(payload))));
+        List.of(createEntry(raft.getTail(), 1, EntryType.REJOIN, ActivationPayload.CODEC.encode(payload))));
   }
 }

@@ -82,10 +82,10 @@ final class LayoutFixture {
     return layout.findLog(logId).orElseThrow();
   }
 
-  private boolean hasAlternativeWithRoom(PlacedLog log, int nodeId) {
+  private boolean hasAlternativeWithCapacity(PlacedLog log, int nodeId) {
     return layout.getNodes().stream().anyMatch(other -> other.getNode().isAvailable()
         && other.getNode().rack().equals(layout.getNode(nodeId).getNode().rack())
-        && !log.listHosts().contains(other.getNodeId()) && other.hasRoomFor(log.requiredBytes()));
+        && !log.listHosts().contains(other.getNodeId()) && other.hasCapacityFor(log.requiredBytes()));
   }
 
   /** Checks every move. Only a repair may exceed a node's space, by 1/64, and only if no node of the rack has room. */
@@ -97,9 +97,9 @@ final class LayoutFixture {
     assertThat(layout.isRackSafe(after.voters()) || !layout.isRackSafe(before.voters())).as("rack safety").isTrue();
     for (int nodeId : after.incomingNodeIds()) {
       assertThat(layout.getNode(nodeId).getNode().isAvailable()).isTrue();
-      long toleranceBytes = isRepair && !hasAlternativeWithRoom(after, nodeId)
+      long toleranceBytes = isRepair && !hasAlternativeWithCapacity(after, nodeId)
           ? layout.getNode(nodeId).getNode().capacityBytes() / 64 : 0;
-      assertThat(layout.getNode(nodeId).hasRoomFor(before.requiredBytes() - toleranceBytes)).isTrue();
+      assertThat(layout.getNode(nodeId).hasCapacityFor(before.requiredBytes() - toleranceBytes)).isTrue();
     }
     layout.putLog(new PlacedLog(move.logId(), move.voters(), move.readReplicas(), false, List.of(), before.fixedBytes(),
         before.requiredBytes(), before.budgetBytes(), before.referenceBytes()));

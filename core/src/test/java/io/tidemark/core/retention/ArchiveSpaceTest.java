@@ -3,7 +3,10 @@ package io.tidemark.core.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.protocol.message.Command;
+import io.tidemark.core.space.Budget;
+import io.tidemark.core.space.SpaceDivision;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.PolicyCommand;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -12,11 +15,11 @@ class ArchiveSpaceTest {
   @Test
   void expectedToFailUncountedArchivesOfSmallLogFitInItsOverhead() {
     RetentionFixture log = new RetentionFixture(Map.of());
-    log.applyCommand(new Command.SetBudget(Budget.MIN_BYTES, 1, false));
+    log.applyCommand(new PolicyCommand.SetBudget(Budget.MIN_BYTES, 1, false));
     RetentionData data = log.state.getData();
     for (int index = 0; index < 3000; index++) {
       log.registerConsumer("audit", 0, false, "");
-      log.applyCommand(new Command.EvictConsumer("audit", "x".repeat(1000)));
+      log.applyCommand(new ConsumerCommand.EvictConsumer("audit", "x".repeat(1000)));
       log.runPlanner();
     }
     long uncountedBytes = data.decisions.getArchiveBytes() - data.getBlobBytes();

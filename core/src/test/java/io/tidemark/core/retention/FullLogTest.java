@@ -8,8 +8,14 @@ import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.RetentionExplanation;
 import io.tidemark.protocol.model.SnapshotInfo;
@@ -32,10 +38,10 @@ class FullLogTest {
     log.registerConsumer("indexer", 500, false, "index");
     log.appendRecords(BUDGET_RECORD_COUNT);
 
-    assertThat(checkCommand(200 << 10, new Command.OpenSession(""))).isPresent();
-    assertThat(checkCommand(200 << 10, new Command.RegisterConsumer("new", 0, false, "", ""))).isEmpty();
-    assertThat(List.of(new Command.RegisterConsumer("indexer", 0, false, "index", ""),
-        new Command.OpenConsumer("indexer"), new Command.RewindConsumer("indexer", 0)))
+    assertThat(checkCommand(200 << 10, new SessionCommand.OpenSession(""))).isPresent();
+    assertThat(checkCommand(200 << 10, new ConsumerCommand.RegisterConsumer("new", 0, false, "", ""))).isEmpty();
+    assertThat(List.of(new ConsumerCommand.RegisterConsumer("indexer", 0, false, "index", ""),
+        new ConsumerCommand.OpenConsumer("indexer"), new ConsumerCommand.RewindConsumer("indexer", 0)))
         .allMatch(command -> checkCommand(300 << 10, command).isEmpty());
   }
 
@@ -44,9 +50,9 @@ class FullLogTest {
     log.registerConsumer("audit", 0, false, "");
     log.appendRecords(BUDGET_RECORD_COUNT);
     long offset = log.tail.getEndOffset();
-    var registered = (Response.ConsumerResult) log.registerConsumer("ledger", offset, false, "");
+    var registered = (ConsumerResponse.ConsumerResult) log.registerConsumer("ledger", offset, false, "");
     log.state.applyPossibleRestore(log.appendEntry(EntryType.TERM_START, 0, 40), 1);
-    var confirmation = new Command.Checkpoint("ledger", registered.consumer().epoch(), offset, 0, 1);
+    var confirmation = new ConsumerCommand.Checkpoint("ledger", registered.consumer().epoch(), offset, 0, 1);
 
     assertThat(checkCommand(300 << 10, confirmation)).isEmpty();
     log.applyCommand(confirmation);
@@ -60,7 +66,7 @@ class FullLogTest {
     assertThat(log.appendBatch(BUDGET_RECORD_COUNT * 20 / 100)).isPresent();
     log.appendUnplanned(BUDGET_RECORD_COUNT * 14 / 100);
 
-    assertThat(checkCommand(64 << 10, new Command.RegisterConsumer("new", 0, false, "", ""))).isEmpty();
+    assertThat(checkCommand(64 << 10, new ConsumerCommand.RegisterConsumer("new", 0, false, "", ""))).isEmpty();
   }
 
   @Test
@@ -80,9 +86,10 @@ class FullLogTest {
         for (int index : acceptedIndexes) {
           for (int copyCount = 1 + random.nextInt(6); copyCount > 0; copyCount--) {
             assertThat(randomLog.state.checkCommand(randomLog.segments, randomLog.tail.bytePosition(),
-                new Command.BeginSnapshot(endOffset, "kind-" + index, sizes.get(index)))).as("seed %s", seed).isEmpty();
+                new SnapshotCommand.BeginSnapshot(endOffset, "kind-" + index, sizes.get(index)))).as("seed %s", seed)
+                .isEmpty();
             assertThat(randomLog.publishStored(endOffset, "kind-" + index, sizes.get(index))).as("seed %s", seed)
-                .isInstanceOf(Response.SnapshotPublished.class);
+                .isInstanceOf(SnapshotResponse.SnapshotPublished.class);
             randomLog.moveCheckpoint("consumer-" + index, endOffset);
           }
         }
@@ -102,7 +109,7 @@ class FullLogTest {
     long endOffset = log.tail.getEndOffset();
 
     for (int index = 0; index < 10; index++) {
-      assertThat(checkCommand(0, new Command.BeginSnapshot(endOffset, "kind-" + index, sizeBytes))).isEmpty();
+      assertThat(checkCommand(0, new SnapshotCommand.BeginSnapshot(endOffset, "kind-" + index, sizeBytes))).isEmpty();
       log.publishStored(endOffset, "kind-" + index, sizeBytes);
       log.moveCheckpoint("consumer-" + index, endOffset);
       log.runPlanner();
@@ -117,7 +124,7 @@ class FullLogTest {
     log.registerConsumer("indexer", 0, false, "index");
 
     assertThat(log.publishExternal(0, "undeclared")).isInstanceOf(Failure.class);
-    assertThat(log.publishExternal(0, "index")).isInstanceOf(Response.SnapshotPublished.class);
+    assertThat(log.publishExternal(0, "index")).isInstanceOf(SnapshotResponse.SnapshotPublished.class);
   }
 
   @Test
@@ -156,9 +163,9 @@ class FullLogTest {
   @Test
   void snapshotIsReplacedAfterTheBudgetHasShrunk() {
     log.publishStored(0, "ledger", BUDGET_BYTES / 5);
-    log.applyCommand(new Command.SetBudget(BUDGET_BYTES * 6 / 10));
+    log.applyCommand(new PolicyCommand.SetBudget(BUDGET_BYTES * 6 / 10));
 
-    assertThat(log.publishStored(0, "ledger", BUDGET_BYTES / 5)).isInstanceOf(Response.SnapshotPublished.class);
+    assertThat(log.publishStored(0, "ledger", BUDGET_BYTES / 5)).isInstanceOf(SnapshotResponse.SnapshotPublished.class);
   }
 
   @Test
@@ -167,7 +174,7 @@ class FullLogTest {
     assertThat(log.appendRecords(BUDGET_RECORD_COUNT)).isPresent();
     long endOffset = log.tail.getEndOffset();
 
-    assertThat(checkCommand(0, new Command.BeginSnapshot(endOffset, "index", BUDGET_BYTES / 4))).isEmpty();
+    assertThat(checkCommand(0, new SnapshotCommand.BeginSnapshot(endOffset, "index", BUDGET_BYTES / 4))).isEmpty();
     log.publishStored(endOffset, "index", BUDGET_BYTES / 4);
     log.moveCheckpoint("indexer", endOffset);
 
@@ -179,7 +186,7 @@ class FullLogTest {
     log.registerConsumer("indexer", 0, false, "index");
 
     assertThat(log.createExplainer(0).describeUsage().pinnedBytes()).isLessThan(1024);
-    assertThat(checkCommand(0, new Command.SetBudget(BUDGET_BYTES / 4))).isEmpty();
+    assertThat(checkCommand(0, new PolicyCommand.SetBudget(BUDGET_BYTES / 4))).isEmpty();
   }
 
   /** A known issue: on full disks and without a declared kind, a first snapshot must fit into 4% of the budget. */
@@ -187,10 +194,11 @@ class FullLogTest {
   void expectedToFailFullLogAcceptsAFirstSnapshotOfAnUndeclaredKind() {
     long sizeBytes = BUDGET_BYTES / 10;
     log.registerConsumer("indexer", 0, false, "");
-    assertThat(checkCommand(0, new Command.BeginSnapshot(0, "index", sizeBytes))).isEmpty();
+    assertThat(checkCommand(0, new SnapshotCommand.BeginSnapshot(0, "index", sizeBytes))).isEmpty();
     assertThat(log.appendRecords(BUDGET_RECORD_COUNT)).isPresent();
 
-    Optional<Failure> failure = checkCommand(0, new Command.BeginSnapshot(log.tail.getEndOffset(), "index", sizeBytes));
+    Optional<Failure> failure =
+        checkCommand(0, new SnapshotCommand.BeginSnapshot(log.tail.getEndOffset(), "index", sizeBytes));
 
     assertThatThrownBy(() -> assertThat(failure).isEmpty()).isInstanceOf(AssertionError.class);
   }
@@ -212,9 +220,9 @@ class FullLogTest {
     log.registerConsumer("indexer", 0, false, "index");
     log.publishStored(0, "index", 50_000);
     log.appendRecords(BUDGET_RECORD_COUNT * 60 / 100);
-    log.applyCommand(new Command.UpdateSettings(Map.of("max-bytes", "2MiB")));
+    log.applyCommand(new PolicyCommand.UpdateSettings(Map.of("max-bytes", "2MiB")));
 
-    assertThat(checkCommand(0, new Command.BeginSnapshot(log.tail.getEndOffset(), "index", 50_000))).isEmpty();
+    assertThat(checkCommand(0, new SnapshotCommand.BeginSnapshot(log.tail.getEndOffset(), "index", 50_000))).isEmpty();
   }
 
   @Test
@@ -223,8 +231,9 @@ class FullLogTest {
     log.registerConsumer("indexer", 0, false, "index");
     log.appendRecords(BUDGET_RECORD_COUNT * 60 / 100);
 
-    assertThat(checkCommand(0, new Command.BeginSnapshot(0, "index", sizeBytes))).isPresent();
-    assertThat(checkCommand(0, new Command.BeginSnapshot(BUDGET_RECORD_COUNT / 10, "index", sizeBytes))).isEmpty();
+    assertThat(checkCommand(0, new SnapshotCommand.BeginSnapshot(0, "index", sizeBytes))).isPresent();
+    assertThat(checkCommand(0, new SnapshotCommand.BeginSnapshot(BUDGET_RECORD_COUNT / 10, "index", sizeBytes)))
+        .isEmpty();
   }
 
   @Test
@@ -236,20 +245,20 @@ class FullLogTest {
     log.registerConsumer("search", 0, false, "search");
     long endOffset = log.tail.getEndOffset();
 
-    assertThat(checkCommand(0, new Command.BeginSnapshot(endOffset, "search", sizeBytes))).isPresent();
+    assertThat(checkCommand(0, new SnapshotCommand.BeginSnapshot(endOffset, "search", sizeBytes))).isPresent();
 
     log.publishStored(endOffset, "ledger", sizeBytes);
     log.moveCheckpoint("ledger", endOffset);
-    assertThat(checkCommand(0, new Command.BeginSnapshot(endOffset, "search", sizeBytes))).isEmpty();
+    assertThat(checkCommand(0, new SnapshotCommand.BeginSnapshot(endOffset, "search", sizeBytes))).isEmpty();
   }
 
   @Test
   void uploadThatCanNeverFitDoesNotWaitForAnOpenOne() {
-    log.applyCommand(new Command.BeginSnapshot(0, "ledger", BUDGET_BYTES / 8));
+    log.applyCommand(new SnapshotCommand.BeginSnapshot(0, "ledger", BUDGET_BYTES / 8));
 
-    assertThat(checkCommand(0, new Command.BeginSnapshot(0, "ledger", BUDGET_BYTES / 4))).map(Failure::code)
+    assertThat(checkCommand(0, new SnapshotCommand.BeginSnapshot(0, "ledger", BUDGET_BYTES / 4))).map(Failure::code)
         .contains(ErrorCode.OVERLOADED);
-    assertThat(checkCommand(0, new Command.BeginSnapshot(0, "ledger", BUDGET_BYTES / 3))).map(Failure::code)
+    assertThat(checkCommand(0, new SnapshotCommand.BeginSnapshot(0, "ledger", BUDGET_BYTES / 3))).map(Failure::code)
         .contains(ErrorCode.DISK_FULL);
   }
 
@@ -277,7 +286,7 @@ class FullLogTest {
     assertThat(log.appendRecords(BUDGET_RECORD_COUNT)).isPresent();
 
     for (long offset : List.of(24L, 32L)) {
-      assertThat(checkCommand(0, new Command.BeginSnapshot(offset, "ledger", BUDGET_BYTES / 5))).isEmpty();
+      assertThat(checkCommand(0, new SnapshotCommand.BeginSnapshot(offset, "ledger", BUDGET_BYTES / 5))).isEmpty();
       log.publishStored(offset, "ledger", BUDGET_BYTES / 5);
     }
 
@@ -314,10 +323,10 @@ class FullLogTest {
     long segmentEndOffset = log.segments.getStarts().get(1).getEndOffset();
     long minOffset = Math.ceilDiv(segmentEndOffset, 2);
 
-    assertThat(checkCommand(0, new Command.Checkpoint("indexer", 1, 1))).isEmpty();
-    assertThat(checkCommand(BUDGET_BYTES / 5, new Command.Checkpoint("indexer", 1, 1))).hasValueSatisfying(
+    assertThat(checkCommand(0, new ConsumerCommand.Checkpoint("indexer", 1, 1))).isEmpty();
+    assertThat(checkCommand(BUDGET_BYTES / 5, new ConsumerCommand.Checkpoint("indexer", 1, 1))).hasValueSatisfying(
         failure -> assertThat(failure.message()).contains("at offset " + minOffset + " or above"));
-    assertThat(checkCommand(BUDGET_BYTES / 5, new Command.Checkpoint("indexer", 1, minOffset))).isEmpty();
+    assertThat(checkCommand(BUDGET_BYTES / 5, new ConsumerCommand.Checkpoint("indexer", 1, minOffset))).isEmpty();
   }
 
   /** A known issue: any limit on these commands would keep the holder from freeing the log. */
@@ -326,7 +335,7 @@ class FullLogTest {
     log.registerConsumer("indexer", 0, false, "");
     log.appendRecords(BUDGET_RECORD_COUNT);
 
-    Optional<Failure> failure = checkCommand(BUDGET_BYTES / 5, new Command.OpenConsumer("indexer"));
+    Optional<Failure> failure = checkCommand(BUDGET_BYTES / 5, new ConsumerCommand.OpenConsumer("indexer"));
     assertThatThrownBy(() -> assertThat(failure).isPresent()).isInstanceOf(AssertionError.class);
   }
 
@@ -341,7 +350,7 @@ class FullLogTest {
     long endOffset = log.tail.getEndOffset();
     log.publishStored(endOffset, "ledger", sizeBytes);
 
-    var replacement = new Command.BeginSnapshot(endOffset, "search", sizeBytes);
+    var replacement = new SnapshotCommand.BeginSnapshot(endOffset, "search", sizeBytes);
     assertThat(checkCommand(0, replacement)).map(Failure::code).contains(ErrorCode.OVERLOADED);
     assertThat(log.createExplainer(0).describeUsage().pinnedBytes()).isLessThanOrEqualTo(BUDGET_BYTES);
     log.moveCheckpoint("ledger", endOffset);
@@ -354,7 +363,7 @@ class FullLogTest {
     log.appendRecords(BUDGET_RECORD_COUNT * 70 / 100);
     log.publishStored(log.tail.getEndOffset(), "ledger", BUDGET_BYTES / 4);
 
-    Response.Usage usage = log.createExplainer(0).describeUsage();
+    RetentionResponse.Usage usage = log.createExplainer(0).describeUsage();
     assertThat(List.of(usage.usedBytes(), usage.pinnedBytes())).containsOnly(BUDGET_BYTES);
   }
 
@@ -366,7 +375,8 @@ class FullLogTest {
     long endOffset = log.tail.getEndOffset();
     log.publishStored(endOffset, "ledger", BUDGET_BYTES / 6);
 
-    Optional<Failure> failure = checkCommand(0, new Command.BeginSnapshot(endOffset, "search", BUDGET_BYTES / 6));
+    Optional<Failure> failure =
+        checkCommand(0, new SnapshotCommand.BeginSnapshot(endOffset, "search", BUDGET_BYTES / 6));
     assertThatThrownBy(() -> assertThat(failure).isEmpty()).isInstanceOf(AssertionError.class);
   }
 

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.KafkaCommit;
@@ -23,12 +24,12 @@ class KafkaCommitsTest {
   void refusesCommitsWithoutAGenerationUntilResumed(String event, int formatVersion) {
     startInFormat(formatVersion);
     switch (event) {
-      case "rewind" -> log.applyCommand(new Command.RewindConsumer("audit", 10));
+      case "rewind" -> log.applyCommand(new ConsumerCommand.RewindConsumer("audit", 10));
       case "restore" -> log.state.applyPossibleRestore(log.appendEntry(EntryType.TERM_START, 0, 40), 1);
       default -> {
         log.applyCommand(event.equals("eviction")
-            ? new Command.EvictConsumer("audit", "test")
-            : new Command.UnregisterConsumer("audit"));
+            ? new ConsumerCommand.EvictConsumer("audit", "test")
+            : new ConsumerCommand.UnregisterConsumer("audit"));
         log.registerConsumer("audit", 10, false, "");
       }
     }
@@ -37,7 +38,7 @@ class KafkaCommitsTest {
 
     assertRefused(commitOffset(Sender.READER, 60, ""), ErrorCode.CONSUMER_FENCED);
     assertRefused(commitOffset(Sender.TOOL, 60, ""), ErrorCode.CONSUMER_FENCED);
-    log.applyCommand(new Command.OpenConsumer("audit"));
+    log.applyCommand(new ConsumerCommand.OpenConsumer("audit"));
     assertThat(getConsumer().awaitsResume()).isFalse();
     assertThat(commitOffset(Sender.MEMBER, 60, "")).isEqualTo(Response.DONE);
     assertRefused(commitOffset(Sender.READER, 70, ""), ErrorCode.CONSUMER_FENCED);
@@ -50,9 +51,9 @@ class KafkaCommitsTest {
   @Test
   void refusesALateResumptionAfterAnotherRewind() {
     startInFormat(FormatVersion.V3);
-    log.applyCommand(new Command.RewindConsumer("audit", 10));
-    Command.ResumeConsumer lateCommand = createResumption();
-    log.applyCommand(new Command.RewindConsumer("audit", 10));
+    log.applyCommand(new ConsumerCommand.RewindConsumer("audit", 10));
+    ConsumerCommand.ResumeConsumer lateCommand = createResumption();
+    log.applyCommand(new ConsumerCommand.RewindConsumer("audit", 10));
 
     assertRefused(log.applyCommand(lateCommand), ErrorCode.CONSUMER_FENCED);
     assertThat(getConsumer().awaitsResume()).isTrue();
@@ -61,7 +62,7 @@ class KafkaCommitsTest {
   @Test
   void acceptsCommitsAfterAnEvictedConsumerIsRegisteredAtAHigherOffset() {
     startInFormat(FormatVersion.V3);
-    log.applyCommand(new Command.EvictConsumer("audit", "test"));
+    log.applyCommand(new ConsumerCommand.EvictConsumer("audit", "test"));
     log.registerConsumer("audit", 60, false, "");
 
     assertThat(commitOffset(Sender.READER, 70, "")).isEqualTo(Response.DONE);
@@ -75,7 +76,7 @@ class KafkaCommitsTest {
 
     log.applyLeaderCommand(log.state.createFormatCommand(FormatVersion.V3));
     commitOffset(Sender.MEMBER, 60, "second");
-    log.applyCommand(new Command.OpenConsumer("audit"));
+    log.applyCommand(new ConsumerCommand.OpenConsumer("audit"));
     assertThat(getConsumer().kafkaMetadata()).contains("second");
     log.moveCheckpoint("audit", 70);
     assertThat(getConsumer().kafkaMetadata()).isEmpty();
@@ -87,8 +88,8 @@ class KafkaCommitsTest {
     String metadata = "m".repeat(KafkaCommit.MAX_METADATA_LENGTH);
     assertRefused(commitOffset(Sender.MEMBER, 60, metadata + "m"), ErrorCode.RECORD_TOO_LARGE);
     for (int index = 0; index < KafkaCommits.MAX_TOTAL_METADATA_LENGTH / metadata.length(); index++) {
-      assertThat(log.applyCommand(new Command.RegisterConsumer("group-" + index, 0, false, "", "",
-          Optional.of(new KafkaCommit(Sender.READER, metadata))))).isInstanceOf(Response.ConsumerResult.class);
+      assertThat(log.applyCommand(new ConsumerCommand.RegisterConsumer("group-" + index, 0, false, "", "",
+          Optional.of(new KafkaCommit(Sender.READER, metadata))))).isInstanceOf(ConsumerResponse.ConsumerResult.class);
     }
 
     assertRefused(commitOffset(Sender.MEMBER, 60, "m"), ErrorCode.RECORD_TOO_LARGE);
@@ -106,12 +107,12 @@ class KafkaCommitsTest {
     return ConsumerCommands.requireRegistered(log.state.getData(), "audit");
   }
 
-  private Command.ResumeConsumer createResumption() {
-    return new Command.ResumeConsumer("audit", getConsumer().kafkaSuspension().orElseThrow().id());
+  private ConsumerCommand.ResumeConsumer createResumption() {
+    return new ConsumerCommand.ResumeConsumer("audit", getConsumer().kafkaSuspension().orElseThrow().id());
   }
 
   private Response commitOffset(Sender sender, long offset, String metadata) {
-    return log.applyCommand(new Command.Checkpoint("audit", getConsumer().epoch(), offset, 0, 0,
+    return log.applyCommand(new ConsumerCommand.Checkpoint("audit", getConsumer().epoch(), offset, 0, 0,
         Optional.of(new KafkaCommit(sender, metadata))));
   }
 

@@ -1,14 +1,15 @@
 package io.tidemark.core.retention;
 
-import static io.tidemark.protocol.message.Command.Checkpoint.ANY_EPOCH;
-import static io.tidemark.protocol.message.Command.Checkpoint.UNKNOWN_EPOCH;
+import static io.tidemark.protocol.message.ConsumerCommand.Checkpoint.ANY_EPOCH;
+import static io.tidemark.protocol.message.ConsumerCommand.Checkpoint.UNKNOWN_EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
@@ -25,12 +26,12 @@ class OwnershipTest {
   @Test
   void operatorsCheckpointFencesTheOpenInstanceAndLeavesOneDecision() {
     startInFormat2();
-    long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
+    long epoch = getEpoch(log.applyCommand(new ConsumerCommand.OpenConsumer("audit")));
 
     assertThat(log.moveCheckpoint("audit", 60)).isEqualTo(Response.DONE);
     assertThat(log.moveCheckpoint("audit", 70)).isEqualTo(Response.DONE);
 
-    assertFenced(log.applyCommand(new Command.Checkpoint("audit", epoch, 80)));
+    assertFenced(log.applyCommand(new ConsumerCommand.Checkpoint("audit", epoch, 80)));
     assertThat(log.listDecisions()).extracting(Decision::reason).singleElement().asString().contains("from 50 to 60");
   }
 
@@ -38,7 +39,7 @@ class OwnershipTest {
   void readerFromBeforeARewindIsFencedWithOrWithoutItsEpoch() {
     startInFormat2();
     long replacedEpoch = getReadEpoch();
-    log.applyCommand(new Command.RewindConsumer("audit", 0));
+    log.applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
     long epoch = getReadEpoch();
 
     assertFenced(checkpointAsReader(100, replacedEpoch));
@@ -57,7 +58,7 @@ class OwnershipTest {
     startInFormat1();
     raiseFormat();
 
-    log.applyCommand(new Command.RewindConsumer("audit", 0));
+    log.applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
 
     assertFenced(checkpointAsReader(100, firstEpoch));
     assertFenced(checkpointAsReader(100, UNKNOWN_EPOCH));
@@ -68,11 +69,12 @@ class OwnershipTest {
   void recordedReadLetsASuccessorWithoutAnEpochCheckpointWhatItWasSent() {
     startInFormat2();
     long replacedEpoch = getReadEpoch();
-    log.applyCommand(new Command.RewindConsumer("audit", 0));
+    log.applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
     long epoch = getReadEpoch();
-    assertThat(log.applyCommand(new Command.RecordRead("audit", replacedEpoch, 100))).isInstanceOf(Failure.class);
+    assertThat(log.applyCommand(new ConsumerCommand.RecordRead("audit", replacedEpoch, 100)))
+        .isInstanceOf(Failure.class);
 
-    assertThat(log.applyCommand(new Command.RecordRead("audit", epoch, 10))).isEqualTo(Response.DONE);
+    assertThat(log.applyCommand(new ConsumerCommand.RecordRead("audit", epoch, 10))).isEqualTo(Response.DONE);
 
     assertFenced(checkpointAsReader(100, UNKNOWN_EPOCH));
     assertThat(checkpointAsReader(10, UNKNOWN_EPOCH)).isEqualTo(Response.DONE);
@@ -88,36 +90,36 @@ class OwnershipTest {
   @Test
   void readerThatReplacesAnInstanceKeepsItsOwnEpochValid() {
     startInFormat2();
-    long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
+    long epoch = getEpoch(log.applyCommand(new ConsumerCommand.OpenConsumer("audit")));
     long readEpoch = getReadEpoch();
 
     assertThat(checkpointAsReader(60, readEpoch)).isEqualTo(Response.DONE);
     log.state = RetentionState.decode(log.descriptor, log.state.captureState().get());
 
     assertThat(checkpointAsReader(70, readEpoch)).isEqualTo(Response.DONE);
-    assertFenced(log.applyCommand(new Command.Checkpoint("audit", epoch, 80)));
+    assertFenced(log.applyCommand(new ConsumerCommand.Checkpoint("audit", epoch, 80)));
     assertThat(log.listDecisions()).hasSize(1);
   }
 
   @Test
   void reopeningUnderAnEarlierEpochNeitherMovesTheCheckpointNorFencesTheSuccessor() {
     startInFormat2();
-    long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
+    long epoch = getEpoch(log.applyCommand(new ConsumerCommand.OpenConsumer("audit")));
 
-    assertFenced(log.applyCommand(new Command.ReopenConsumer("audit", firstEpoch, 10, false)));
+    assertFenced(log.applyCommand(new ConsumerCommand.ReopenConsumer("audit", firstEpoch, 10, false)));
 
-    assertThat(log.applyCommand(new Command.Checkpoint("audit", epoch, 50))).isEqualTo(Response.DONE);
+    assertThat(log.applyCommand(new ConsumerCommand.Checkpoint("audit", epoch, 50))).isEqualTo(Response.DONE);
   }
 
   @Test
   void reopeningPastAnInstanceFencesItAndLeavesADecision() {
     startInFormat2();
-    long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
+    long epoch = getEpoch(log.applyCommand(new ConsumerCommand.OpenConsumer("audit")));
 
-    long sharedEpoch = getEpoch(log.applyCommand(new Command.ReopenConsumer("audit", epoch, 60, true)));
-    getEpoch(log.applyCommand(new Command.ReopenConsumer("audit", sharedEpoch, 40, true)));
+    long sharedEpoch = getEpoch(log.applyCommand(new ConsumerCommand.ReopenConsumer("audit", epoch, 60, true)));
+    getEpoch(log.applyCommand(new ConsumerCommand.ReopenConsumer("audit", sharedEpoch, 40, true)));
 
-    assertFenced(log.applyCommand(new Command.Checkpoint("audit", epoch, 80)));
+    assertFenced(log.applyCommand(new ConsumerCommand.Checkpoint("audit", epoch, 80)));
     assertThat(log.listDecisions()).extracting(Decision::reason).singleElement().asString().contains("from 50 to 60");
   }
 
@@ -125,24 +127,25 @@ class OwnershipTest {
   void logOfFormat1AppliesTheNewFieldsAsRelease1Does() {
     startInFormat1();
     Response opened = log.applyCommand(
-        new Command.OpenConsumer("audit",
-            Optional.of(new Command.ConsumerOptions(true, "ledger", "", Optional.of(0L)))));
+        new ConsumerCommand.OpenConsumer("audit",
+            Optional.of(new ConsumerCommand.ConsumerOptions(true, "ledger", "", Optional.of(0L)))));
 
-    assertThat(((Response.ConsumerResult) opened).consumer().evictable()).isFalse();
+    assertThat(((ConsumerResponse.ConsumerResult) opened).consumer().evictable()).isFalse();
     assertThat(checkpointAsReader(60, firstEpoch)).isEqualTo(Response.DONE);
-    assertThat(log.applyCommand(new Command.Checkpoint("audit", getEpoch(opened), 70))).isEqualTo(Response.DONE);
+    assertThat(log.applyCommand(new ConsumerCommand.Checkpoint("audit", getEpoch(opened), 70)))
+        .isEqualTo(Response.DONE);
     assertThat(log.listDecisions()).isEmpty();
   }
 
   @Test
   void operatorsCheckpointFencesAnInstanceOpenedInFormat1() {
     startInFormat1();
-    long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
+    long epoch = getEpoch(log.applyCommand(new ConsumerCommand.OpenConsumer("audit")));
     raiseFormat();
 
     assertThat(log.moveCheckpoint("audit", 60)).isEqualTo(Response.DONE);
 
-    assertFenced(log.applyCommand(new Command.Checkpoint("audit", epoch, 80)));
+    assertFenced(log.applyCommand(new ConsumerCommand.Checkpoint("audit", epoch, 80)));
     assertThat(log.listDecisions()).hasSize(1);
   }
 
@@ -161,13 +164,13 @@ class OwnershipTest {
   @Test
   void registeringANameAgainFencesItsReaderWithoutAnEpoch() {
     startInFormat2();
-    log.applyCommand(new Command.UnregisterConsumer("audit"));
+    log.applyCommand(new ConsumerCommand.UnregisterConsumer("audit"));
     log.state = RetentionState.decode(log.descriptor, log.state.captureState().get());
 
     log.registerConsumer("audit", 0, false, "");
 
     assertFenced(checkpointAsReader(100, UNKNOWN_EPOCH));
-    log.applyCommand(new Command.RecordRead("audit", getReadEpoch(), 10));
+    log.applyCommand(new ConsumerCommand.RecordRead("audit", getReadEpoch(), 10));
     assertThat(checkpointAsReader(10, UNKNOWN_EPOCH)).isEqualTo(Response.DONE);
   }
 
@@ -177,15 +180,15 @@ class OwnershipTest {
     byte[] backup = log.state.captureState().get();
     LogTail backupTail = log.tail;
     log.appendEntry(EntryType.REJOIN, 0, 40);
-    long discardedEpoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
-    for (long historyId = 1; historyId <= 2; historyId++) {
+    long discardedEpoch = getEpoch(log.applyCommand(new ConsumerCommand.OpenConsumer("audit")));
+    for (long leaderEpochId = 1; leaderEpochId <= 2; leaderEpochId++) {
       log.state = RetentionState.decode(log.descriptor, backup);
       log.tail = backupTail;
-      applyPossibleRestore(historyId);
-      long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
+      applyPossibleRestore(leaderEpochId);
+      long epoch = getEpoch(log.applyCommand(new ConsumerCommand.OpenConsumer("audit")));
 
-      assertFenced(log.applyCommand(new Command.Checkpoint("audit", discardedEpoch, 100)));
-      assertThat(log.applyCommand(new Command.Checkpoint("audit", epoch, 100))).isEqualTo(Response.DONE);
+      assertFenced(log.applyCommand(new ConsumerCommand.Checkpoint("audit", discardedEpoch, 100)));
+      assertThat(log.applyCommand(new ConsumerCommand.Checkpoint("audit", epoch, 100))).isEqualTo(Response.DONE);
       discardedEpoch = epoch;
     }
   }
@@ -194,16 +197,16 @@ class OwnershipTest {
   @ValueSource(strings = {"register", "open", "rewind"})
   void keepsTheSnapshotThatWasNewestWhenTheEpochBegan(String commandName) {
     startInFormat2();
-    log.applyCommand(new Command.UnregisterConsumer("audit"));
+    log.applyCommand(new ConsumerCommand.UnregisterConsumer("audit"));
     if (!commandName.equals("register")) {
       log.registerConsumer("audit", 50, false, "");
     }
     log.publishStored(50, "ledger", 1);
     log.publishStored(50, "ledger", 2);
     log.applyCommand(switch (commandName) {
-      case "register" -> new Command.RegisterConsumer("audit", 50, false, "", "");
-      case "open" -> new Command.OpenConsumer("audit");
-      default -> new Command.RewindConsumer("audit", 50);
+      case "register" -> new ConsumerCommand.RegisterConsumer("audit", 50, false, "", "");
+      case "open" -> new ConsumerCommand.OpenConsumer("audit");
+      default -> new ConsumerCommand.RewindConsumer("audit", 50);
     });
     log.state = RetentionState.decode(log.descriptor, log.state.captureState().get());
 
@@ -219,11 +222,11 @@ class OwnershipTest {
   void readerOfADiscardedHistoryIsFencedAfterEachRestoreOfOneBackup() {
     startInFormat2();
     byte[] backup = log.state.captureState().get();
-    for (long historyId = 1; historyId <= 2; historyId++) {
+    for (long leaderEpochId = 1; leaderEpochId <= 2; leaderEpochId++) {
       long discardedEpoch = getReadEpoch();
       log.state = RetentionState.decode(log.descriptor, backup);
       long newEndOffset = log.appendEntry(EntryType.REJOIN, 0, 40).firstOffset() + 1;
-      applyPossibleRestore(historyId);
+      applyPossibleRestore(leaderEpochId);
       log.appendUnplanned(1);
 
       assertFenced(checkpointAsReader(100, discardedEpoch));
@@ -248,8 +251,8 @@ class OwnershipTest {
   @Test
   void powerLossKeepsTheFenceOfARewindAndTheReadThatFollowedIt() {
     startInFormat2();
-    log.applyCommand(new Command.RewindConsumer("audit", 0));
-    log.applyCommand(new Command.RecordRead("audit", getReadEpoch(), 10));
+    log.applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
+    log.applyCommand(new ConsumerCommand.RecordRead("audit", getReadEpoch(), 10));
     applyPossibleRestore(1);
 
     assertFenced(checkpointAsReader(11, UNKNOWN_EPOCH));
@@ -265,12 +268,13 @@ class OwnershipTest {
     applyPossibleRestore(1);
 
     log.applyCommand(
-        isRewind ? new Command.RewindConsumer("audit", 100) : new Command.Checkpoint("audit", ANY_EPOCH, 100));
+        isRewind ? new ConsumerCommand.RewindConsumer("audit", 100)
+            : new ConsumerCommand.Checkpoint("audit", ANY_EPOCH, 100));
     log.appendUnplanned(10);
 
     assertFenced(checkpointAsReader(110, UNKNOWN_EPOCH));
     assertThat(findStart().restoredEndOffset()).contains(100L);
-    log.applyCommand(new Command.RecordRead("audit", getReadEpoch(), 110));
+    log.applyCommand(new ConsumerCommand.RecordRead("audit", getReadEpoch(), 110));
     assertThat(checkpointAsReader(110, UNKNOWN_EPOCH)).isEqualTo(Response.DONE);
     assertThat(findStart().needsRecordedRead()).isFalse();
   }
@@ -283,8 +287,8 @@ class OwnershipTest {
     if (!isRemovedBeforeRestore) {
       applyPossibleRestore(1);
     }
-    log.applyCommand(new Command.UnregisterConsumer("audit"));
-    log.applyCommand(new Command.EvictConsumer("evicted", "test"));
+    log.applyCommand(new ConsumerCommand.UnregisterConsumer("audit"));
+    log.applyCommand(new ConsumerCommand.EvictConsumer("evicted", "test"));
     if (isRemovedBeforeRestore) {
       applyPossibleRestore(1);
     }
@@ -296,10 +300,10 @@ class OwnershipTest {
 
     assertFenced(checkpointAsReader(110, UNKNOWN_EPOCH));
     assertThat(findStart("evicted").restoredEndOffset()).contains(100L);
-    log.applyCommand(new Command.RecordRead("audit", getReadEpoch(), 110));
+    log.applyCommand(new ConsumerCommand.RecordRead("audit", getReadEpoch(), 110));
     assertThat(checkpointAsReader(110, UNKNOWN_EPOCH)).isEqualTo(Response.DONE);
     assertThat(findStart().needsRecordedRead()).isFalse();
-    log.applyCommand(new Command.OpenConsumer("evicted"));
+    log.applyCommand(new ConsumerCommand.OpenConsumer("evicted"));
     assertThat(findStart("evicted").restoredEndOffset()).isEmpty();
   }
 
@@ -322,7 +326,7 @@ class OwnershipTest {
     log.registerConsumer("advanced", 50, false, "");
     applyPossibleRestore(1);
     log.appendUnplanned(10);
-    log.applyCommand(new Command.OpenConsumer("opened"));
+    log.applyCommand(new ConsumerCommand.OpenConsumer("opened"));
     log.moveCheckpoint("advanced", 105);
 
     raiseFormat();
@@ -336,13 +340,13 @@ class OwnershipTest {
   @Test
   void keepsTheEndOfTheFirstRestoreUntilAnInstanceConfirmsItsHistory() {
     startInFormat2();
-    long epoch = getEpoch(log.applyCommand(new Command.OpenConsumer("audit")));
+    long epoch = getEpoch(log.applyCommand(new ConsumerCommand.OpenConsumer("audit")));
     applyPossibleRestore(1);
     log.appendUnplanned(10);
     applyPossibleRestore(2);
     assertThat(findStart().restoredEndOffset()).contains(100L);
 
-    assertThat(log.applyCommand(new Command.Checkpoint("audit", epoch, 50, 0, 2))).isEqualTo(Response.DONE);
+    assertThat(log.applyCommand(new ConsumerCommand.Checkpoint("audit", epoch, 50, 0, 2))).isEqualTo(Response.DONE);
 
     assertThat(findStart().restoredEndOffset()).isEmpty();
   }
@@ -353,12 +357,12 @@ class OwnershipTest {
     applyPossibleRestore(1);
     log.appendUnplanned(10);
 
-    long epoch = getEpoch(log.applyCommand(new Command.ReopenConsumer("audit", firstEpoch, 60, true)));
+    long epoch = getEpoch(log.applyCommand(new ConsumerCommand.ReopenConsumer("audit", firstEpoch, 60, true)));
     assertThat(findStart().restoredEndOffset()).contains(100L);
-    assertThat(log.applyCommand(new Command.Checkpoint("audit", epoch, 100))).isEqualTo(Response.DONE);
+    assertThat(log.applyCommand(new ConsumerCommand.Checkpoint("audit", epoch, 100))).isEqualTo(Response.DONE);
     assertThat(findStart().restoredEndOffset()).contains(100L);
 
-    log.applyCommand(new Command.Checkpoint("audit", epoch, 101));
+    log.applyCommand(new ConsumerCommand.Checkpoint("audit", epoch, 101));
     assertThat(findStart().restoredEndOffset()).isEmpty();
   }
 
@@ -368,8 +372,8 @@ class OwnershipTest {
     log.trimLog();
     var before = findStart().consumer().orElseThrow();
 
-    Response response = log.applyCommand(new Command.OpenConsumer("audit",
-        Optional.of(new Command.ConsumerOptions(true, "ledger", "", Optional.of(0L)))));
+    Response response = log.applyCommand(new ConsumerCommand.OpenConsumer("audit",
+        Optional.of(new ConsumerCommand.ConsumerOptions(true, "ledger", "", Optional.of(0L)))));
 
     assertThat(response).isInstanceOfSatisfying(Failure.class,
         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.BELOW_FLOOR));
@@ -387,12 +391,12 @@ class OwnershipTest {
     startInFormat1();
   }
 
-  private Response.StartPoint findStart() {
+  private ConsumerResponse.StartPoint findStart() {
     return findStart("audit");
   }
 
-  private Response.StartPoint findStart(String consumerName) {
-    return (Response.StartPoint) log.state.findStart(consumerName,
+  private ConsumerResponse.StartPoint findStart(String consumerName) {
+    return (ConsumerResponse.StartPoint) log.state.findStart(consumerName,
         LogExtent.approximateAt(log.appendEntry(EntryType.REJOIN, 0, 40), 0));
   }
 
@@ -400,8 +404,8 @@ class OwnershipTest {
     return findStart().readEpoch();
   }
 
-  private void applyPossibleRestore(long historyId) {
-    log.state.applyPossibleRestore(log.appendEntry(EntryType.TERM_START, 0, 40), historyId);
+  private void applyPossibleRestore(long leaderEpochId) {
+    log.state.applyPossibleRestore(log.appendEntry(EntryType.TERM_START, 0, 40), leaderEpochId);
   }
 
   private void raiseFormat() {
@@ -409,11 +413,11 @@ class OwnershipTest {
   }
 
   private Response checkpointAsReader(long offset, long readEpoch) {
-    return log.applyCommand(new Command.Checkpoint("audit", ANY_EPOCH, offset, readEpoch, 0));
+    return log.applyCommand(new ConsumerCommand.Checkpoint("audit", ANY_EPOCH, offset, readEpoch, 0));
   }
 
   private static long getEpoch(Response response) {
-    return ((Response.ConsumerResult) response).consumer().epoch();
+    return ((ConsumerResponse.ConsumerResult) response).consumer().epoch();
   }
 
   private static void assertFenced(Response response) {

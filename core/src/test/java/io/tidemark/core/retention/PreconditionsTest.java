@@ -1,7 +1,7 @@
 package io.tidemark.core.retention;
 
-import static io.tidemark.protocol.message.Command.Checkpoint.ANY_EPOCH;
-import static io.tidemark.protocol.message.Command.Checkpoint.UNKNOWN_EPOCH;
+import static io.tidemark.protocol.message.ConsumerCommand.Checkpoint.ANY_EPOCH;
+import static io.tidemark.protocol.message.ConsumerCommand.Checkpoint.UNKNOWN_EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.log.EntryType;
@@ -9,6 +9,8 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
@@ -26,14 +28,14 @@ class PreconditionsTest {
   void checkpointAfterARewindNeedsAnEpochOrForceUntilTheConsumerHasCaughtUp() {
     startLog(FormatVersion.V3);
     assertThat(moveCheckpoint(60, 0)).isEqualTo(Response.DONE);
-    applyCommand(new Command.RewindConsumer("audit", 0));
+    applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
 
     assertFenced(moveCheckpoint(100, 0));
     assertThat(moveCheckpoint(10, getReadEpoch())).isEqualTo(Response.DONE);
     assertFenced(moveCheckpoint(100, 0));
-    applyCommand(new Command.OpenConsumer("audit"));
+    applyCommand(new ConsumerCommand.OpenConsumer("audit"));
     assertFenced(moveCheckpoint(100, 0));
-    assertThat(applyCommand(new Command.Checkpoint("audit", ANY_EPOCH, 100), Optional.of(Precondition.FORCED)))
+    assertThat(applyCommand(new ConsumerCommand.Checkpoint("audit", ANY_EPOCH, 100), Optional.of(Precondition.FORCED)))
         .isEqualTo(Response.DONE);
     log.appendUnplanned(1);
     assertThat(moveCheckpoint(101, 0)).isEqualTo(Response.DONE);
@@ -42,8 +44,8 @@ class PreconditionsTest {
   @Test
   void newRegistrationOfANameCountsAsARewind() {
     startLog(FormatVersion.V3);
-    applyCommand(new Command.UnregisterConsumer("audit"));
-    applyCommand(new Command.RegisterConsumer("audit", 0, false, "", ""));
+    applyCommand(new ConsumerCommand.UnregisterConsumer("audit"));
+    applyCommand(new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
 
     assertFenced(moveCheckpoint(100, 0));
   }
@@ -51,7 +53,7 @@ class PreconditionsTest {
   @Test
   void rewindInFormat2IsProtectedInFormat3() {
     startLog(FormatVersion.V2);
-    applyCommand(new Command.RewindConsumer("audit", 0));
+    applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
     log.applyLeaderCommand(log.state.createFormatCommand(FormatVersion.V3));
 
     assertFenced(moveCheckpoint(100, 0));
@@ -60,7 +62,7 @@ class PreconditionsTest {
   @Test
   void format2ReplaysACheckpointAfterARewind() {
     startLog(FormatVersion.V2);
-    applyCommand(new Command.RewindConsumer("audit", 0));
+    applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
 
     assertThat(moveCheckpoint(100, 0)).isEqualTo(Response.DONE);
   }
@@ -68,8 +70,8 @@ class PreconditionsTest {
   @Test
   void replacedReaderWithoutAnEpochIsFencedAfterItsSuccessorHasReadAsFar() {
     startLog(FormatVersion.V3);
-    applyCommand(new Command.RewindConsumer("audit", 0));
-    applyCommand(new Command.RecordRead("audit", getReadEpoch(), 100));
+    applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
+    applyCommand(new ConsumerCommand.RecordRead("audit", getReadEpoch(), 100));
 
     assertFenced(moveCheckpoint(100, UNKNOWN_EPOCH));
   }
@@ -77,15 +79,15 @@ class PreconditionsTest {
   private void startLog(int formatVersion) {
     log.applyLeaderCommand(log.state.createFormatCommand(formatVersion));
     log.appendUnplanned(100);
-    applyCommand(new Command.RegisterConsumer("audit", 50, false, "", ""));
+    applyCommand(new ConsumerCommand.RegisterConsumer("audit", 50, false, "", ""));
   }
 
   private long getReadEpoch() {
-    return ((Response.StartPoint) log.state.findStart("audit", log.getExtent())).readEpoch();
+    return ((ConsumerResponse.StartPoint) log.state.findStart("audit", log.getExtent())).readEpoch();
   }
 
   private Response moveCheckpoint(long offset, long readEpoch) {
-    return applyCommand(new Command.Checkpoint("audit", ANY_EPOCH, offset, readEpoch, 0));
+    return applyCommand(new ConsumerCommand.Checkpoint("audit", ANY_EPOCH, offset, readEpoch, 0));
   }
 
   private Response applyCommand(Command command) {

@@ -3,7 +3,7 @@ package io.tidemark.core.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.FormatVersion;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
@@ -72,7 +72,7 @@ class RetentionAdviceTest {
     log.publishExternal(80, "ledger");
 
     assertThat(((Response.Eviction) log.createExplainer(0).previewEviction("indexer")).snapshot()).isEmpty();
-    assertThat(((Response.Eviction) log.applyCommand(new Command.EvictConsumer("indexer", "test"))).snapshot()
+    assertThat(((Response.Eviction) log.applyCommand(new ConsumerCommand.EvictConsumer("indexer", "test"))).snapshot()
         .isPresent()).as("format 1 applies the command as before").isEqualTo(formatVersion == FormatVersion.V1);
   }
 

@@ -7,8 +7,12 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.SegmentTable;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.LogSettings;
 import java.util.ArrayList;
@@ -52,21 +56,21 @@ final class RetentionFixture {
   }
 
   Response registerConsumer(String name, long offset, boolean evictable, String kind) {
-    return applyCommand(new Command.RegisterConsumer(name, offset, evictable, kind, "team-" + name));
+    return applyCommand(new ConsumerCommand.RegisterConsumer(name, offset, evictable, kind, "team-" + name));
   }
 
   Response moveCheckpoint(String name, long offset) {
-    return applyCommand(new Command.Checkpoint(name, Command.Checkpoint.ANY_EPOCH, offset));
+    return applyCommand(new ConsumerCommand.Checkpoint(name, ConsumerCommand.Checkpoint.ANY_EPOCH, offset));
   }
 
   Response publishExternal(long offset, String kind) {
-    return applyCommand(new Command.PublishExternalSnapshot(offset, kind, "s3://bucket/key", 1, ""));
+    return applyCommand(new SnapshotCommand.PublishExternalSnapshot(offset, kind, "s3://bucket/key", 1, ""));
   }
 
   Response publishStored(long offset, String kind, long sizeBytes) {
-    var begin = new Command.BeginSnapshot(offset, kind, sizeBytes);
+    var begin = new SnapshotCommand.BeginSnapshot(offset, kind, sizeBytes);
     Response response = applyCommand(begin);
-    if (!(response instanceof Response.UploadOpened opened)) {
+    if (!(response instanceof SnapshotResponse.UploadOpened opened)) {
       return response;
     }
     state.selectSnapshotsToRemove(segments, tail.bytePosition(), begin)
@@ -75,7 +79,7 @@ final class RetentionFixture {
   }
 
   long trimLog() {
-    return ((Response.Trimmed) applyCommand(new Command.Trim(Long.MAX_VALUE))).floorOffset();
+    return ((Response.Trimmed) applyCommand(new PolicyCommand.Trim(Long.MAX_VALUE))).floorOffset();
   }
 
   /** Appends records in batches of 8, running the planner after each, and returns the failure that ended them. */
@@ -112,7 +116,7 @@ final class RetentionFixture {
   }
 
   Optional<LeaderCommand> planNextCommand(long blockedBytePosition) {
-    return new RetentionPlanner(state, new RetentionPlanner.LeaderFacts(getExtent(), tail.bytePosition(),
+    return new RetentionPlanner(state, new RetentionPlanner.PlannerInput(getExtent(), tail.bytePosition(),
         blockedBytePosition, durableOffsets, mayAwaitBudget)).planNextCommand();
   }
 

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.DecisionChain;
@@ -61,7 +63,7 @@ class RetentionPlannerTest {
     assertThat(failure.message()).contains("'audit'", "team-audit", "tidemark consumer evict orders audit");
     assertThat(log.listDecisions()).extracting(Decision::type).containsExactly(Decision.Type.REFUSAL_START);
 
-    log.applyCommand(new Command.EvictConsumer("audit", "retired"));
+    log.applyCommand(new ConsumerCommand.EvictConsumer("audit", "retired"));
     assertThat(log.appendRecords(100 * PERCENT)).isEmpty();
     assertThat(log.listDecisions(Decision.Type.REFUSAL_END)).hasSize(1);
   }
@@ -85,8 +87,8 @@ class RetentionPlannerTest {
 
   @Test
   void cancelsEvictionWhenEntryOrderedBeforeItMakesItUnnecessaryOrUseless() {
-    List<Command.RetentionCommand> races = List.of(new Command.Checkpoint("indexer", -1, 50 * PERCENT),
-        new Command.RegisterConsumer("audit", 0, false, "", ""), new Command.SetBudget(2 * BUDGET_BYTES));
+    List<Command.RetentionCommand> races = List.of(new ConsumerCommand.Checkpoint("indexer", -1, 50 * PERCENT),
+        new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""), new PolicyCommand.SetBudget(2 * BUDGET_BYTES));
     for (Command.RetentionCommand race : races) {
       RetentionFixture raced = RetentionFixture.createWithPositionPolicy();
       raced.registerConsumer("indexer", 0, true, "");
@@ -119,7 +121,7 @@ class RetentionPlannerTest {
     assertThat(log.appendRecords(100 * PERCENT).orElseThrow().code()).isEqualTo(ErrorCode.DISK_FULL);
 
     var preview = (Response.Eviction) log.createExplainer(0).previewEviction("indexer");
-    var eviction = (Response.Eviction) log.applyCommand(new Command.EvictConsumer("indexer", "test"));
+    var eviction = (Response.Eviction) log.applyCommand(new ConsumerCommand.EvictConsumer("indexer", "test"));
     log.runPlanner();
 
     assertThat(log.getFloorOffset()).isPositive();
@@ -144,7 +146,7 @@ class RetentionPlannerTest {
 
   @Test
   void sharingLogWaitsForBudgetButNotForever() {
-    log.applyCommand(new Command.SetBudget(BUDGET_BYTES, 1, true));
+    log.applyCommand(new PolicyCommand.SetBudget(BUDGET_BYTES, 1, true));
     log.registerConsumer("indexer", 0, true, "");
     assertThat(log.appendRecords(100 * PERCENT).orElseThrow().code()).isEqualTo(ErrorCode.OVERLOADED);
     assertThat(log.listDecisions()).isEmpty();
@@ -167,12 +169,14 @@ class RetentionPlannerTest {
     log.registerConsumer("audit", 0, false, "");
     log.appendRecords(100 * PERCENT);
     log.registerConsumer("current", LogRequest.FROM_END, false, "");
-    Command idle = new Command.OpenConsumer("current");
+    Command idle = new ConsumerCommand.OpenConsumer("current");
     assertThat(log.state.checkCommand(log.segments, log.tail.bytePosition(), idle)).isEmpty();
     long laterPosition = log.tail.bytePosition() + (300 << 10);
     assertThat(log.state.checkCommand(log.segments, laterPosition, idle)).isPresent();
-    assertThat(log.state.checkCommand(log.segments, laterPosition, new Command.Checkpoint("audit", -1, 9))).isEmpty();
-    assertThat(log.state.checkCommand(log.segments, laterPosition, new Command.EvictConsumer("audit", "x"))).isEmpty();
+    assertThat(log.state.checkCommand(log.segments, laterPosition, new ConsumerCommand.Checkpoint("audit", -1, 9)))
+        .isEmpty();
+    assertThat(log.state.checkCommand(log.segments, laterPosition, new ConsumerCommand.EvictConsumer("audit", "x")))
+        .isEmpty();
   }
 
   @Test

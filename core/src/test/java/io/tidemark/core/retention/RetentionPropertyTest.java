@@ -3,7 +3,8 @@ package io.tidemark.core.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.DecisionChain;
@@ -89,12 +90,13 @@ class RetentionPropertyTest {
     switch (random.nextInt(16)) {
       case 0, 1 -> log.registerConsumer(name, offset, random.nextInt(4) > 0, kind);
       case 2, 3, 4 -> log.moveCheckpoint(name, offset);
-      case 5 -> log.applyCommand(new Command.RewindConsumer(name, offset));
+      case 5 -> log.applyCommand(new ConsumerCommand.RewindConsumer(name, offset));
       case 6 -> log.applyCommand(
-          random.nextBoolean() ? new Command.EvictConsumer(name, "test") : new Command.UnregisterConsumer(name));
+          random.nextBoolean() ? new ConsumerCommand.EvictConsumer(name, "test")
+              : new ConsumerCommand.UnregisterConsumer(name));
       case 7, 8 -> log.publishExternal(offset, kind);
       case 9 -> log.publishStored(offset, kind, random.nextInt(200_000));
-      case 10 -> log.applyCommand(new Command.Trim(offset));
+      case 10 -> log.applyCommand(new PolicyCommand.Trim(offset));
       default -> log.appendRecords(random.nextInt(800)).ifPresent(failure -> {
         assertThat(failure.code())
             .as(() -> log.createExplainer(0).explainRetention() + " after " + log.listDecisions().getLast())

@@ -6,8 +6,13 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.DecisionChain;
 import io.tidemark.protocol.model.MissingRange;
@@ -29,7 +34,7 @@ class RetentionStateTest {
 
   @Test
   void neverCutsWithoutSnapshotAndSaysWhy() {
-    Response.Trimmed trimmed = (Response.Trimmed) log.applyCommand(new Command.Trim(50));
+    Response.Trimmed trimmed = (Response.Trimmed) log.applyCommand(new PolicyCommand.Trim(50));
     assertThat(trimmed.floorOffset()).isZero();
     assertThat(trimmed.limitedBy()).contains("absence of a snapshot");
     assertThat(log.listDecisions()).isEmpty();
@@ -44,7 +49,7 @@ class RetentionStateTest {
     assertThat(log.trimLog()).isEqualTo(30);
     log.publishExternal(95, "ledger");
     assertThat(log.trimLog()).isEqualTo(40);
-    log.applyCommand(new Command.UnregisterConsumer("balances"));
+    log.applyCommand(new ConsumerCommand.UnregisterConsumer("balances"));
     assertThat(log.trimLog()).isEqualTo(95);
   }
 
@@ -52,7 +57,7 @@ class RetentionStateTest {
   void registrationOrderedBeforePlannedCutWins() {
     log.publishExternal(90, "");
     LeaderCommand planned = new LeaderCommand.AdvanceFloor(90, "tester", "test",
-        new LeaderCommand.CutFacts(0, 90, 900, Map.of(4, 5L, 5, 50L)));
+        new LeaderCommand.TrimSummary(0, 90, 900, Map.of(4, 5L, 5, 50L)));
     log.registerConsumer("late", 10, true, "");
     log.applyLeaderCommand(planned);
     assertThat(log.getFloorOffset()).isEqualTo(10);
@@ -66,13 +71,15 @@ class RetentionStateTest {
 
   @Test
   void fencesEarlierInstanceAlsoAfterNameIsReused() {
-    long firstEpoch = ((Response.ConsumerResult) log.registerConsumer("indexer", 0, false, "")).consumer().epoch();
-    log.applyCommand(new Command.UnregisterConsumer("indexer"));
-    long secondEpoch = ((Response.ConsumerResult) log.registerConsumer("indexer", 0, false, "")).consumer().epoch();
-    assertRefused(new Command.Checkpoint("indexer", firstEpoch, 10), ErrorCode.CONSUMER_FENCED);
-    assertThat(log.applyCommand(new Command.Checkpoint("indexer", secondEpoch, 10))).isEqualTo(Response.DONE);
-    log.applyCommand(new Command.RewindConsumer("indexer", 5));
-    assertRefused(new Command.Checkpoint("indexer", secondEpoch, 20), ErrorCode.CONSUMER_FENCED);
+    long firstEpoch =
+        ((ConsumerResponse.ConsumerResult) log.registerConsumer("indexer", 0, false, "")).consumer().epoch();
+    log.applyCommand(new ConsumerCommand.UnregisterConsumer("indexer"));
+    long secondEpoch =
+        ((ConsumerResponse.ConsumerResult) log.registerConsumer("indexer", 0, false, "")).consumer().epoch();
+    assertRefused(new ConsumerCommand.Checkpoint("indexer", firstEpoch, 10), ErrorCode.CONSUMER_FENCED);
+    assertThat(log.applyCommand(new ConsumerCommand.Checkpoint("indexer", secondEpoch, 10))).isEqualTo(Response.DONE);
+    log.applyCommand(new ConsumerCommand.RewindConsumer("indexer", 5));
+    assertRefused(new ConsumerCommand.Checkpoint("indexer", secondEpoch, 20), ErrorCode.CONSUMER_FENCED);
   }
 
   @Test
@@ -80,20 +87,20 @@ class RetentionStateTest {
     log.registerConsumer("indexer", 50, false, "");
     log.publishExternal(20, "");
     log.trimLog();
-    assertRefused(new Command.RegisterConsumer("indexer", 60, false, "", ""), ErrorCode.CONSUMER_EXISTS);
-    assertRefused(new Command.RegisterConsumer("new", 19, false, "", ""), ErrorCode.BELOW_FLOOR);
-    assertRefused(new Command.RegisterConsumer("new", 101, false, "", ""), ErrorCode.OFFSET_OUT_OF_RANGE);
-    assertRefused(new Command.RegisterConsumer("a/b", 20, false, "", ""), ErrorCode.INVALID_ARGUMENT);
-    assertRefused(new Command.Checkpoint("indexer", -1, 49), ErrorCode.INVALID_ARGUMENT);
-    assertRefused(new Command.Checkpoint("indexer", -1, 101), ErrorCode.OFFSET_OUT_OF_RANGE);
-    assertRefused(new Command.RewindConsumer("indexer", 19), ErrorCode.BELOW_FLOOR);
-    assertRefused(new Command.OpenConsumer("absent"), ErrorCode.UNKNOWN_CONSUMER);
-    assertRefused(new Command.EvictConsumer("indexer", " "), ErrorCode.INVALID_ARGUMENT);
-    assertRefused(new Command.BeginSnapshot(19, "", 1), ErrorCode.BELOW_FLOOR);
-    assertRefused(new Command.BeginSnapshot(50, "", Long.MAX_VALUE), ErrorCode.DISK_FULL);
-    assertRefused(new Command.PublishExternalSnapshot(50, "", "s3://x", 1, "abc"), ErrorCode.INVALID_ARGUMENT);
-    assertRefused(new Command.UpdateSettings(Map.of("max-bytes", "x")), ErrorCode.INVALID_ARGUMENT);
-    assertRefused(new Command.MarkDeleted(), ErrorCode.LOG_IN_USE);
+    assertRefused(new ConsumerCommand.RegisterConsumer("indexer", 60, false, "", ""), ErrorCode.CONSUMER_EXISTS);
+    assertRefused(new ConsumerCommand.RegisterConsumer("new", 19, false, "", ""), ErrorCode.BELOW_FLOOR);
+    assertRefused(new ConsumerCommand.RegisterConsumer("new", 101, false, "", ""), ErrorCode.OFFSET_OUT_OF_RANGE);
+    assertRefused(new ConsumerCommand.RegisterConsumer("a/b", 20, false, "", ""), ErrorCode.INVALID_ARGUMENT);
+    assertRefused(new ConsumerCommand.Checkpoint("indexer", -1, 49), ErrorCode.INVALID_ARGUMENT);
+    assertRefused(new ConsumerCommand.Checkpoint("indexer", -1, 101), ErrorCode.OFFSET_OUT_OF_RANGE);
+    assertRefused(new ConsumerCommand.RewindConsumer("indexer", 19), ErrorCode.BELOW_FLOOR);
+    assertRefused(new ConsumerCommand.OpenConsumer("absent"), ErrorCode.UNKNOWN_CONSUMER);
+    assertRefused(new ConsumerCommand.EvictConsumer("indexer", " "), ErrorCode.INVALID_ARGUMENT);
+    assertRefused(new SnapshotCommand.BeginSnapshot(19, "", 1), ErrorCode.BELOW_FLOOR);
+    assertRefused(new SnapshotCommand.BeginSnapshot(50, "", Long.MAX_VALUE), ErrorCode.DISK_FULL);
+    assertRefused(new SnapshotCommand.PublishExternalSnapshot(50, "", "s3://x", 1, "abc"), ErrorCode.INVALID_ARGUMENT);
+    assertRefused(new PolicyCommand.UpdateSettings(Map.of("max-bytes", "x")), ErrorCode.INVALID_ARGUMENT);
+    assertRefused(new PolicyCommand.MarkDeleted(), ErrorCode.LOG_IN_USE);
   }
 
   @Test
@@ -101,14 +108,15 @@ class RetentionStateTest {
     log.registerConsumer("indexer", 10, false, "search");
     log.publishExternal(60, "search");
     log.publishExternal(80, "ledger");
-    Response.Eviction eviction = (Response.Eviction) log.applyCommand(new Command.EvictConsumer("indexer", "gone"));
-    log.applyCommand(new Command.Trim(50));
+    Response.Eviction eviction =
+        (Response.Eviction) log.applyCommand(new ConsumerCommand.EvictConsumer("indexer", "gone"));
+    log.applyCommand(new PolicyCommand.Trim(50));
 
     MissingRange range = log.state.checkRead(70, "indexer").orElseThrow().missingRange().orElseThrow();
     assertThat(List.of(range.fromOffset(), range.floorOffset(), range.decisionId()))
         .containsExactly(10L, 50L, eviction.decisionId());
     assertThat(range.snapshot().orElseThrow().kind()).isEqualTo("search");
-    assertRefused(new Command.Checkpoint("indexer", -1, 70), ErrorCode.CONSUMER_EVICTED);
+    assertRefused(new ConsumerCommand.Checkpoint("indexer", -1, 70), ErrorCode.CONSUMER_EVICTED);
 
     log.trimLog();
     assertThat(log.state.checkRead(90, "indexer").orElseThrow().missingRange().orElseThrow().kindMatches()).isFalse();
@@ -131,14 +139,15 @@ class RetentionStateTest {
   void alwaysHasRoomForAnotherUploadOfTheLargestSize() {
     for (int offset = 1; offset <= 10; offset++) {
       assertThat(log.publishStored(offset, "", RetentionFixture.BUDGET_BYTES / 4))
-          .isInstanceOf(Response.SnapshotPublished.class);
+          .isInstanceOf(SnapshotResponse.SnapshotPublished.class);
     }
     assertThat(listSnapshotOffsets()).containsExactly(10L);
   }
 
   @Test
   void openUploadNeitherAllowsCutNorSurvivesBelowFloor() {
-    long snapshotId = ((Response.UploadOpened) log.applyCommand(new Command.BeginSnapshot(30, "", 10))).snapshotId();
+    long snapshotId =
+        ((SnapshotResponse.UploadOpened) log.applyCommand(new SnapshotCommand.BeginSnapshot(30, "", 10))).snapshotId();
     String blobName = BlobNames.formatSnapshotName(snapshotId);
     assertThat(log.trimLog()).isZero();
     assertThat(log.state.isBlobObsolete(blobName, log.tail.getIndex())).isFalse();
@@ -154,31 +163,31 @@ class RetentionStateTest {
   @Test
   void limitsOpenUploadsAndConsumers() {
     for (int index = 0; index < SnapshotCommands.MAX_UPLOAD_COUNT; index++) {
-      log.applyCommand(new Command.BeginSnapshot(0, "", 1));
+      log.applyCommand(new SnapshotCommand.BeginSnapshot(0, "", 1));
     }
-    assertRefused(new Command.BeginSnapshot(0, "", 1), ErrorCode.LIMIT_EXCEEDED);
+    assertRefused(new SnapshotCommand.BeginSnapshot(0, "", 1), ErrorCode.LIMIT_EXCEEDED);
     for (int index = 0; index < ConsumerCommands.MAX_CONSUMER_COUNT; index++) {
       log.registerConsumer("consumer-" + index, 0, false, "");
     }
-    assertRefused(new Command.RegisterConsumer("extra", 0, false, "", ""), ErrorCode.LIMIT_EXCEEDED);
+    assertRefused(new ConsumerCommand.RegisterConsumer("extra", 0, false, "", ""), ErrorCode.LIMIT_EXCEEDED);
   }
 
   @Test
   void raisedMaxBytesWaitsForControllerAndStaleControllerIsFenced() {
-    log.applyCommand(new Command.UpdateSettings(Map.of("max-bytes", "2MiB")));
+    log.applyCommand(new PolicyCommand.UpdateSettings(Map.of("max-bytes", "2MiB")));
     assertThat(log.state.getBudgetBytes()).isEqualTo(2 << 20);
-    log.applyCommand(new Command.UpdateSettings(Map.of("max-bytes", "8MiB")));
+    log.applyCommand(new PolicyCommand.UpdateSettings(Map.of("max-bytes", "8MiB")));
     assertThat(log.state.getBudgetBytes()).isEqualTo(2 << 20);
-    log.applyCommand(new Command.SetBudget(16 << 20, 7, false));
+    log.applyCommand(new PolicyCommand.SetBudget(16 << 20, 7, false));
     assertThat(log.state.getBudgetBytes()).isEqualTo(8 << 20);
-    assertRefused(new Command.SetBudget(4 << 20, 6, false), ErrorCode.INVALID_ARGUMENT);
+    assertRefused(new PolicyCommand.SetBudget(4 << 20, 6, false), ErrorCode.INVALID_ARGUMENT);
     assertThat(log.listDecisions(Decision.Type.POLICY_CHANGE)).hasSize(2);
   }
 
   @Test
   void chainRevealsAlteredAndRemovedDecisions() {
     log.publishExternal(90, "");
-    IntStream.of(10, 20, 30).forEach(offset -> log.applyCommand(new Command.Trim(offset)));
+    IntStream.of(10, 20, 30).forEach(offset -> log.applyCommand(new PolicyCommand.Trim(offset)));
     List<Decision> chain = log.listDecisions();
     assertThat(DecisionChain.findDefect(chain)).isEmpty();
     assertThat(DecisionChain.findDefect(List.of(chain.get(0), chain.get(2)))).isPresent();
@@ -209,13 +218,14 @@ class RetentionStateTest {
     fixture.applyLeaderCommand(new LeaderCommand.RaiseFormat(FormatVersion.V2));
     String uri = "\u20ac".repeat(Limits.MAX_TEXT_LENGTH);
     IntFunction<Response> publish =
-        index -> fixture.applyCommand(new Command.PublishExternalSnapshot(0, "kind-" + index / 100, uri, 1, ""));
+        index -> fixture
+            .applyCommand(new SnapshotCommand.PublishExternalSnapshot(0, "kind-" + index / 100, uri, 1, ""));
 
     assertThat(IntStream.range(0, 4000).mapToObj(publish).filter(Failure.class::isInstance).findFirst())
         .hasValueSatisfying(refusal -> assertThat(((Failure) refusal).code()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
 
     assertThat(fixture.state.captureState().get().length).isLessThan(Limits.MAX_FRAME_BYTES / 3);
-    fixture.applyCommand(new Command.UpdateSettings(Map.of("snapshots-per-kind", "2")));
-    assertThat(publish.apply(0)).isInstanceOf(Response.SnapshotPublished.class);
+    fixture.applyCommand(new PolicyCommand.UpdateSettings(Map.of("snapshots-per-kind", "2")));
+    assertThat(publish.apply(0)).isInstanceOf(SnapshotResponse.SnapshotPublished.class);
   }
 }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class SnapshotCatalogTest {
   /** Every replica runs this on its event loop for most commands, and again for each one that it replays. */
   @Test
-  void findsEssentialSnapshotsInOnePassOverTheConsumers() {
+  void findsPinnedSnapshotsInOnePassOverTheConsumers() {
     List<SnapshotInfo> snapshots = LongStream.range(0, 50)
         .mapToObj(offset -> new SnapshotInfo(offset + 1, SnapshotInfo.Form.STORED, "ledger", offset, 1, "", "", 0, ""))
         .toList();
@@ -35,7 +35,7 @@ class SnapshotCatalogTest {
     };
 
     List<SnapshotInfo> essential =
-        new SnapshotCatalog(new SnapshotCatalog.Image(snapshots, List.of())).listEssential(consumers, FormatVersion.V2);
+        new SnapshotCatalog(new SnapshotCatalog.Image(snapshots, List.of())).listPinned(consumers, FormatVersion.V2);
 
     assertThat(essential).extracting(SnapshotInfo::offset).containsExactly(49L, 7L);
     assertThat(visitCount).hasValue(consumers.size());

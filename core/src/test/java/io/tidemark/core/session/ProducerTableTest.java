@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.record.ProducerBatch;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -25,7 +25,7 @@ class ProducerTableTest {
     assertThat(getErrorCode(PRODUCER_ID, 4)).isEqualTo(ErrorCode.SEQUENCE_GAP);
     storeBatch(PRODUCER_ID, 3, 1);
     assertThat(table.checkBatch(createAppend(PRODUCER_ID, Integer.MAX_VALUE - 1, 5)))
-        .isEqualTo(new Response.Appended(offset));
+        .isEqualTo(new SessionResponse.Appended(offset));
   }
 
   @Test
@@ -54,7 +54,7 @@ class ProducerTableTest {
     long offset = nextOffset;
     LogRequest.Append append = createAppend(PRODUCER_ID, 0, 1);
     table.recordBatch(append.sessionId(), append.sequence(), append.lastNumber(), offset);
-    assertThat(table.checkBatch(append)).isEqualTo(new Response.Appended(offset));
+    assertThat(table.checkBatch(append)).isEqualTo(new SessionResponse.Appended(offset));
   }
 
   @Test
@@ -91,8 +91,8 @@ class ProducerTableTest {
     table = SessionTable.decode(table.captureState().get());
 
     assertThat(table.checkBatch(createAppend(PRODUCER_ID, 0, 1)))
-        .isEqualTo(new Response.Appended(ProducerTable.UNKNOWN_OFFSET));
-    assertThat(table.checkBatch(createAppend(PRODUCER_ID, 1, 1))).isEqualTo(new Response.Appended(1));
+        .isEqualTo(new SessionResponse.Appended(ProducerTable.UNKNOWN_OFFSET));
+    assertThat(table.checkBatch(createAppend(PRODUCER_ID, 1, 1))).isEqualTo(new SessionResponse.Appended(1));
   }
 
   @Test

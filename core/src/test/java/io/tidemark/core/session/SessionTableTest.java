@@ -6,11 +6,12 @@ import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.protocol.model.NumberHistory;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.model.SequenceRanges;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -27,8 +28,8 @@ class SessionTableTest {
 
     table = SessionTable.decode(table.captureState().get());
 
-    assertThat(checkBatch(sessionId, 0)).isEqualTo(new Response.Appended(40));
-    assertThat(checkBatch(sessionId, 1)).isEqualTo(new Response.Appended(55));
+    assertThat(checkBatch(sessionId, 0)).isEqualTo(new SessionResponse.Appended(40));
+    assertThat(checkBatch(sessionId, 1)).isEqualTo(new SessionResponse.Appended(55));
     assertThat(checkBatch(sessionId, 2)).isNull();
     assertRefused(checkBatch(sessionId, 3), ErrorCode.SEQUENCE_GAP);
   }
@@ -49,7 +50,7 @@ class SessionTableTest {
       long sessionId = openSession("pod-" + index, 0).sessionId();
       table.recordBatch(sessionId, 0, index == 0 ? 7 : LogRequest.NO_NUMBER, index);
       table.applyCommand(new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0), 0, "",
-          new Command.CloseSession(sessionId, 0), 1024, FormatVersion.CURRENT);
+          new SessionCommand.CloseSession(sessionId, 0), 1024, FormatVersion.CURRENT);
     }
 
     assertThat(openSession("new-service", 0).lastNumber()).isEqualTo(LogRequest.NO_NUMBER);
@@ -59,14 +60,14 @@ class SessionTableTest {
   @Test
   void decodedTableAgreesWithItsOriginalAfterANameWithAReplacedSessionWasRemoved() {
     long replacedId = openSession("unused", 0).sessionId();
-    applyCommand(new Command.CloseSession(openSession("unused", 0).sessionId(), 0));
+    applyCommand(new SessionCommand.CloseSession(openSession("unused", 0).sessionId(), 0));
     for (int index = 0; index < SessionTable.MAX_NAMED_SESSIONS; index++) {
       openSession("pod-" + index, 0);
     }
 
     for (SessionTable replica : List.of(table, SessionTable.decode(table.captureState().get()))) {
       table = replica;
-      assertRefused(applyCommand(new Command.OpenSession("one-more")), ErrorCode.LIMIT_EXCEEDED);
+      assertRefused(applyCommand(new SessionCommand.OpenSession("one-more")), ErrorCode.LIMIT_EXCEEDED);
       assertThat(checkBatch(replacedId, 0)).isInstanceOf(Failure.class);
     }
   }
@@ -89,10 +90,10 @@ class SessionTableTest {
     long firstId = openSession("outbox", 7).sessionId();
     table.recordBatch(firstId, 0, 900, 12);
 
-    Response.SessionOpened second = openSession("outbox", 8);
+    SessionResponse.SessionOpened second = openSession("outbox", 8);
 
     assertThat(second.lastNumber()).isEqualTo(900);
-    assertThat(checkBatch(firstId, 0)).isEqualTo(new Response.Appended(12));
+    assertThat(checkBatch(firstId, 0)).isEqualTo(new SessionResponse.Appended(12));
     assertRefused(checkBatch(firstId, 1), ErrorCode.SESSION_FENCED);
     assertRefused(table.checkBatch(new LogRequest.Append(1, second.sessionId(), 0, 900, 905)),
         ErrorCode.INVALID_ARGUMENT);
@@ -129,7 +130,8 @@ class SessionTableTest {
     }
     EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0);
 
-    assertRefused(table.applyCommand(entry, 0, "alice", new Command.OpenSession("extra"), 1024, FormatVersion.CURRENT),
+    assertRefused(
+        table.applyCommand(entry, 0, "alice", new SessionCommand.OpenSession("extra"), 1024, FormatVersion.CURRENT),
         ErrorCode.LIMIT_EXCEEDED);
     assertThat(checkBatch(openSession("name-0", 0).sessionId(), 0)).isNull();
   }
@@ -142,7 +144,7 @@ class SessionTableTest {
     table.recordNumbers(sessionId, 30, 20, 1, false, 5);
     table.recordBatch(sessionId, 2, 30, 20);
 
-    NumberHistory numbers = openSession("import", 8).numbers();
+    SequenceRanges numbers = openSession("import", 8).numbers();
 
     assertThat(numbers.isTracked(10)).isFalse();
     assertThat(numbers.isTracked(30)).isTrue();
@@ -164,11 +166,12 @@ class SessionTableTest {
     for (int index = 0; index < SessionTable.MAX_NAMED_SESSIONS; index++) {
       table.recordBatch(openSession("pod-" + index, 0).sessionId(), 0, 0, index);
     }
-    assertRefused(applyCommand(new Command.OpenSession("new-service")), ErrorCode.LIMIT_EXCEEDED);
+    assertRefused(applyCommand(new SessionCommand.OpenSession("new-service")), ErrorCode.LIMIT_EXCEEDED);
 
-    applyCommand(new Command.DeleteSession("pod-7", "retired", 0));
+    applyCommand(new SessionCommand.DeleteSession("pod-7", "retired", 0));
 
-    assertThat(applyCommand(new Command.OpenSession("new-service"))).isInstanceOf(Response.SessionOpened.class);
+    assertThat(applyCommand(new SessionCommand.OpenSession("new-service")))
+        .isInstanceOf(SessionResponse.SessionOpened.class);
   }
 
   @Test
@@ -176,12 +179,12 @@ class SessionTableTest {
     long sessionId = openSession("outbox", 7).sessionId();
     table.recordBatch(sessionId, 0, 900, 12);
 
-    applyCommand(new Command.DeleteSession("outbox", "retired", sessionId));
+    applyCommand(new SessionCommand.DeleteSession("outbox", "retired", sessionId));
     table = SessionTable.decode(table.captureState().get());
 
     assertThat(table.listSessions("")).isEmpty();
     assertThat(openSession("outbox", 8).lastNumber()).isEqualTo(LogRequest.NO_NUMBER);
-    assertThat(checkBatch(sessionId, 0)).isEqualTo(new Response.Appended(12));
+    assertThat(checkBatch(sessionId, 0)).isEqualTo(new SessionResponse.Appended(12));
     assertRefused(checkBatch(sessionId, 1), ErrorCode.SESSION_FENCED);
   }
 
@@ -190,8 +193,8 @@ class SessionTableTest {
     openSession("outbox", 7);
     long sessionId = openSession("outbox", 8).sessionId();
 
-    applyCommand(new Command.DeleteSession("outbox", "retired", 0));
-    applyCommand(new Command.CloseSession(sessionId, 8));
+    applyCommand(new SessionCommand.DeleteSession("outbox", "retired", 0));
+    applyCommand(new SessionCommand.CloseSession(sessionId, 8));
 
     assertThat(SessionTable.decode(table.captureState().get()).listSessions("")).isEmpty();
   }
@@ -203,21 +206,22 @@ class SessionTableTest {
       openSession("pod-" + index, 0);
     }
     for (int index = 0; index < SessionTable.MAX_EXPIRABLE_SESSIONS + 2; index++) {
-      applyCommand(new Command.DeleteSession("pod-" + index, "retired", 0));
+      applyCommand(new SessionCommand.DeleteSession("pod-" + index, "retired", 0));
     }
 
     assertRefused(checkBatch(firstId, 0), ErrorCode.SESSION_EXPIRED);
     assertRefused(checkBatch(firstId + 1, 0), ErrorCode.SESSION_FENCED);
   }
 
-  private Response applyCommand(Command.SessionCommand command) {
+  private Response applyCommand(SessionCommand command) {
     EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0);
     return table.applyCommand(entry, 0, "alice", command, 1024, FormatVersion.CURRENT);
   }
 
-  private Response.SessionOpened openSession(String name, long token) {
+  private SessionResponse.SessionOpened openSession(String name, long token) {
     EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0);
-    return (Response.SessionOpened) table.applyCommand(entry, token, "alice", new Command.OpenSession(name), 1024,
+    return (SessionResponse.SessionOpened) table.applyCommand(entry, token, "alice",
+        new SessionCommand.OpenSession(name), 1024,
         FormatVersion.CURRENT);
   }
 

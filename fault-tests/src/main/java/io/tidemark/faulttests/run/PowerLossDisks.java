@@ -24,7 +24,9 @@ final class PowerLossDisks implements AutoCloseable {
     this.directory = directory.toAbsolutePath();
   }
 
-  /** Returns a directory for witnesses that is outside the cluster's directory, and is removed with the disks. */
+  /**
+   * Returns a directory for durability markers that is outside the cluster's directory, and is removed with the disks.
+   */
   Path getWitnessDirectory() {
     return directory.resolve("witness");
   }
@@ -48,7 +50,7 @@ final class PowerLossDisks implements AutoCloseable {
     }
   }
 
-  /** Drops what killed nodes had not flushed, and deletes their witnesses, which a reboot invalidates. */
+  /** Drops what killed nodes had not flushed, and deletes their durability markers, which a reboot invalidates. */
   void losePower(List<LocalNode> nodes) throws IOException {
     for (LocalNode node : nodes) {
       getDisk(node).shutDown();

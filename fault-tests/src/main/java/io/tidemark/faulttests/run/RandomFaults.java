@@ -145,7 +145,7 @@ final class RandomFaults {
       case KILL_THREE -> {
         actions.killNodesWithoutRestart("kill", majority, sleep);
         actions.restartNodes(majority.subList(0, majority.size() - MINORITY));
-        // The witness lets a restarted node complete the majority.
+        // The durability marker lets a restarted node complete the majority.
         actions.recordFault("still killed " + majority.subList(majority.size() - MINORITY, majority.size()), false,
             requireCommit);
         actions.restartNodes(majority);

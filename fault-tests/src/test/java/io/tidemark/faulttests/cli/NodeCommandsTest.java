@@ -63,7 +63,7 @@ class NodeCommandsTest {
   }
 
   @Test
-  void localNodesDivideTheFreeSpaceAndKeepWitnessesElsewhere() throws IOException {
+  void localNodesDivideTheFreeSpaceAndKeepDurabilityMarkersElsewhere() throws IOException {
     LocalCluster created = LocalCluster.create(directory,
         new ClusterOptions(2, 2, TestCluster.findBasePort(), Map.of("witness-directory", "witness")));
 

@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Real processes with the default {@code marker-directory}. Deleting the witnesses has the effect of a reboot. */
+/**
+ * Real processes with the default {@code marker-directory}. Deleting the durability markers has the effect of a reboot.
+ */
 @Tag("long")
 class RestoredDisksTest {
   @Test

@@ -20,7 +20,7 @@ import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.core.retention.BlobNames;
 import io.tidemark.core.retention.DecisionLog;
-import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.core.space.SpaceDivision;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.DecisionChain;

@@ -34,14 +34,14 @@ final class ResponseBody extends OutputStream {
 
   @Override
   public void write(int value) throws IOException {
-    makeRoom();
+    freeCapacity();
     buffer[bufferedBytes++] = (byte) value;
   }
 
   @Override
   public void write(byte[] bytes, int start, int length) throws IOException {
     for (int position = start; position < start + length;) {
-      makeRoom();
+      freeCapacity();
       int byteCount = Math.min(start + length - position, buffer.length - bufferedBytes);
       System.arraycopy(bytes, position, buffer, bufferedBytes, byteCount);
       bufferedBytes += byteCount;
@@ -87,7 +87,7 @@ final class ResponseBody extends OutputStream {
     }
   }
 
-  private void makeRoom() throws IOException {
+  private void freeCapacity() throws IOException {
     if (bufferedBytes == MAX_BUFFER_BYTES) {
       flush();
     } else if (bufferedBytes == buffer.length) {

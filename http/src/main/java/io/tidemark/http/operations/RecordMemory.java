@@ -6,7 +6,7 @@ import io.tidemark.client.RecordBatch;
 import io.tidemark.http.exchange.Exchange;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Units;
-import io.tidemark.server.NodeResources;
+import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.transport.MemoryQuota;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;

@@ -6,6 +6,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.CodecUnavailableException;
 import io.tidemark.protocol.record.RecordBatches;
@@ -25,10 +26,10 @@ public final class BatchScan implements NativeChannel.Receiver {
   @FunctionalInterface
   public interface Visitor {
     /** Returns whether the scan continues. {@code batch} begins at index 0, and is valid only during the call. */
-    boolean visitBatch(ByteBuf batch, long startOffset, long historyId);
+    boolean visitBatch(ByteBuf batch, long startOffset, long leaderEpochId);
   }
 
-  private record Chunk(ByteBuf bytes, long historyId) {}
+  private record Chunk(ByteBuf bytes, long leaderEpochId) {}
 
   private final Caller caller;
   private final NativeChannel channel;
@@ -51,21 +52,21 @@ public final class BatchScan implements NativeChannel.Receiver {
    * Scans from an offset or from {@link LogRequest#FROM_FLOOR}, at most to the current end of the log. Completes on the
    * loop, with {@link Response#DONE} or a {@link Failure}.
    *
-   * @param historyId see {@link LogRequest.Subscribe#historyId}
+   * @param leaderEpochId see {@link LogRequest.Subscribe#leaderEpochId}
    */
-  public static CompletableFuture<Response> scanLog(Caller caller, long logId, long fromOffset, long historyId,
+  public static CompletableFuture<Response> scanLog(Caller caller, long logId, long fromOffset, long leaderEpochId,
       Visitor visitor) {
     BatchScan scan = new BatchScan(caller, visitor);
-    var request = new LogRequest.Subscribe(logId, fromOffset, false, "", CREDIT_BYTES, historyId);
+    var request = new LogRequest.Subscribe(logId, fromOffset, false, "", CREDIT_BYTES, leaderEpochId);
     scan.channel.execute(() -> scan.streamId = scan.channel.openStream(request, Unpooled.EMPTY_BUFFER, scan));
     return scan.result;
   }
 
   @Override
   public void onResponse(Response response, List<ByteBuf> payload) {
-    long historyId = response instanceof Response.Records records ? records.historyId() : 0;
-    payload.forEach(bytes -> chunks.add(new Chunk(bytes, historyId)));
-    if (response instanceof Response.Subscribed subscribed) {
+    long leaderEpochId = response instanceof ReadResponse.Records records ? records.leaderEpochId() : 0;
+    payload.forEach(bytes -> chunks.add(new Chunk(bytes, leaderEpochId)));
+    if (response instanceof ReadResponse.Subscribed subscribed) {
       nextOffset = subscribed.startOffset();
       endOffset = subscribed.endOffset();
     }
@@ -113,7 +114,7 @@ public final class BatchScan implements NativeChannel.Receiver {
     ByteBuf batch = bytes.readSlice(RecordBatches.getSize(bytes, bytes.readerIndex()));
     visitedBytes += batch.readableBytes();
     try {
-      if (visitor.visitBatch(batch, nextOffset, chunk.historyId())) {
+      if (visitor.visitBatch(batch, nextOffset, chunk.leaderEpochId())) {
         nextOffset = RecordBatches.getEndOffset(batch, 0);
       } else {
         finishScan(Response.DONE);

@@ -1,7 +1,7 @@
 package io.tidemark.kafka.access;
 
 import io.tidemark.protocol.model.NodeInfo;
-import io.tidemark.server.shard.NodeDirectory;
+import io.tidemark.server.cluster.NodeDirectory;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -14,7 +14,7 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.FetchRange;
 import io.tidemark.protocol.model.Identity;
-import io.tidemark.server.DecompressionScheduler;
+import io.tidemark.server.runtime.DecompressionScheduler;
 import io.tidemark.server.security.Permission;
 import io.tidemark.server.security.Permissions;
 import io.tidemark.transport.Connection;

@@ -6,19 +6,23 @@ import io.tidemark.client.internal.Failures;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReadResponse;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.FetchRange;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
-import io.tidemark.server.ForwardingPolicy;
 import io.tidemark.server.Node;
-import io.tidemark.server.NodeResources;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.replica.LogReplica;
+import io.tidemark.server.runtime.ForwardingPolicy;
+import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.server.security.NodeSecurity;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.EventLoop;
@@ -159,8 +163,8 @@ public final class Cluster {
       List<NodeInfo> candidates) {
     CompletableFuture<Optional<ReplicaStatus>> result = new CompletableFuture<>();
     Futures.mapAll(listDialedNodes(candidates), candidate -> client
-        .callNode(candidate, new LogRequest.DescribeReplica(location.logId()), PROBE_TIMEOUT)
-        .thenApply(response -> response instanceof Response.ReplicaReport(ReplicaStatus status, _, _, _)
+        .callNode(candidate, new ReplicaRequest.DescribeReplica(location.logId()), PROBE_TIMEOUT)
+        .thenApply(response -> response instanceof StatusResponse.ReplicaReport(ReplicaStatus status, _, _, _)
             && (status.state() == ReplicaStatus.State.ACTIVE || status.state() == ReplicaStatus.State.FAILED
                 || status.leaderId() == status.nodeId())
             && status.leaderId() != 0
@@ -172,9 +176,10 @@ public final class Cluster {
   /** Commits a command once, wherever the leader is. */
   public CompletableFuture<Response> commitCommand(Response.LogLocation location, String actor, Command command) {
     // A checkpoint under an epoch may be repeated, so it does not occupy the log's table of tokens.
-    long token = command instanceof Command.Checkpoint checkpoint && checkpoint.epoch() != Command.Checkpoint.ANY_EPOCH
-        ? 0
-        : createToken();
+    long token = command instanceof ConsumerCommand.Checkpoint checkpoint
+        && checkpoint.epoch() != ConsumerCommand.Checkpoint.ANY_EPOCH
+            ? 0
+            : createToken();
     return catchFailure(client.callLeader(toDialed(location),
         new LogRequest.Control(location.logId(), token, actor, command), CALL_TIMEOUT));
   }
@@ -220,8 +225,8 @@ public final class Cluster {
     var request = new LogRequest.ListFetchRanges(location.logId(), clientHash);
     return Futures
         .mapAll(listDialedNodes(location.replicas()), replica -> client.callNode(replica, request, RANGES_TIMEOUT))
-        .thenApply(responses -> responses.stream().filter(Response.FetchRangeList.class::isInstance)
-            .flatMap(response -> ((Response.FetchRangeList) response).ranges().stream()).toList());
+        .thenApply(responses -> responses.stream().filter(ReadResponse.FetchRangeList.class::isInstance)
+            .flatMap(response -> ((ReadResponse.FetchRangeList) response).ranges().stream()).toList());
   }
 
   private void scheduleIsolationCheck() {
@@ -251,8 +256,8 @@ public final class Cluster {
     CompletableFuture<Isolation.Probe> result = new CompletableFuture<>();
     Set<Integer> leaderlessIds = ConcurrentHashMap.newKeySet();
     Futures.mapAll(listDialedNodes(metadataReplicas), replica -> client
-        .callNode(replica, new LogRequest.DescribeReplica(LogDescriptor.METADATA_LOG_ID), PROBE_TIMEOUT)
-        .thenApply(response -> response instanceof Response.ReplicaReport(ReplicaStatus status, _, _, _)
+        .callNode(replica, new ReplicaRequest.DescribeReplica(LogDescriptor.METADATA_LOG_ID), PROBE_TIMEOUT)
+        .thenApply(response -> response instanceof StatusResponse.ReplicaReport(ReplicaStatus status, _, _, _)
             && (status.leaderId() == 0
                 ? leaderlessIds.add(replica.nodeId())
                 : result.complete(Isolation.Probe.WITH_LEADER))))

@@ -1,8 +1,9 @@
 package io.tidemark.kafka.access;
 
 import io.tidemark.client.internal.AsyncClient;
-import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.time.Duration;
@@ -77,8 +78,8 @@ final class InSyncReplicas {
   }
 
   private CompletableFuture<Optional<ReplicaStatus>> probeReplica(long logId, NodeInfo node) {
-    return client.callNode(node, new LogRequest.DescribeReplica(logId), PROBE_TIMEOUT).thenApply(
-        response -> response instanceof Response.ReplicaReport report ? Optional.of(report.status())
+    return client.callNode(node, new ReplicaRequest.DescribeReplica(logId), PROBE_TIMEOUT).thenApply(
+        response -> response instanceof StatusResponse.ReplicaReport report ? Optional.of(report.status())
             : Optional.empty());
   }
 }

@@ -8,7 +8,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
-import io.tidemark.server.ForwardingPolicy;
+import io.tidemark.server.runtime.ForwardingPolicy;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;

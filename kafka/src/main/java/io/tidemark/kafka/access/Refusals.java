@@ -3,7 +3,7 @@ package io.tidemark.kafka.access;
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.Names;
 import io.tidemark.server.metrics.KafkaRefusal;
-import io.tidemark.server.metrics.NodeSampler;
+import io.tidemark.server.replica.NodeSampler;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;

@@ -2,7 +2,7 @@ package io.tidemark.kafka.data;
 
 import io.tidemark.core.session.ProducerTable;
 import io.tidemark.protocol.message.LogRequest;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.record.ProducerHeader;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -65,7 +65,7 @@ final class AcknowledgedBatches {
         || batch.header().maxTimestamp() < batch.header().firstTimestamp()).map(Batch::baseOffset).toList();
   }
 
-  void addBatch(long logId, ProducerHeader header, Response.Appended appended) {
+  void addBatch(long logId, ProducerHeader header, SessionResponse.Appended appended) {
     ProducerHeader earliest = earliestUnacknowledgedByLogId.get(logId);
     if (earliest != null && hasSameEpoch(earliest, header)
         && ProducerTable.isAtOrAfter(header.sequence(), earliest.sequence())) {

@@ -6,6 +6,7 @@ import io.tidemark.kafka.access.NativeChannel;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.RecordBatches;
 import java.util.ArrayDeque;
@@ -47,8 +48,8 @@ final class FetchBuffer implements NativeChannel.Receiver {
   @Override
   public void onResponse(Response response, List<ByteBuf> payload) {
     switch (response) {
-      case Response.Subscribed subscribed -> visibleOffset = subscribed.endOffset();
-      case Response.Records records -> visibleOffset = Math.max(visibleOffset, records.visibleOffset());
+      case ReadResponse.Subscribed subscribed -> visibleOffset = subscribed.endOffset();
+      case ReadResponse.Records records -> visibleOffset = Math.max(visibleOffset, records.visibleOffset());
       default -> failure = (Failure) response;
     }
     for (ByteBuf chunk : payload) {

@@ -13,12 +13,13 @@ import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.kafka.wire.ResponseWriter;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.FetchRange;
-import io.tidemark.server.NodeResources;
 import io.tidemark.server.metrics.KafkaRefusal;
+import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -134,8 +135,9 @@ public final class FetchHandler {
       boolean hasStartedOver =
           ranges.stream().anyMatch(range -> range.isContinuedAt(offset))
               && FetchRange.isReachedFrom(ranges, location.firstOffset(), offset);
-      if (hasStartedOver || caller.checkLocation(partition.topic(), response) instanceof Response.ConsumerList list
-          && list.consumers().stream().anyMatch(consumer -> consumer.checkpointOffset() == offset)) {
+      if (hasStartedOver
+          || caller.checkLocation(partition.topic(), response) instanceof ConsumerResponse.ConsumerList list
+              && list.consumers().stream().anyMatch(consumer -> consumer.checkpointOffset() == offset)) {
         positions.forgetPosition(partition.topic());
         return location;
       }

@@ -3,7 +3,7 @@ package io.tidemark.kafka.data;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.model.FetchRange;
-import io.tidemark.server.FetchRanges;
+import io.tidemark.server.runtime.FetchRanges;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 

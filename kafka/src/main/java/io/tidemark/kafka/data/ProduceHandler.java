@@ -19,6 +19,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.record.ProducerHeader;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.server.metrics.KafkaRefusal;
@@ -190,7 +191,8 @@ public final class ProduceHandler {
     var produce =
         new LogRequest.Produce(location.logId(), mayHavePredecessor ? 0 : acknowledgedEndOffset, Optional.empty());
     return caller.getChannel().submitRequest(produce, bytes).thenApply(response -> {
-      if (response instanceof Response.Appended appended && appended.baseOffset() != ProducerTable.UNKNOWN_OFFSET) {
+      if (response instanceof SessionResponse.Appended appended
+          && appended.baseOffset() != ProducerTable.UNKNOWN_OFFSET) {
         acknowledged.addBatch(location.logId(), header, appended);
       } else if (response instanceof Failure failure && failure.code() == ErrorCode.SEQUENCE_GAP && isEarliestRetry) {
         // Retries may never fill this gap. After a permanent error the client raises its epoch.
@@ -211,7 +213,7 @@ public final class ProduceHandler {
   }
 
   private Outcome translateResponse(Request request, String topic, int acks, ProducerHeader header, Response response) {
-    if (response instanceof Response.Appended(long baseOffset, _)) {
+    if (response instanceof SessionResponse.Appended(long baseOffset, _)) {
       // kafka-clients and librdkafka report this error as a success without an offset.
       return new Outcome(
           baseOffset == ProducerTable.UNKNOWN_OFFSET ? KafkaError.DUPLICATE_SEQUENCE_NUMBER : KafkaError.NONE,

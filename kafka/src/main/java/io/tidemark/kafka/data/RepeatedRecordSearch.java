@@ -45,7 +45,7 @@ final class RepeatedRecordSearch implements BatchScan.Visitor {
   }
 
   @Override
-  public boolean visitBatch(ByteBuf batch, long startOffset, long historyId) {
+  public boolean visitBatch(ByteBuf batch, long startOffset, long leaderEpochId) {
     try {
       RecordCursor first = new RecordCursor(newBatch.nioBuffer());
       RecordCursor stored = new RecordCursor(batch.nioBuffer());

@@ -6,6 +6,8 @@ import io.tidemark.kafka.topic.DescribeConfigsHandler;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
@@ -56,7 +58,7 @@ final class ConsumerLease {
    * @param hasReadCheckpoint if not, the reader takes the epoch at its own offset, and the log records what it skips
    */
   static ConsumerLease createForNonMember(Response.LogLocation location, String name, EventLoop eventLoop,
-      Response.StartPoint start, boolean hasReadCheckpoint) {
+      ConsumerResponse.StartPoint start, boolean hasReadCheckpoint) {
     var lease = new ConsumerLease(location, name, eventLoop, true);
     lease.epoch = getEpoch(start);
     lease.knownOffset = start.consumer().map(ConsumerInfo::checkpointOffset).orElse(-1L);
@@ -68,7 +70,7 @@ final class ConsumerLease {
   }
 
   /** Returns the consumer's epoch, or a negative value if the consumer does not exist. */
-  static long getEpoch(Response.StartPoint start) {
+  static long getEpoch(ConsumerResponse.StartPoint start) {
     return start.consumer().map(ConsumerInfo::epoch).orElse(UNREGISTERED);
   }
 
@@ -96,7 +98,7 @@ final class ConsumerLease {
   }
 
   /** Returns the failure of a group that has no checkpoint although records have been deleted. */
-  static Failure createUnregisteredFailure(String log, String name, Response.StartPoint start) {
+  static Failure createUnregisteredFailure(String log, String name, ConsumerResponse.StartPoint start) {
     return Failure.of(ErrorCode.BELOW_FLOOR, "group '" + name + "' is not registered with log '" + log
         + "', whose offsets below " + start.floorOffset() + " are deleted; restore snapshot "
         + start.snapshot().map(DescribeConfigsHandler::describeSnapshot).orElse("") + " and run 'tidemark consumer "
@@ -133,7 +135,7 @@ final class ConsumerLease {
   /** Completes with {@link ErrorCode#CONSUMER_FENCED} if the consumer changed other than through this lease. */
   CompletableFuture<Response> verifyEpoch(Caller caller) {
     return enqueue(() -> findStart(caller).thenApply(response -> {
-      if (!(response instanceof Response.StartPoint start) || epoch == NOT_OPENED) {
+      if (!(response instanceof ConsumerResponse.StartPoint start) || epoch == NOT_OPENED) {
         return response;
       }
       boolean isCurrent = start.consumer()
@@ -152,7 +154,7 @@ final class ConsumerLease {
 
   /** A member reads the checkpoint after it has joined, but may commit on a log to which it does not subscribe. */
   private CompletableFuture<Response> takeEpoch(Caller caller, boolean isJoining) {
-    return Futures.chainResponse(findStart(caller), Response.StartPoint.class, start -> {
+    return Futures.chainResponse(findStart(caller), ConsumerResponse.StartPoint.class, start -> {
       if (!isJoining && start.epochUse().awaitsReader()) {
         return CompletableFuture.completedFuture(Failure.of(ErrorCode.CONSUMER_FENCED,
             "consumer '" + name + "' of log '" + location.name() + "' was moved; read the committed offset again"));
@@ -174,7 +176,7 @@ final class ConsumerLease {
 
   /** A full log may refuse to open the consumer. The group still joins, since it may hold the floor of another log. */
   private CompletableFuture<Response> takeRegisteredEpoch(Caller caller, ConsumerInfo consumer) {
-    return commitCommand(caller, new Command.OpenConsumer(name)).thenApply(response -> {
+    return commitCommand(caller, new ConsumerCommand.OpenConsumer(name)).thenApply(response -> {
       if (response instanceof Failure failure && failure.code() == ErrorCode.DISK_FULL
           && consumer.state() == ConsumerInfo.State.REGISTERED && canReopen(caller)) {
         epoch = consumer.epoch();
@@ -191,13 +193,13 @@ final class ConsumerLease {
     if (epoch == UNREGISTERED || observedOffset >= 0 && canReopen(caller)) {
       // Members have started at offset 0. If a cut has passed it since, they may have missed records.
       Command command = epoch == UNREGISTERED
-          ? new Command.RegisterConsumer(name, isShared ? offset : 0, false, "", caller.getActor(), commit)
-          : new Command.ReopenConsumer(name, epoch, Math.min(offset, observedOffset), isShared, commit);
-      return Futures.chainResponse(commitCommand(caller, command), Response.ConsumerResult.class, result -> {
+          ? new ConsumerCommand.RegisterConsumer(name, isShared ? offset : 0, false, "", caller.getActor(), commit)
+          : new ConsumerCommand.ReopenConsumer(name, epoch, Math.min(offset, observedOffset), isShared, commit);
+      return Futures.chainResponse(commitCommand(caller, command), ConsumerResponse.ConsumerResult.class, result -> {
         if (result.consumer().checkpointOffset() != offset) {
           return storeOffset(caller, offset, metadata);
         }
-        if (command instanceof Command.RegisterConsumer && canReopen(caller)) {
+        if (command instanceof ConsumerCommand.RegisterConsumer && canReopen(caller)) {
           // A registration records no holder, and an operator's checkpoint fences only a holder.
           observedOffset = offset;
           return storeOffset(caller, offset, metadata);
@@ -205,19 +207,20 @@ final class ConsumerLease {
         return CompletableFuture.completedFuture(result);
       });
     }
-    return commitCommand(caller, new Command.Checkpoint(name, epoch, offset, 0, 0, commit)).thenCompose(response -> {
-      if (!(response instanceof Failure failure) || failure.code() != ErrorCode.INVALID_ARGUMENT) {
-        return CompletableFuture.completedFuture(response);
-      }
-      if (isShared && offset >= knownOffset) {
-        // Another commit has overtaken this one, which therefore is no seek.
-        return CompletableFuture.completedFuture(LateCommitGuard.DEFER);
-      }
-      // The offset is below the checkpoint. Format 1 has no command that moves it back under an epoch.
-      return commitCommand(caller, canReopen(caller)
-          ? new Command.ReopenConsumer(name, epoch, offset, isShared, commit)
-          : new Command.RewindConsumer(name, offset));
-    });
+    return commitCommand(caller, new ConsumerCommand.Checkpoint(name, epoch, offset, 0, 0, commit))
+        .thenCompose(response -> {
+          if (!(response instanceof Failure failure) || failure.code() != ErrorCode.INVALID_ARGUMENT) {
+            return CompletableFuture.completedFuture(response);
+          }
+          if (isShared && offset >= knownOffset) {
+            // Another commit has overtaken this one, which therefore is no seek.
+            return CompletableFuture.completedFuture(LateCommitGuard.DEFER);
+          }
+          // The offset is below the checkpoint. Format 1 has no command that moves it back under an epoch.
+          return commitCommand(caller, canReopen(caller)
+              ? new ConsumerCommand.ReopenConsumer(name, epoch, offset, isShared, commit)
+              : new ConsumerCommand.RewindConsumer(name, offset));
+        });
   }
 
   private static boolean canReopen(Caller caller) {
@@ -230,11 +233,11 @@ final class ConsumerLease {
 
   private CompletableFuture<Response> commitCommand(Caller caller, Command command) {
     return caller.commitCommand(location, command).thenApplyAsync(response -> {
-      if (response instanceof Response.ConsumerResult(ConsumerInfo consumer)) {
+      if (response instanceof ConsumerResponse.ConsumerResult(ConsumerInfo consumer)) {
         epoch = consumer.epoch();
         observedOffset = -1;
       }
-      mayHaveNewEpoch = !(command instanceof Command.Checkpoint) && response instanceof Failure failure
+      mayHaveNewEpoch = !(command instanceof ConsumerCommand.Checkpoint) && response instanceof Failure failure
           && failure.code() == ErrorCode.OUTCOME_UNKNOWN;
       return response;
     }, eventLoop);

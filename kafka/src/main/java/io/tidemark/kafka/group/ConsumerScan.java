@@ -3,6 +3,7 @@ package io.tidemark.kafka.group;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Futures;
 import io.tidemark.kafka.wire.KafkaError;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
@@ -17,14 +18,15 @@ final class ConsumerScan {
   private ConsumerScan() {}
 
   /** Returns the logs that list a consumer of this name. */
-  static CompletableFuture<Optional<List<Answer<Response.StartPoint>>>> findRegistrations(Caller caller,
+  static CompletableFuture<Optional<List<Answer<ConsumerResponse.StartPoint>>>> findRegistrations(Caller caller,
       String name) {
-    return queryAllLogs(caller, new Query.FindStart(name), Response.StartPoint.class).thenApply(answers -> answers
-        .map(starts -> starts.stream().filter(start -> start.value().consumer().isPresent()).toList()));
+    return queryAllLogs(caller, new Query.FindStart(name), ConsumerResponse.StartPoint.class)
+        .thenApply(answers -> answers
+            .map(starts -> starts.stream().filter(start -> start.value().consumer().isPresent()).toList()));
   }
 
   static CompletableFuture<Optional<List<String>>> listNames(Caller caller) {
-    return queryAllLogs(caller, new Query.ListConsumers(), Response.ConsumerList.class)
+    return queryAllLogs(caller, new Query.ListConsumers(), ConsumerResponse.ConsumerList.class)
         .thenApply(answers -> answers.map(lists -> lists.stream().flatMap(list -> list.value().consumers().stream())
             .map(ConsumerInfo::name).toList()));
   }

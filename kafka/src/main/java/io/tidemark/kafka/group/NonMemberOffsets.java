@@ -5,6 +5,8 @@ import io.tidemark.kafka.access.Futures;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
@@ -21,10 +23,10 @@ import java.util.concurrent.CompletableFuture;
  * by what its connection has observed.
  */
 record NonMemberOffsets(Caller caller, Response.LogLocation location, String name, ObservedEpochs observedEpochs) {
-  /** Completes with the {@link Response.StartPoint}. */
+  /** Completes with the {@link ConsumerResponse.StartPoint}. */
   CompletableFuture<Response> readCheckpoint() {
     return findStart().thenApply(response -> {
-      if (response instanceof Response.StartPoint start) {
+      if (response instanceof ConsumerResponse.StartPoint start) {
         observedEpochs.recordEpoch(location, name, ConsumerLease.getEpoch(start));
       }
       return response;
@@ -35,7 +37,7 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
   CompletableFuture<Response> commitForTool(LateCommitGuard guard, LateCommitGuard.Attempt attempt, String metadata) {
     Optional<KafkaCommit> commit = Optional.of(new KafkaCommit(KafkaCommit.Sender.TOOL, metadata));
     long offset = attempt.offset();
-    return Futures.chainResponse(findStartFor(KafkaCommit.Sender.TOOL), Response.StartPoint.class, start -> {
+    return Futures.chainResponse(findStartFor(KafkaCommit.Sender.TOOL), ConsumerResponse.StartPoint.class, start -> {
       boolean isUnchanged = start.consumer().filter(consumer -> consumer.checkpointOffset() == offset).isPresent();
       Failure refusal = guard.checkToolCommit(attempt, !isUnchanged);
       if (refusal != null) {
@@ -43,9 +45,9 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
       }
       return caller.commitCommand(location, start.consumer()
           .<Command>map(consumer -> offset > consumer.checkpointOffset()
-              ? new Command.Checkpoint(name, Command.Checkpoint.ANY_EPOCH, offset, 0, 0, commit)
-              : new Command.RewindConsumer(name, offset, commit))
-          .orElseGet(() -> new Command.RegisterConsumer(name, offset, false, "", caller.getActor(), commit)));
+              ? new ConsumerCommand.Checkpoint(name, ConsumerCommand.Checkpoint.ANY_EPOCH, offset, 0, 0, commit)
+              : new ConsumerCommand.RewindConsumer(name, offset, commit))
+          .orElseGet(() -> new ConsumerCommand.RegisterConsumer(name, offset, false, "", caller.getActor(), commit)));
     });
   }
 
@@ -54,8 +56,9 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
       LateCommitGuard.Attempt attempt, String metadata) {
     long offset = attempt.offset();
     CompletableFuture<Response> verifiedStart = findStartFor(KafkaCommit.Sender.READER)
-        .thenApply(response -> response instanceof Response.StartPoint start ? verifyOffset(start, offset) : response);
-    return Futures.chainResponse(verifiedStart, Response.StartPoint.class, start -> {
+        .thenApply(
+            response -> response instanceof ConsumerResponse.StartPoint start ? verifyOffset(start, offset) : response);
+    return Futures.chainResponse(verifiedStart, ConsumerResponse.StartPoint.class, start -> {
       long checkpointOffset = start.consumer().map(ConsumerInfo::checkpointOffset).orElse(offset);
       boolean mayContinue = offset == checkpointOffset
           && (start.consumer().isEmpty() || start.epochUse().awaitsReader() || start.epochUse().isShared());
@@ -90,7 +93,7 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
   }
 
   /** Returns {@code start} unless {@code offset} is known not to continue from its checkpoint. */
-  private Response verifyOffset(Response.StartPoint start, long offset) {
+  private Response verifyOffset(ConsumerResponse.StartPoint start, long offset) {
     if (offset == start.consumer().map(ConsumerInfo::checkpointOffset).orElse(start.firstOffset())) {
       return start;
     }
@@ -114,7 +117,7 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
    * its entry.
    */
   private CompletableFuture<Response> findStartFor(KafkaCommit.Sender sender) {
-    return Futures.chainResponse(findStart(), Response.StartPoint.class, start -> {
+    return Futures.chainResponse(findStart(), ConsumerResponse.StartPoint.class, start -> {
       Optional<KafkaSuspension> suspension =
           start.consumer().flatMap(ConsumerInfo::kafkaSuspension).filter(found -> found.refusesSender(sender));
       if (suspension.isEmpty()) {

@@ -1,6 +1,7 @@
 package io.tidemark.kafka.group;
 
 import io.tidemark.kafka.wire.Request;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Response;
 import java.util.LinkedHashMap;
 import java.util.OptionalLong;
@@ -54,7 +55,7 @@ public final class ObservedEpochs {
   }
 
   /** Returns whether the consumer was moved or opened since the connection observed it. */
-  synchronized boolean isStale(Response.LogLocation log, String groupId, Response.StartPoint start) {
+  synchronized boolean isStale(Response.LogLocation log, String groupId, ConsumerResponse.StartPoint start) {
     return findEpoch(log, groupId).stream()
         .anyMatch(epoch -> epoch != ConsumerLease.getEpoch(start) && epoch != start.epochUse().previousEpoch());
   }

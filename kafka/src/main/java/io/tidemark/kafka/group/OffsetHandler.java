@@ -9,6 +9,7 @@ import io.tidemark.kafka.wire.Partition;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
@@ -72,7 +73,7 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
                 ? readCheckpoint.get()
                 : CompletableFuture.completedFuture(response))
         .thenApply(response -> {
-          if (response instanceof Response.StartPoint start) {
+          if (response instanceof ConsumerResponse.StartPoint start) {
             return translateStart(request, partition.topic(), groupId, start, isTool);
           }
           // librdkafka does not ask again after an error, and the group will be new to the log that is created later.
@@ -84,7 +85,7 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
   }
 
   /** A tool gets the checkpoint of an evicted consumer, since an error would fail its listing of all groups. */
-  private Committed translateStart(Request request, String logName, String groupId, Response.StartPoint start,
+  private Committed translateStart(Request request, String logName, String groupId, ConsumerResponse.StartPoint start,
       boolean isTool) {
     if (start.consumer().isEmpty() && start.isCut()) {
       refusals.recordRefusal(KafkaRefusal.OFFSET_FETCH, request, groupId,

@@ -7,6 +7,7 @@ import io.tidemark.kafka.wire.Partition;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.kafka.wire.ResponseWriter;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.SnapshotInfo;
@@ -49,7 +50,7 @@ public record DescribeConfigsHandler(Caller caller) {
           entries.putAll(settings.settings().toMap());
           return caller.queryLog(log, new Query.FindStart(""));
         })).thenApply(response -> {
-          if (response instanceof Response.StartPoint start) {
+          if (response instanceof ConsumerResponse.StartPoint start) {
             entries.put("tidemark.floor.offset", Long.toString(start.floorOffset()));
             start.snapshot().ifPresent(snapshot -> entries.put("tidemark.snapshot", describeSnapshot(snapshot)));
           }

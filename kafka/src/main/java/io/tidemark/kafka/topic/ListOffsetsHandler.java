@@ -11,6 +11,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.metrics.KafkaRefusal;
 import java.util.List;
@@ -59,7 +60,7 @@ public final class ListOffsetsHandler {
           .thenApply(response -> switch (response) {
             case Response.Offsets offsets ->
                 new Result(KafkaError.NONE, -1, timestamp == LATEST ? offsets.endOffset() : offsets.floorOffset());
-            case Response.TimestampFound found -> new Result(KafkaError.NONE, found.timestamp(), found.offset());
+            case ReadResponse.TimestampFound found -> new Result(KafkaError.NONE, found.timestamp(), found.offset());
             default -> translateFailure(request, partition.topic(), (Failure) response);
           });
     });

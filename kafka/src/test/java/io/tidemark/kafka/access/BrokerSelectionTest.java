@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.shard.NodeDirectory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

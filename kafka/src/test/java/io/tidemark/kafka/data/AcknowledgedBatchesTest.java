@@ -2,7 +2,7 @@ package io.tidemark.kafka.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.record.ProducerHeader;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,14 +48,14 @@ class AcknowledgedBatchesTest {
 
   @Test
   void excludesABatchOfAnotherConnectionWithTheTimestampOfTheLast() {
-    batches.addBatch(LOG_ID, createHeader(0, 2, 50), new Response.Appended(72, 100));
-    batches.addBatch(LOG_ID, createHeader(0, 3, 100), new Response.Appended(73, 100));
+    batches.addBatch(LOG_ID, createHeader(0, 2, 50), new SessionResponse.Appended(72, 100));
+    batches.addBatch(LOG_ID, createHeader(0, 3, 100), new SessionResponse.Appended(73, 100));
 
     assertThat(batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 100))).isZero();
   }
 
   private void addBatch(ProducerHeader header, long baseOffset) {
-    batches.addBatch(LOG_ID, header, new Response.Appended(baseOffset, header.firstTimestamp() - 1));
+    batches.addBatch(LOG_ID, header, new SessionResponse.Appended(baseOffset, header.firstTimestamp() - 1));
   }
 
   private static ProducerHeader createHeader(int epoch, int sequence, long timestamp) {

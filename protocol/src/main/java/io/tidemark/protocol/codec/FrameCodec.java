@@ -99,8 +99,8 @@ public final class FrameCodec {
   private static boolean carriesCheckpoint(ByteBuf input, int messageIndex) {
     int bodyIndex = messageIndex + CONSENSUS_BODY_INDEX;
     return hasTag(input, messageIndex, PeerMessage.Consensus.class)
-        && (hasTag(input, bodyIndex, ConsensusMessage.InstallCheckpoint.class)
-            || hasTag(input, bodyIndex, ConsensusMessage.FeedCheckpoint.class));
+        && (hasTag(input, bodyIndex, ConsensusMessage.InstallSnapshot.class)
+            || hasTag(input, bodyIndex, ConsensusMessage.StreamSnapshot.class));
   }
 
   private static boolean hasTag(ByteBuf input, int index, Class<?> type) {

@@ -2,9 +2,9 @@ package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.Activation;
-import io.tidemark.protocol.model.HistoryStart;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.TimelineStart;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,7 +18,7 @@ public sealed interface ConsensusMessage {
   sealed interface ToLeader extends ConsensusMessage {}
 
   /** Between a read replica and the voter that supplies it. Committed entries are valid in any term. */
-  sealed interface Feed extends ConsensusMessage {}
+  sealed interface EntryStream extends ConsensusMessage {}
 
   /**
    * Asks whether the receiver would vote in the sender's next term. Changes no state.
@@ -32,13 +32,13 @@ public sealed interface ConsensusMessage {
    * The fields that are not described here are as in {@link Vote}.
    *
    * @param voteToken changes whenever the sender votes
-   * @param historyStarts the last histories in the sender's log, committed or not
+   * @param timelineStarts the last histories in the sender's log, committed or not
    * @param committedTerm the highest term of an entry that the sender knows to be committed
    * @param lastTerm the term of the sender's last entry; 0, like {@code committedTerm}, before format 3
    */
   @WireTag(2)
   record PreVoteReply(long candidateNonce, long round, boolean granted, boolean lost, long voteToken,
-      Optional<LogPosition> rollback, boolean removed, List<HistoryStart> historyStarts, long committedTerm,
+      Optional<LogPosition> rollback, boolean removed, List<TimelineStart> timelineStarts, long committedTerm,
       long lastTerm) implements ConsensusMessage {}
 
   /**
@@ -83,7 +83,7 @@ public sealed interface ConsensusMessage {
    * @param activations the newest activation of each node that the leader knows, in place of the skipped entries
    */
   @WireTag(7)
-  record InstallCheckpoint(byte[] checkpoint, Map<Integer, Activation> activations) implements FromLeader {}
+  record InstallSnapshot(byte[] checkpoint, Map<Integer, Activation> activations) implements FromLeader {}
 
   /** Tells the follower to campaign now. */
   @WireTag(8)
@@ -138,13 +138,13 @@ public sealed interface ConsensusMessage {
 
   /** Starts a stream after {@code receivedIndex} if {@code streamId} is new, and otherwise confirms its entries. */
   @WireTag(72)
-  record FeedRequest(long streamId, long receivedIndex, boolean paused) implements Feed {}
+  record StreamRequest(long streamId, long receivedIndex, boolean paused) implements EntryStream {}
 
   /** The payload holds the committed entries that follow {@code previousIndex}; it may be empty. */
   @WireTag(73)
-  record FeedEntries(long streamId, long previousIndex) implements Feed {}
+  record StreamEntries(long streamId, long previousIndex) implements EntryStream {}
 
-  /** Like {@link InstallCheckpoint}, in place of entries that the sender has deleted. */
+  /** Like {@link InstallSnapshot}, in place of entries that the sender has deleted. */
   @WireTag(74)
-  record FeedCheckpoint(byte[] checkpoint, Map<Integer, Activation> activations) implements Feed {}
+  record StreamSnapshot(byte[] checkpoint, Map<Integer, Activation> activations) implements EntryStream {}
 }

@@ -43,5 +43,5 @@ public sealed interface ControllerRequest
       long initialBudgetBytes, long firstOffset) implements ControllerRequest {}
 
   /** The use of one log, as its leader of {@code term} sees it. */
-  record LogReport(long logId, long term, Response.Usage usage) {}
+  record LogReport(long logId, long term, RetentionResponse.Usage usage) {}
 }

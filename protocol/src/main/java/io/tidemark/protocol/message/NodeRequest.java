@@ -71,7 +71,7 @@ public sealed interface NodeRequest extends Message {
   record DeleteLog(long logId, String actor, long token, long firstIndex) implements NodeRequest {}
 
   /**
-   * Answered with {@link Response.NodeDescription}, whose size does not depend on the cluster's.
+   * Answered with {@link StatusResponse.NodeDescription}, whose size does not depend on the cluster's.
    *
    * @param probesDisk whether the node first writes and flushes a file, and fails if it cannot; 0.1.0 ignores it
    */

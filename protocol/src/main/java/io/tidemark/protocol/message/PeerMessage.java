@@ -23,18 +23,19 @@ public sealed interface PeerMessage extends Message {
    * @param agreedTimeMillis the time according to the clocks that last had a majority at the sender, or 0
    */
   @WireTag(200)
-  record Hello(String clusterId, int senderId, int receiverId, int lane, String clusterUuid, Optional<NodeInfo> sender,
+  record Hello(String clusterId, int senderId, int receiverId, int eventLoopIndex, String clusterUuid,
+      Optional<NodeInfo> sender,
       long timeMillis, long agreedTimeMillis)
       implements
         PeerMessage {
     /** Creates the message of a sender that states neither a UUID nor an address. */
-    public Hello(String clusterId, int senderId, int receiverId, int lane) {
-      this(clusterId, senderId, receiverId, lane, "", Optional.empty(), 0, 0);
+    public Hello(String clusterId, int senderId, int receiverId, int eventLoopIndex) {
+      this(clusterId, senderId, receiverId, eventLoopIndex, "", Optional.empty(), 0, 0);
     }
 
     /** Returns this message from a sender that has the UUID and the time now. */
     public Hello withSenderState(String uuid, long nowMillis, long agreedNowMillis) {
-      return new Hello(clusterId, senderId, receiverId, lane, uuid, sender, nowMillis, agreedNowMillis);
+      return new Hello(clusterId, senderId, receiverId, eventLoopIndex, uuid, sender, nowMillis, agreedNowMillis);
     }
   }
 

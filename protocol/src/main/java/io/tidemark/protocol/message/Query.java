@@ -11,7 +11,7 @@ public sealed interface Query {
   /**
    * Answered with {@link Response.Offsets}.
    *
-   * @param prefersVersion asks for {@link Response.Version} instead; a node before 0.3.0 ignores it
+   * @param prefersVersion asks for {@link ReadResponse.Version} instead; a node before 0.3.0 ignores it
    */
   @WireTag(1)
   record GetOffsets(boolean prefersVersion) implements Query {
@@ -22,24 +22,30 @@ public sealed interface Query {
   }
 
   /**
-   * Answered with {@link Response.OffsetFound}: the first offset appended at or after the time, by the leader's clock,
-   * or the end of the log. Fails with {@link ErrorCode#BELOW_FLOOR} if such records may have been deleted.
+   * Answered with {@link ReadResponse.OffsetFound}: the first offset appended at or after the time, by the leader's
+   * clock, or the end of the log. Fails with {@link ErrorCode#BELOW_FLOOR} if such records may have been deleted.
    */
   @WireTag(2)
   record FindOffset(long timeMillis) implements Query {}
 
   /**
-   * Answered with {@link Response.TimestampFound}: the first record whose timestamp is at least {@code minTimestamp}.
-   * Fails with {@link ErrorCode#BELOW_FLOOR} if that record has been cut. Only a node that reads format 3 knows it.
+   * Answered with {@link ReadResponse.TimestampFound}: the first record whose timestamp is at least
+   * {@code minTimestamp}. Fails with {@link ErrorCode#BELOW_FLOOR} if that record has been cut. Only a node that reads
+   * format 3 knows it.
    */
   @WireTag(154)
   record FindTimestamp(long minTimestamp) implements Query {}
 
-  /** Answered with {@link Response.NumberedBatches}. Send it only if {@link Response.SessionOpened} allows that. */
+  /**
+   * Answered with {@link SessionResponse.NumberedBatches}. Send it only if {@link SessionResponse.SessionOpened} allows
+   * that.
+   */
   @WireTag(3)
   record ListNumberedBatches(String sessionName, long fromOffset) implements Query {}
 
-  /** Answered with {@link Response.SessionList}: some names after {@code afterName} in order, or none at the end. */
+  /**
+   * Answered with {@link SessionResponse.SessionList}: some names after {@code afterName} in order, or none at the end.
+   */
   @WireTag(133)
   record ListSessions(String afterName) implements Query {}
 
@@ -47,11 +53,11 @@ public sealed interface Query {
   @WireTag(10)
   record GetSettings() implements RetentionQuery {}
 
-  /** Answered with {@link Response.ConsumerList}. */
+  /** Answered with {@link ConsumerResponse.ConsumerList}. */
   @WireTag(11)
   record ListConsumers() implements RetentionQuery {}
 
-  /** Answered with {@link Response.SnapshotList}. */
+  /** Answered with {@link SnapshotResponse.SnapshotList}. */
   @WireTag(12)
   record ListSnapshots() implements RetentionQuery {}
 
@@ -59,23 +65,25 @@ public sealed interface Query {
   @WireTag(13)
   record PreviewEviction(String name) implements RetentionQuery {}
 
-  /** Answered with {@link Response.DecisionList}: some decisions from {@code fromId} on, or none at the end. */
+  /**
+   * Answered with {@link RetentionResponse.DecisionList}: some decisions from {@code fromId} on, or none at the end.
+   */
   @WireTag(14)
   record ListDecisions(long fromId) implements RetentionQuery {}
 
-  /** Answered with a {@link Response.DecisionList} of the decision that deleted {@code offset}, or of none. */
+  /** Answered with a {@link RetentionResponse.DecisionList} of the decision that deleted {@code offset}, or of none. */
   @WireTag(15)
   record FindDecision(long offset) implements RetentionQuery {}
 
-  /** Answered with {@link Response.Explanation}. */
+  /** Answered with {@link RetentionResponse.Explanation}. */
   @WireTag(16)
   record ExplainRetention() implements RetentionQuery {}
 
-  /** Answered with {@link Response.StartPoint}. {@code consumerName} may be empty or unknown. */
+  /** Answered with {@link ConsumerResponse.StartPoint}. {@code consumerName} may be empty or unknown. */
   @WireTag(95)
   record FindStart(String consumerName) implements RetentionQuery {}
 
-  /** Answered with {@link Response.Usage}. */
+  /** Answered with {@link RetentionResponse.Usage}. */
   @WireTag(17)
   record GetUsage() implements RetentionQuery {}
 }

@@ -1,7 +1,8 @@
 package io.tidemark.protocol.model;
 
 /**
- * Names the run of a replica that proved its disk by an entry. Later runs that are active by their witness inherit it.
+ * Names the run of a replica that proved its disk by an entry. Later runs that are active by their durability marker
+ * inherit it.
  *
  * @param term with {@code index}, the position of that entry; both are 0 while the run has no proof
  */

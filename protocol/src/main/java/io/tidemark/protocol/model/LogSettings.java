@@ -19,7 +19,8 @@ import java.util.function.Function;
  * @param snapshotKinds kinds of which a snapshot must cover the floor, in addition to those of the consumers
  * @param snapshotsPerKind the number of newest snapshots of each kind that are kept
  * @param allowNonIdempotent whether Kafka producers without idempotence may append. It is off because their retries are
- *        stored twice; turn it on for a log whose readers tolerate duplicates. See journal/63-kafka-listener.md
+ *        stored twice; turn it on for a log whose readers tolerate duplicates. See
+ *        journal/decisions/63-kafka-listener.md
  */
 public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, int maxRecordBytes,
     SnapshotPolicy snapshotPolicy, List<String> snapshotKinds, int snapshotsPerKind, boolean allowNonIdempotent) {

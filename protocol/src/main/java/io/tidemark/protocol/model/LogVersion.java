@@ -5,9 +5,9 @@ import java.util.Optional;
 /**
  * What a client names in a {@link Precondition}.
  *
- * @param endHistoryId the history id of the log's last record, or 0
+ * @param endLeaderEpochId the leader epoch id of the log's last record, or 0
  * @param settingsEpoch changes with every update of the settings; 0 before the first in format 3
  * @param restoredEndOffset the lowest end to which the log is known to have been restored. A higher offset is ambiguous
- *        without a history id
+ *        without a leader epoch id
  */
-public record LogVersion(long endHistoryId, long settingsEpoch, Optional<Long> restoredEndOffset) {}
+public record LogVersion(long endLeaderEpochId, long settingsEpoch, Optional<Long> restoredEndOffset) {}

@@ -6,11 +6,11 @@ import java.util.Optional;
  * The state of a log that the sender of a command saw. The log refuses the command if the part that it depends on has
  * changed.
  *
- * @param historyId the id with which the records below the command's offset were read, or 0
+ * @param leaderEpochId the id with which the records below the command's offset were read, or 0
  * @param consumerEpoch the read epoch or the instance's epoch of the command's consumer, or 0
  * @param settingsEpoch see {@link LogVersion}
  * @param isForced whether the command applies to whatever state the log has
  */
-public record Precondition(long historyId, long consumerEpoch, Optional<Long> settingsEpoch, boolean isForced) {
+public record Precondition(long leaderEpochId, long consumerEpoch, Optional<Long> settingsEpoch, boolean isForced) {
   public static final Precondition FORCED = new Precondition(0, 0, Optional.empty(), true);
 }

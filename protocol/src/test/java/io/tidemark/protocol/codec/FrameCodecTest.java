@@ -14,6 +14,7 @@ import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.LogPosition;
 import java.util.Collections;
 import java.util.List;
@@ -28,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FrameCodecTest {
-  private static final Message MESSAGE = new Response.Appended(42);
+  private static final Message MESSAGE = new SessionResponse.Appended(42);
 
   @Property(seed = "1")
   void readsAFrameAtAnyIndexWithoutMovingTheBuffer(@ForAll long requestId, @ForAll byte[] payload,
@@ -92,7 +93,7 @@ class FrameCodecTest {
 
   @Test
   void exemptsOnlyAStateCheckpointFromTheRequestLimit() {
-    var checkpoint = new ConsensusMessage.InstallCheckpoint(new byte[1 << 20], Map.of());
+    var checkpoint = new ConsensusMessage.InstallSnapshot(new byte[1 << 20], Map.of());
     var heartbeat = new ConsensusMessage.Heartbeat(new LogPosition(0, 0, 0), 0, false,
         IntStream.range(0, 20_000).boxed().collect(Collectors.toMap(nodeId -> nodeId, nodeId -> 0L)));
     Message response =

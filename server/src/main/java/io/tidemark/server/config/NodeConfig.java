@@ -2,9 +2,9 @@ package io.tidemark.server.config;
 
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
-import io.tidemark.server.shard.CoalescingPolicy;
-import io.tidemark.server.shard.RackRelay;
-import io.tidemark.storage.WalOptions;
+import io.tidemark.server.peer.RackRelay;
+import io.tidemark.server.runtime.CoalescingPolicy;
+import io.tidemark.storage.wal.WalOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * @param seeds the addresses of members through which a new node joins
  * @param kafkaListenAddress present if the node serves the Kafka protocol
  * @param peerAddresses by node id, the addresses that this node dials instead of the advertised ones
- * @param witnessDirectory where the witness files are; if absent, in the host's default directory
+ * @param witnessDirectory where the durability marker files are; if absent, in the host's default directory
  * @param markerDirectory where the marker file is; if absent, in the host's default directory
  * @param diskCapacityBytes the space that the node's logs may use, or 0 to take it from the file system
  * @param leaderStallTimeout how long a leader's disk may stall before it transfers leadership

@@ -50,7 +50,7 @@ public enum NodeSetting {
   /**
    * Lets a log resume without an operator when three hosts reboot together while another stays away. It is off because
    * the remaining nodes cannot tell that case from a disk restored from an old copy, where trusting the disk loses
-   * acknowledged records. Turn it on only if disks are never rolled back. See journal/03-restart-rules.md.
+   * acknowledged records. Turn it on only if disks are never rolled back. See journal/decisions/03-restart-rules.md.
    */
   TRUST_DISKS_AFTER("off"),
 
@@ -61,14 +61,15 @@ public enum NodeSetting {
   /**
    * Identifies a certificate without a {@code tidemark://} name by its common name. It is off because an authority that
    * other services share issues such names for them. Turn it on only if the authority serves this cluster alone. See
-   * journal/bug-common-name-grants-admin.md.
+   * journal/bugs/security/common-name-grants-admin.md.
    */
   ACCEPT_COMMON_NAMES("false"),
   MAX_CONNECTIONS("20000"),
   AUTHENTICATION_TIMEOUT("10s"),
   /**
    * Lets a node serve other hosts without TLS, which saves the CPU time of encryption. It is off because anyone who
-   * reaches the port can read and delete logs. Turn it on only in a trusted network. See journal/19-command-line.md.
+   * reaches the port can read and delete logs. Turn it on only in a trusted network. See
+   * journal/decisions/19-command-line.md.
    */
   INSECURE("false");
 

@@ -1,11 +1,14 @@
 package io.tidemark.server.controller;
 
-import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.core.space.SpaceDivision;
 import io.tidemark.protocol.FormatVersion;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
@@ -194,7 +197,7 @@ final class BudgetController {
         : allocation.nextBytes();
     // A log whose growth waits for its neighbors to be fenced must wait too, and not evict.
     boolean canGrow = allocation.canGrow() || nextBytes < allocation.nextBytes();
-    boolean reservesFirstSnapshot = log.getUsage().awaitsFirstSnapshot() && allocation.lacksUploadRoom()
+    boolean reservesFirstSnapshot = log.getUsage().awaitsFirstSnapshot() && allocation.lacksUploadCapacity()
         && context.catalog.getFormatVersion() >= FormatVersion.V2;
     boolean needsCommand = nextBytes != budgetBytes || canGrow != log.getUsage().canGrow()
         || reservesFirstSnapshot != log.getUsage().reservesFirstSnapshot() || log.hasUnconfirmedCommand();
@@ -205,7 +208,7 @@ final class BudgetController {
     } else if (nextBytes < budgetBytes && !mayShrink.test(log.getEntry().listHosts())) {
       hasSkippedCalls = true;
     } else if (needsCommand) {
-      callLog(log, new Command.SetBudget(nextBytes, fencingToken + 1, canGrow, reservesFirstSnapshot), true);
+      callLog(log, new PolicyCommand.SetBudget(nextBytes, fencingToken + 1, canGrow, reservesFirstSnapshot), true);
     } else if (log.isCutting()) {
       callLog(log, null, false);
     }
@@ -250,10 +253,10 @@ final class BudgetController {
   }
 
   private void fenceLog(TrackedLog log) {
-    Response.Usage usage = log.getUsage();
+    RetentionResponse.Usage usage = log.getUsage();
     callLog(log,
         log.isConfirmed()
-            ? new Command.SetBudget(usage.budgetBytes(), fencingToken + 1, usage.canGrow(),
+            ? new PolicyCommand.SetBudget(usage.budgetBytes(), fencingToken + 1, usage.canGrow(),
                 usage.reservesFirstSnapshot())
             : null,
         true);
@@ -264,7 +267,7 @@ final class BudgetController {
    *
    * @param needsRound whether a round follows even if the answer is nothing new
    */
-  private void callLog(TrackedLog log, Command.@Nullable SetBudget command, boolean needsRound) {
+  private void callLog(TrackedLog log, PolicyCommand.@Nullable SetBudget command, boolean needsRound) {
     // Calls to silent logs last until their timeout, and must leave room for the others.
     boolean isAtLimit = callCount >= (log.isSilent() ? MAX_CALL_COUNT / 2 : MAX_CALL_COUNT);
     if (!log.canBeCalled(lastRoundNanos) || isAtLimit) {
@@ -285,11 +288,11 @@ final class BudgetController {
         committed.thenCompose(_ -> context.client.callLeader(location, query, ControllerContext.CALL_TIMEOUT)),
         response -> {
           callCount--;
-          log.endCall(response instanceof Response.Usage, context.eventLoop.getNanoTime() + RETRY_DELAY_NANOS);
-          if (response instanceof Response.Usage usage) {
-            boolean isNews = !usage.equals(log.getUsage());
+          log.endCall(response instanceof RetentionResponse.Usage, context.eventLoop.getNanoTime() + RETRY_DELAY_NANOS);
+          if (response instanceof RetentionResponse.Usage usage) {
+            boolean hasChanged = !usage.equals(log.getUsage());
             logs.recordUsage(log, usage, true);
-            if (needsRound || isNews && !log.isCutting()) {
+            if (needsRound || hasChanged && !log.isCutting()) {
               requestDivision();
             }
           } else {
@@ -306,8 +309,8 @@ final class BudgetController {
     CompletableFuture<Long> highest = CompletableFuture.completedFuture(0L);
     for (NodeInfo node : location.replicas()) {
       highest = highest.thenCombine(
-          context.client.callNode(node, new LogRequest.DescribeReplica(location.logId()), ESTIMATE_TIMEOUT),
-          (bytes, response) -> response instanceof Response.ReplicaReport report
+          context.client.callNode(node, new ReplicaRequest.DescribeReplica(location.logId()), ESTIMATE_TIMEOUT),
+          (bytes, response) -> response instanceof StatusResponse.ReplicaReport report
               ? Math.max(bytes, Math.max(report.budgetBytes(), report.status().usedBytes()))
               : bytes);
     }

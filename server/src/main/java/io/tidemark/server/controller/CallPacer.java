@@ -6,7 +6,8 @@ import java.util.Queue;
 
 /**
  * Starts queued calls a few per iteration of the event loop. Each may open a connection, and hundreds in one iteration
- * would delay the metadata log's heartbeats until this node had lost its leadership. See journal/88.
+ * would delay the metadata log's heartbeats until this node had lost its leadership. See
+ * journal/decisions/88-election-storm.md.
  */
 final class CallPacer {
   private static final int CALLS_PER_BATCH = 16;

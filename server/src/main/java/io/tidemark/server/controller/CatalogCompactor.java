@@ -1,12 +1,14 @@
 package io.tidemark.server.controller;
 
 import io.tidemark.client.internal.SnapshotUpload;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.SnapshotInfo;
-import io.tidemark.server.metadata.MetadataSnapshot;
+import io.tidemark.server.catalog.MetadataSnapshot;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -38,8 +40,9 @@ final class CatalogCompactor {
     Response.LogLocation location = context.metadataLog.getLocation();
     context.onResponse(context.client.queryLog(location, new Query.ListSnapshots(), ControllerContext.CALL_TIMEOUT)
         .thenCompose(response -> {
-          snapshotOffset = ((Response.SnapshotList) response).snapshots().stream().mapToLong(SnapshotInfo::offset).max()
-              .orElse(0);
+          snapshotOffset =
+              ((SnapshotResponse.SnapshotList) response).snapshots().stream().mapToLong(SnapshotInfo::offset).max()
+                  .orElse(0);
           return isSnapshotDue() ? publishAndTrim(location) : CompletableFuture.completedFuture(Response.DONE);
         }), response -> {
           if (response instanceof Failure failure) {
@@ -59,12 +62,12 @@ final class CatalogCompactor {
   private CompletableFuture<Response> publishAndTrim(Response.LogLocation location) {
     long previousOffset = snapshotOffset;
     byte[] content = MetadataSnapshot.CODEC.encode(context.metadataLog.createSnapshot());
-    var begin = new Command.BeginSnapshot(context.catalog.getNextOffset(), SNAPSHOT_KIND, content.length);
+    var begin = new SnapshotCommand.BeginSnapshot(context.catalog.getNextOffset(), SNAPSHOT_KIND, content.length);
     return new SnapshotUpload(context.client, location, begin,
         (position, chunk) -> System.arraycopy(content, (int) position, chunk, 0, chunk.length), context.eventLoop)
         .start().thenCompose(snapshot -> {
           snapshotOffset = snapshot.offset();
-          return context.client.commitCommand(location, new Command.Trim(previousOffset),
+          return context.client.commitCommand(location, new PolicyCommand.Trim(previousOffset),
               ControllerContext.CALL_TIMEOUT);
         });
   }

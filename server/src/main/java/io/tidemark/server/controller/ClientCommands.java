@@ -1,12 +1,12 @@
 package io.tidemark.server.controller;
 
-import io.tidemark.core.replica.CommandHistory;
+import io.tidemark.core.state.CommandDeduplicationTable;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.server.metadata.CatalogRecord;
-import io.tidemark.server.metadata.MetadataService;
+import io.tidemark.server.catalog.CatalogRecord;
+import io.tidemark.server.request.MetadataService;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -37,7 +37,7 @@ final class ClientCommands {
     if (running != null) {
       return running;
     }
-    Optional<Response> answer = context.catalog.getCommands().findAnswer(token, firstIndex);
+    Optional<Response> answer = context.catalog.getCommands().findCachedResponse(token, firstIndex);
     if (answer.isPresent()) {
       return CompletableFuture.completedFuture(answer.get() instanceof Failure ? answer.get() : describeSuccess.get());
     }
@@ -60,6 +60,6 @@ final class ClientCommands {
     }
     return context
         .appendRecord(new CatalogRecord.CommandAnswered(token, response instanceof Failure ? response : Response.DONE))
-        .thenApply(_ -> CommandHistory.toConclusive(response));
+        .thenApply(_ -> CommandDeduplicationTable.toConclusive(response));
   }
 }

@@ -6,9 +6,9 @@ import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.server.metadata.Catalog;
-import io.tidemark.server.metadata.CatalogRecord;
-import io.tidemark.server.metadata.LogEntry;
+import io.tidemark.server.catalog.Catalog;
+import io.tidemark.server.catalog.CatalogRecord;
+import io.tidemark.server.catalog.LogMetadata;
 import io.tidemark.server.metadata.MetadataLocator;
 import java.util.List;
 import java.util.Optional;
@@ -83,14 +83,14 @@ final class Controller {
       Executor computeExecutor) {
     NodeRegistry nodes = new NodeRegistry(context);
     TrackedLogs logs = new TrackedLogs(context);
-    List<LogEntry> entries = List.copyOf(context.catalog.getLogs());
+    List<LogMetadata> entries = List.copyOf(context.catalog.getLogs());
     // Unlike thenApplyAsync, whenCompleteAsync also passes a failure on through the event loop.
     CompletableFuture<Void> loaded = CompletableFuture.runAsync(() -> entries.forEach(logs::putLog), computeExecutor)
         .whenCompleteAsync((_, _) -> {}, context.eventLoop);
     return loaded.thenApply(_ -> {
       requireCurrent(context, epoch);
       // A deletion is the only change of a log that is recorded without the controller.
-      entries.stream().map(LogEntry::getLogId).filter(logId -> context.catalog.findById(logId).isEmpty())
+      entries.stream().map(LogMetadata::getLogId).filter(logId -> context.catalog.findById(logId).isEmpty())
           .forEach(logs::removeLog);
       return new Controller(context, epoch, nodes, logs);
     });
@@ -177,7 +177,7 @@ final class Controller {
   }
 
   private void trackLog(long logId) {
-    Optional<LogEntry> entry = context.catalog.findById(logId);
+    Optional<LogMetadata> entry = context.catalog.findById(logId);
     if (entry.isEmpty()) {
       logs.removeLog(logId);
     } else {
@@ -206,7 +206,7 @@ final class Controller {
     return Response.DONE;
   }
 
-  private Response locateLog(LogEntry log) {
+  private Response locateLog(LogMetadata log) {
     return log.toLocation(context.nodeDirectory::listNodes, 0);
   }
 }

@@ -9,15 +9,15 @@ import io.tidemark.core.placement.ClusterLayout;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.server.catalog.Catalog;
+import io.tidemark.server.catalog.CatalogRecord;
+import io.tidemark.server.catalog.LogMetadata;
+import io.tidemark.server.cluster.ClusterClock;
+import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.metadata.Catalog;
-import io.tidemark.server.metadata.CatalogRecord;
-import io.tidemark.server.metadata.LogEntry;
+import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.metadata.MetadataLog;
 import io.tidemark.server.replica.ReplicaManager;
-import io.tidemark.server.shard.ClusterClock;
-import io.tidemark.server.shard.NodeDirectory;
-import io.tidemark.server.shard.Shard;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.Objects;
@@ -50,7 +50,7 @@ final class ControllerContext {
   final MetadataLog metadataLog;
   final Catalog catalog;
   final int ownFormatVersion;
-  final Shard shard;
+  final EventLoopContext loop;
   /** One controller writes to one history, so its logs can share this. */
   final long logIdBase;
   final ClusterLayout layout = new ClusterLayout();
@@ -64,11 +64,11 @@ final class ControllerContext {
     config = replicas.getConfig();
     nodeDirectory = replicas.getNodeDirectory();
     clock = replicas.getClock();
-    shard = replicas.getShard(LogDescriptor.METADATA_LOG_ID);
-    client = shard.client();
+    loop = replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID);
+    client = loop.client();
     eventLoop = client.getEventLoop();
     catalog = metadataLog.getCatalog();
-    logIdBase = LogDescriptor.drawIdBase(shard.random());
+    logIdBase = LogDescriptor.drawIdBase(loop.random());
   }
 
   /** Fences the earlier controllers, and returns this one's epoch. */
@@ -102,7 +102,7 @@ final class ControllerContext {
   }
 
   /** Returns where the log is, for {@link #client}. */
-  Response.LogLocation locateLog(LogEntry log, int leaderId) {
+  Response.LogLocation locateLog(LogMetadata log, int leaderId) {
     return log.toLocation(nodeDirectory::listDialedNodes, leaderId);
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.server.controller;
 
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.server.metadata.LogRemoval;
 import java.time.Duration;
 import java.util.HashSet;
@@ -32,7 +33,7 @@ final class DeletionFinisher {
   /** A report is only a hint. The log's own committed state is the proof. */
   private void removeIfDeleted(Response.LogLocation log) {
     context.onResponse(context.client.queryLog(log, new Query.GetUsage(), ControllerContext.CALL_TIMEOUT), response -> {
-      if (!(response instanceof Response.Usage usage)) {
+      if (!(response instanceof RetentionResponse.Usage usage)) {
         scheduleRemoval(log.logId());
       } else if (usage.deleted()) {
         new LogRemoval(context.client, context.metadataLog).removeLog(log)

@@ -1,7 +1,7 @@
 package io.tidemark.server.controller;
 
-import io.tidemark.server.metadata.CatalogRecord;
-import io.tidemark.server.metadata.NodeEntry;
+import io.tidemark.server.catalog.CatalogRecord;
+import io.tidemark.server.catalog.NodeEntry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -6,13 +6,13 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.ControllerRequest;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.NodeState;
-import io.tidemark.server.metadata.Catalog;
-import io.tidemark.server.metadata.CatalogRecord;
-import io.tidemark.server.metadata.NodeEntry;
-import io.tidemark.server.shard.ClusterIdentity;
+import io.tidemark.server.catalog.Catalog;
+import io.tidemark.server.catalog.CatalogRecord;
+import io.tidemark.server.catalog.NodeEntry;
+import io.tidemark.server.cluster.ClusterIdentity;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -46,16 +46,16 @@ final class IdentityRecorder {
     }
     identifying = true;
     String ownUuid = context.nodeDirectory.getIdentity().suggestUuid();
-    List<CompletableFuture<Optional<Response.NodeDescription>>> answers = ownUuid.isEmpty()
+    List<CompletableFuture<Optional<StatusResponse.NodeDescription>>> answers = ownUuid.isEmpty()
         ? nodes.listMembers().stream()
-            .map(member -> context.shard.describeNode(member.node(), ControllerContext.CALL_TIMEOUT))
+            .map(member -> context.loop.describeNode(member.node(), ControllerContext.CALL_TIMEOUT))
             .toList()
         : List.of();
     CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new)).thenRun(() -> context.runGuarded(() -> {
       String uuid = Stream.concat(Stream.of(ownUuid),
-          answers.stream().flatMap(answer -> answer.join().stream()).map(Response.NodeDescription::clusterUuid))
+          answers.stream().flatMap(answer -> answer.join().stream()).map(StatusResponse.NodeDescription::clusterUuid))
           .filter(text -> !text.isEmpty()).findFirst()
-          .orElseGet(() -> ClusterIdentity.drawUuid(context.shard.random()));
+          .orElseGet(() -> ClusterIdentity.drawUuid(context.loop.random()));
       context.appendRecord(new CatalogRecord.ClusterIdentified(uuid));
     }));
   }

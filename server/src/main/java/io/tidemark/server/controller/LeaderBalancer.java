@@ -1,8 +1,8 @@
 package io.tidemark.server.controller;
 
 import io.tidemark.core.placement.LeaderPlanner;
-import io.tidemark.protocol.message.LogRequest;
-import io.tidemark.server.metadata.LogEntry;
+import io.tidemark.protocol.message.ReplicaRequest;
+import io.tidemark.server.catalog.LogMetadata;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -51,7 +51,7 @@ final class LeaderBalancer {
 
   /** An idle follower looks current although its disk hangs or is full. */
   private void probeTarget(int nodeId, List<LeaderPlanner.Transfer> transfers) {
-    context.shard.probeDisk(nodeId, ControllerContext.CALL_TIMEOUT).thenAccept(hasFlushed -> {
+    context.loop.probeDisk(nodeId, ControllerContext.CALL_TIMEOUT).thenAccept(hasFlushed -> {
       if (hasFlushed) {
         transfers.forEach(transfer -> pacer.submitCall(() -> requestTransfer(transfer)));
       }
@@ -61,12 +61,12 @@ final class LeaderBalancer {
   /** A transfer that fails is planned again, because the new leader's report is what changes the input. */
   private void requestTransfer(LeaderPlanner.Transfer transfer) {
     logs.findLog(transfer.logId()).ifPresent(log -> context.client.callLeader(logs.locateLog(log.getEntry()),
-        new LogRequest.TransferLeadership(transfer.logId(), transfer.nodeId(), log.getTerm(), true),
+        new ReplicaRequest.TransferLeadership(transfer.logId(), transfer.nodeId(), log.getTerm(), true),
         ControllerContext.CALL_TIMEOUT));
   }
 
   private LeaderPlanner.Leadership describeLeadership(TrackedLog log) {
-    LogEntry entry = log.getEntry();
+    LogMetadata entry = log.getEntry();
     List<Integer> candidates = entry.move().isPresent()
         ? List.of()
         : entry.descriptor().voters().stream().filter(this::isAvailable).toList();

@@ -3,19 +3,19 @@ package io.tidemark.server.controller;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.core.placement.CopysetPlacement;
 import io.tidemark.core.placement.PlacedLog;
-import io.tidemark.core.retention.Budget;
 import io.tidemark.core.retention.SnapshotCatalog;
-import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.core.space.Budget;
+import io.tidemark.core.space.SpaceDivision;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.NodeRequest;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.LogSettings;
-import io.tidemark.server.metadata.CatalogRecord;
-import io.tidemark.server.metadata.LogEntry;
+import io.tidemark.server.catalog.CatalogRecord;
+import io.tidemark.server.catalog.LogMetadata;
+import io.tidemark.server.catalog.NodeEntry;
 import io.tidemark.server.metadata.MetadataLocator;
-import io.tidemark.server.metadata.NodeEntry;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +38,7 @@ public final class LogCreator {
   /** Leaves as many offsets again that are exact in the floating-point numbers of JSON. */
   private static final long MAX_FIRST_OFFSET = 1L << 52;
 
-  private record Creation(long token, CompletableFuture<LogEntry> result) {}
+  private record Creation(long token, CompletableFuture<LogMetadata> result) {}
 
   private final ControllerContext context;
   private final NodeRegistry nodes;
@@ -72,7 +72,7 @@ public final class LogCreator {
     return settings;
   }
 
-  CompletableFuture<LogEntry> createLog(NodeRequest.CreateLog request) {
+  CompletableFuture<LogMetadata> createLog(NodeRequest.CreateLog request) {
     LogSettings settings = parseSettings(request);
     if (request.firstOffset().orElse(0L) > 0 && context.catalog.getFormatVersion() < FormatVersion.V3) {
       throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION, "log '" + request.name() + "' cannot start at offset "
@@ -143,10 +143,11 @@ public final class LogCreator {
     List<Integer> voters = CopysetPlacement.chooseVoters(context.layout, requiredBytes, request.token());
     context.layout.putLog(new PlacedLog(provisionalId, voters, settings.maxBytes(), requiredBytes));
     long expectedCount = voters.stream().filter(nodeId -> context.layout.getNode(nodeId).getNode().up()).count();
-    List<CompletableFuture<Optional<Response.NodeDescription>>> probes = voters.stream().map(nodes::probeNode).toList();
+    List<CompletableFuture<Optional<StatusResponse.NodeDescription>>> probes =
+        voters.stream().map(nodes::probeNode).toList();
     return CompletableFuture.allOf(probes.toArray(CompletableFuture[]::new)).thenCompose(_ -> {
       List<Long> nonces = probes.stream().flatMap(probe -> probe.join().stream())
-          .map(Response.NodeDescription::processNonce).toList();
+          .map(StatusResponse.NodeDescription::processNonce).toList();
       if (context.isClosed()) {
         throw ControllerContext.createClosedException();
       }
@@ -172,8 +173,8 @@ public final class LogCreator {
         .filter(nonce -> nonce != 0).toList();
   }
 
-  private LogEntry getOwnLog(NodeRequest.CreateLog request) {
-    LogEntry log = context.catalog.findByName(request.name()).orElseThrow(
+  private LogMetadata getOwnLog(NodeRequest.CreateLog request) {
+    LogMetadata log = context.catalog.findByName(request.name()).orElseThrow(
         () -> TidemarkException.of(ErrorCode.UNKNOWN_LOG, "log '" + request.name() + "' was deleted at once"));
     if (log.token() != request.token()) {
       throw TidemarkException.of(ErrorCode.LOG_EXISTS,

@@ -7,15 +7,15 @@ import io.tidemark.core.placement.PlacedNode;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.ReplicaRequest;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.MoveInfo;
 import io.tidemark.protocol.model.MoveReason;
 import io.tidemark.protocol.model.ReplicaStatus;
-import io.tidemark.server.metadata.CatalogRecord;
-import io.tidemark.server.metadata.LogEntry;
+import io.tidemark.server.catalog.CatalogRecord;
+import io.tidemark.server.catalog.LogMetadata;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -44,26 +44,26 @@ final class MoveDriver {
     void onBytesCopied(long byteCount);
 
     /** Replaces the move by one to {@code voters}, which the log has or is about to have. */
-    void cancelMove(LogEntry log, List<Integer> voters, String reason);
+    void cancelMove(LogMetadata log, List<Integer> voters, String reason);
   }
 
   private final ControllerContext context;
   private final TrackedLogs logs;
   private final Listener listener;
-  private final LogEntry entry;
-  private final LogEntry.Move move;
+  private final LogMetadata entry;
+  private final LogMetadata.Move move;
   private final long startNanos;
   private final ProgressMeter copyMeter;
   private final LearnerWatchdog watchdog;
   private final Map<Integer, Long> downNanosByLearnerId = new HashMap<>();
-  private boolean hasRoom;
+  private boolean hasCapacity;
   private boolean stopped;
   private long pollIntervalNanos = MIN_POLL_INTERVAL_NANOS;
   private long totalBytes;
   private long remainingBytes;
   private String waitingFor = "";
 
-  MoveDriver(ControllerContext context, TrackedLogs logs, Listener listener, LogEntry entry) {
+  MoveDriver(ControllerContext context, TrackedLogs logs, Listener listener, LogMetadata entry) {
     this.context = context;
     this.logs = logs;
     this.listener = listener;
@@ -98,7 +98,7 @@ final class MoveDriver {
 
   private void scheduleStep() {
     context.scheduleTask(pollIntervalNanos, () -> {
-      if (!stopped && (hasRoom || checkRoom())) {
+      if (!stopped && (hasCapacity || checkCapacity())) {
         requestMembership();
       }
     });
@@ -106,13 +106,13 @@ final class MoveDriver {
   }
 
   /** The catalog has named the new hosts, so the budget controller is shrinking their other logs. */
-  private boolean checkRoom() {
+  private boolean checkCapacity() {
     List<Integer> members = entry.descriptor().membership().listMembers();
     List<Integer> fullNodeIds = Stream.concat(move.voters().stream(), move.readReplicas().stream())
-        .filter(nodeId -> !members.contains(nodeId)).filter(nodeId -> !hasRoomOn(nodeId)).toList();
-    hasRoom = fullNodeIds.isEmpty() || entry.getLogId() == LogDescriptor.METADATA_LOG_ID
+        .filter(nodeId -> !members.contains(nodeId)).filter(nodeId -> !hasCapacityOn(nodeId)).toList();
+    hasCapacity = fullNodeIds.isEmpty() || entry.getLogId() == LogDescriptor.METADATA_LOG_ID
         || move.reason() == MoveReason.CANCELLATION;
-    if (!hasRoom) {
+    if (!hasCapacity) {
       waitingFor = "the logs on nodes " + fullNodeIds + " to release space";
       if (context.eventLoop.getNanoTime() - startNanos > ROOM_TIMEOUT.toNanos()) {
         cancelAndAvoid(fullNodeIds, entry.descriptor().voters(), "have no room");
@@ -120,11 +120,11 @@ final class MoveDriver {
         scheduleStep();
       }
     }
-    return hasRoom;
+    return hasCapacity;
   }
 
   /** A node that is too small for the log shrinks no budget, and only has to hold what the log requires. */
-  private boolean hasRoomOn(int nodeId) {
+  private boolean hasCapacityOn(int nodeId) {
     NodeLoad load = context.layout.getNode(nodeId);
     TrackedLogs.NodeSpace space = logs.computeSpace(nodeId, 0);
     boolean isTooSmall = load.getNode().role() == PlacedNode.Role.UNDERSIZED
@@ -144,13 +144,13 @@ final class MoveDriver {
   }
 
   private void requestMembership() {
-    var request = new LogRequest.ChangeMembership(entry.getLogId(), getEpoch(), move.voters(), move.readReplicas());
+    var request = new ReplicaRequest.ChangeMembership(entry.getLogId(), getEpoch(), move.voters(), move.readReplicas());
     context.onResponse(context.client.callLeader(logs.locateLog(entry), request, ControllerContext.CALL_TIMEOUT),
         response -> {
           if (stopped) {
             return;
           }
-          if (response instanceof Response.MembershipReport report) {
+          if (response instanceof StatusResponse.MembershipReport report) {
             handleStatus(report.status());
           } else if (response instanceof Failure failure) {
             handleFailure(failure);

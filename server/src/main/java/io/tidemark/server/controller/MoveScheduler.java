@@ -8,9 +8,9 @@ import io.tidemark.core.placement.RepairPlanner;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.MoveInfo;
 import io.tidemark.protocol.model.MoveReason;
+import io.tidemark.server.catalog.CatalogRecord;
+import io.tidemark.server.catalog.LogMetadata;
 import io.tidemark.server.config.ControllerConfig;
-import io.tidemark.server.metadata.CatalogRecord;
-import io.tidemark.server.metadata.LogEntry;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -50,7 +50,7 @@ final class MoveScheduler implements MoveDriver.Listener {
   private final TrackedLogs logs;
   private final Map<Long, MoveDriver> drivers = new TreeMap<>();
   /** The logs that have too few voters or racks for the cluster. */
-  private final Set<Long> improvableLogIds = new LinkedHashSet<>();
+  private final Set<Long> underReplicatedLogIds = new LinkedHashSet<>();
   private final Set<Long> suspendedLogIds = new HashSet<>();
   private final Deque<Long> repairQueue = new ArrayDeque<>();
   private ProgressMeter byteMeter;
@@ -61,28 +61,28 @@ final class MoveScheduler implements MoveDriver.Listener {
   private boolean hasUnplannedRepairs;
   private boolean passScheduled;
   private long lastRepairScanNanos;
-  private long lastDisturbanceNanos;
+  private long lastTopologyChangeNanos;
 
   MoveScheduler(ControllerContext context, TrackedLogs logs) {
     this.context = context;
     this.logs = logs;
     config = context.config.controller();
     layout = context.layout;
-    lastDisturbanceNanos = context.eventLoop.getNanoTime();
-    byteMeter = new ProgressMeter(lastDisturbanceNanos);
-    moveMeter = new ProgressMeter(lastDisturbanceNanos);
+    lastTopologyChangeNanos = context.eventLoop.getNanoTime();
+    byteMeter = new ProgressMeter(lastTopologyChangeNanos);
+    moveMeter = new ProgressMeter(lastTopologyChangeNanos);
   }
 
   void onNodesChanged() {
     nodesChanged = true;
     repairsOutdated = true;
     balanceOutdated = true;
-    lastDisturbanceNanos = context.eventLoop.getNanoTime();
+    lastTopologyChangeNanos = context.eventLoop.getNanoTime();
   }
 
   /** Starts, replaces or stops the log's driver, as its catalog entry says. */
   void onLogChanged(long logId) {
-    Optional<LogEntry> moving = context.catalog.findById(logId).filter(log -> log.move().isPresent());
+    Optional<LogMetadata> moving = context.catalog.findById(logId).filter(log -> log.move().isPresent());
     MoveDriver driver = drivers.get(logId);
     balanceOutdated = true;
     repairsOutdated |= layout.findLog(logId).stream().flatMap(log -> log.listHosts().stream())
@@ -91,10 +91,10 @@ final class MoveScheduler implements MoveDriver.Listener {
       driver.stop();
       if (driver.getReason() == MoveReason.OPERATOR) {
         // Rebalancing could otherwise reverse the move before the operator's command has seen its result.
-        lastDisturbanceNanos = context.eventLoop.getNanoTime();
+        lastTopologyChangeNanos = context.eventLoop.getNanoTime();
       }
       drivers.remove(logId);
-      improvableLogIds.add(logId);
+      underReplicatedLogIds.add(logId);
       repairsOutdated = true;
       moveMeter.addProgress(moving.isEmpty() ? 1 : 0, context.eventLoop.getNanoTime());
       schedulePass();
@@ -137,10 +137,10 @@ final class MoveScheduler implements MoveDriver.Listener {
   }
 
   @Override
-  public void cancelMove(LogEntry log, List<Integer> voters, String reason) {
+  public void cancelMove(LogMetadata log, List<Integer> voters, String reason) {
     LOGGER.warn("the move of log {} is cancelled: {}", log.getName(), reason);
     long logId = log.getLogId();
-    lastDisturbanceNanos = context.eventLoop.getNanoTime();
+    lastTopologyChangeNanos = context.eventLoop.getNanoTime();
     suspendedLogIds.add(logId);
     context.scheduleTask(RETRY_DELAY_NANOS, () -> {
       suspendedLogIds.remove(logId);
@@ -154,7 +154,8 @@ final class MoveScheduler implements MoveDriver.Listener {
   Response.MoveList listMoves() {
     List<MoveInfo> moves = drivers.values().stream().map(MoveDriver::describeMove).toList();
     List<Long> pendingLogIds = Stream.concat(layout.getNodes().stream().filter(node -> node.getNode().isVacating())
-        .flatMap(node -> node.getLogIds().stream()), improvableLogIds.stream().filter(id -> !drivers.containsKey(id)))
+        .flatMap(node -> node.getLogIds().stream()),
+        underReplicatedLogIds.stream().filter(id -> !drivers.containsKey(id)))
         .distinct().toList();
     boolean isRebalancing = config.rebalanceDelay().isPresent() && balanceOutdated
         || moves.stream().anyMatch(move -> move.reason() == MoveReason.REBALANCE);
@@ -216,16 +217,16 @@ final class MoveScheduler implements MoveDriver.Listener {
 
   private void fillRepairQueue(RepairPlanner planner) {
     if (nodesChanged) {
-      layout.getLogs().stream().filter(planner::isImprovable).map(PlacedLog::logId).forEach(improvableLogIds::add);
+      layout.getLogs().stream().filter(planner::isImprovable).map(PlacedLog::logId).forEach(underReplicatedLogIds::add);
     }
-    improvableLogIds.removeIf(logId -> layout.findLog(logId).filter(planner::isImprovable).isEmpty());
+    underReplicatedLogIds.removeIf(logId -> layout.findLog(logId).filter(planner::isImprovable).isEmpty());
     // A log that is being created has no id yet, so the scan is repeated for it.
-    nodesChanged = improvableLogIds.stream().anyMatch(logId -> logId < 0);
+    nodesChanged = underReplicatedLogIds.stream().anyMatch(logId -> logId < 0);
     repairsOutdated = nodesChanged;
     hasUnplannedRepairs = false;
     lastRepairScanNanos = context.eventLoop.getNanoTime();
     repairQueue.addAll(RepairPlanner.listAffectedLogs(layout));
-    repairQueue.addAll(improvableLogIds);
+    repairQueue.addAll(underReplicatedLogIds);
   }
 
   private boolean hasIdleDestinations(PlacedLog log, PlannedMove move) {
@@ -235,7 +236,7 @@ final class MoveScheduler implements MoveDriver.Listener {
 
   private boolean isRebalancingDue() {
     return balanceOutdated && suspendedLogIds.isEmpty() && config.rebalanceDelay()
-        .filter(delay -> context.eventLoop.getNanoTime() - lastDisturbanceNanos >= delay.toNanos()).isPresent();
+        .filter(delay -> context.eventLoop.getNanoTime() - lastTopologyChangeNanos >= delay.toNanos()).isPresent();
   }
 
   private void planRebalancing() {

@@ -4,16 +4,16 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.core.placement.FailurePolicy;
 import io.tidemark.core.placement.NodeLoad;
 import io.tidemark.core.placement.PlacedNode;
-import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.core.space.SpaceDivision;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.NodeState;
+import io.tidemark.server.catalog.CatalogRecord;
+import io.tidemark.server.catalog.NodeEntry;
 import io.tidemark.server.config.ControllerConfig;
-import io.tidemark.server.metadata.CatalogRecord;
-import io.tidemark.server.metadata.NodeEntry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -39,7 +39,7 @@ final class NodeRegistry {
   private static final Duration DOWN_PROBE_TIMEOUT = Duration.ofMillis(200);
   private static final long PROBE_LIFETIME_NANOS = Duration.ofMillis(100).toNanos();
 
-  private record Probe(long startNanos, CompletableFuture<Optional<Response.NodeDescription>> answer) {}
+  private record Probe(long startNanos, CompletableFuture<Optional<StatusResponse.NodeDescription>> answer) {}
 
   private final ControllerContext context;
   private final FailurePolicy failurePolicy;
@@ -102,12 +102,12 @@ final class NodeRegistry {
       // The node learns of its removal from the catalog.
       return CompletableFuture.completedFuture(null);
     }
-    CompletableFuture<Optional<Response.NodeDescription>> previous = known == null
+    CompletableFuture<Optional<StatusResponse.NodeDescription>> previous = known == null
         || known.node().address().equals(node.address())
             ? CompletableFuture.completedFuture(Optional.empty())
-            : context.shard.describeNode(known.node(), PROBE_TIMEOUT);
-    return previous.thenCombine(context.shard.describeNode(node, PROBE_TIMEOUT), (holder, answer) -> {
-      Response.NodeDescription description = answer.orElseThrow(() -> TidemarkException.of(ErrorCode.OVERLOADED,
+            : context.loop.describeNode(known.node(), PROBE_TIMEOUT);
+    return previous.thenCombine(context.loop.describeNode(node, PROBE_TIMEOUT), (holder, answer) -> {
+      StatusResponse.NodeDescription description = answer.orElseThrow(() -> TidemarkException.of(ErrorCode.OVERLOADED,
           "the controller cannot reach node " + node.nodeId() + " at its advertised address " + node.address()));
       if (holder.isPresent() && holder.get().processNonce() != description.processNonce()) {
         throw new IllegalArgumentException("node " + node.nodeId() + " is running at " + holder.get().node().address()
@@ -128,7 +128,7 @@ final class NodeRegistry {
     requiredFormatVersion = formatVersion;
   }
 
-  private void requireClusterFormat(Response.NodeDescription description) {
+  private void requireClusterFormat(StatusResponse.NodeDescription description) {
     int clusterFormat = Math.max(requiredFormatVersion, context.catalog.getFormatVersion());
     int nodeFormat = FormatVersion.fromField(description.formatVersion());
     if (nodeFormat < clusterFormat) {
@@ -153,7 +153,7 @@ final class NodeRegistry {
   }
 
   /** Asks a member for its description and records whether it answers. Concurrent calls share one probe. */
-  CompletableFuture<Optional<Response.NodeDescription>> probeNode(int nodeId) {
+  CompletableFuture<Optional<StatusResponse.NodeDescription>> probeNode(int nodeId) {
     NodeEntry entry = entries.get(nodeId);
     if (entry == null || entry.state() == NodeState.REMOVED) {
       return CompletableFuture.completedFuture(Optional.empty());
@@ -162,7 +162,7 @@ final class NodeRegistry {
     Probe probe = probes.get(nodeId);
     if (probe == null || probe.answer().isDone() && now - probe.startNanos() > PROBE_LIFETIME_NANOS) {
       probe = new Probe(now,
-          context.shard.describeNode(entry.node(), entry.isUp() ? PROBE_TIMEOUT : DOWN_PROBE_TIMEOUT)
+          context.loop.describeNode(entry.node(), entry.isUp() ? PROBE_TIMEOUT : DOWN_PROBE_TIMEOUT)
               .thenApply(answer -> {
                 context.runGuarded(() -> answer.ifPresentOrElse(this::recordAnswer, () -> recordSilence(entry)));
                 return answer;
@@ -224,7 +224,7 @@ final class NodeRegistry {
     }
   }
 
-  private CompletableFuture<?> recordAnswer(Response.NodeDescription description) {
+  private CompletableFuture<?> recordAnswer(StatusResponse.NodeDescription description) {
     NodeInfo node = description.node();
     NodeEntry known = entries.get(node.nodeId());
     if (known != null && (known.state() == NodeState.REMOVED

@@ -15,9 +15,9 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MoveReason;
 import io.tidemark.protocol.model.NodeState;
-import io.tidemark.server.metadata.LogEntry;
-import io.tidemark.server.metadata.NodeEntry;
-import io.tidemark.server.metadata.NodeSummaries;
+import io.tidemark.server.catalog.LogMetadata;
+import io.tidemark.server.catalog.NodeEntry;
+import io.tidemark.server.catalog.NodeSummaries;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -77,9 +77,9 @@ final class OperatorRequests {
     return nodes.writeEntry(entry.withState(state), request.actor(), request.token());
   }
 
-  CompletableFuture<LogEntry> changeReplicas(NodeRequest.ChangeReplicas request) {
+  CompletableFuture<LogMetadata> changeReplicas(NodeRequest.ChangeReplicas request) {
     Names.requireValidText("actor", request.actor());
-    LogEntry entry = getLog(request.logId());
+    LogMetadata entry = getLog(request.logId());
     PlacedLog log = layout.findLog(request.logId()).orElseThrow();
     List<Integer> voters = request.voters().isEmpty() ? log.voters() : request.voters();
     Set<Integer> readReplicas = new TreeSet<>(log.readReplicas());
@@ -95,7 +95,7 @@ final class OperatorRequests {
     return moves.startMove(move, request.actor(), request.token()).thenApply(_ -> getLog(request.logId()));
   }
 
-  private void checkMove(LogEntry entry, PlacedLog log, PlannedMove move) {
+  private void checkMove(LogMetadata entry, PlacedLog log, PlannedMove move) {
     for (int nodeId : log.withMove(move).listHosts()) {
       NodeLoad node = layout.findNode(nodeId).orElseThrow(() -> createUnknownNodeError(nodeId));
       if (move.voters().contains(nodeId) && move.readReplicas().contains(nodeId)) {
@@ -105,7 +105,7 @@ final class OperatorRequests {
       if (!entry.listHosts().contains(nodeId) && (!node.getNode().up() || node.getNode().isVacating())) {
         throw new IllegalArgumentException("node " + nodeId + " is down or leaving; see 'tidemark node list'");
       }
-      if (!entry.listHosts().contains(nodeId) && !node.hasRoomForMove(log)) {
+      if (!entry.listHosts().contains(nodeId) && !node.hasCapacityForMove(log)) {
         throw TidemarkException.of(ErrorCode.DISK_FULL, "node " + nodeId + " has no room for the "
             + Units.formatSize(log.requiredBytes()) + " that log '" + entry.getName() + "' needs; choose another node");
       }
@@ -138,7 +138,7 @@ final class OperatorRequests {
           + " voters; first add a node, or undrain one");
     }
     if (!stuck.isEmpty()) {
-      String name = context.catalog.findById(stuck.getLast().logId()).map(LogEntry::getName).orElse("a new log");
+      String name = context.catalog.findById(stuck.getLast().logId()).map(LogMetadata::getName).orElse("a new log");
       throw new IllegalArgumentException("no other node can take " + stuck.size() + " of the replicas on node "
           + node.nodeId() + (stuck.stream().allMatch(log -> log.voters().contains(node.nodeId()))
               ? ""
@@ -154,7 +154,7 @@ final class OperatorRequests {
         .flatMap(layout::streamLogs).distinct().filter(log -> !planner.canLeaveAllNodes(log)).toList();
   }
 
-  LogEntry getLog(long logId) {
+  LogMetadata getLog(long logId) {
     return context.catalog.findById(logId)
         .orElseThrow(() -> TidemarkException.of(ErrorCode.UNKNOWN_LOG, "the log with id " + logId + " was deleted"));
   }

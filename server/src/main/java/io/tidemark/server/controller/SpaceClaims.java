@@ -2,9 +2,9 @@ package io.tidemark.server.controller;
 
 import io.tidemark.core.placement.ClusterLayout;
 import io.tidemark.core.placement.NodeLoad;
-import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.core.space.SpaceDivision;
 import io.tidemark.protocol.model.Membership;
-import io.tidemark.server.metadata.LogEntry;
+import io.tidemark.server.catalog.LogMetadata;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -102,17 +102,18 @@ final class SpaceClaims {
   }
 
   private List<Integer> listLimitingHosts(TrackedLog log) {
-    LogEntry entry = log.getEntry();
+    LogMetadata entry = log.getEntry();
     List<Integer> members = listMembers(entry);
     List<Integer> hosts = entry.move().isEmpty()
         ? members
-        : entry.listHosts().stream().filter(nodeId -> members.contains(nodeId) || canMakeRoom(log, nodeId)).toList();
+        : entry.listHosts().stream().filter(nodeId -> members.contains(nodeId) || canFreeCapacity(log, nodeId))
+            .toList();
     List<Integer> smallHosts = getSmallHosts(log);
     return removeMinority(smallHosts.isEmpty() ? hosts : hosts.stream().filter(id -> !smallHosts.contains(id)).toList(),
         entry.descriptor().voters(), undersizedNodeIds);
   }
 
-  private boolean canMakeRoom(TrackedLog log, int destinationId) {
+  private boolean canFreeCapacity(TrackedLog log, int destinationId) {
     NodeLoad destination = layout.getNode(destinationId);
     if (!destination.getLogIds().contains(log.getEntry().getLogId()) || logs.isTooSmallFor(log, destinationId)) {
       return false;
@@ -128,7 +129,7 @@ final class SpaceClaims {
             : hosts.stream().filter(nodeId -> !nodeIds.contains(nodeId)).toList();
   }
 
-  private static List<Integer> listMembers(LogEntry entry) {
+  private static List<Integer> listMembers(LogMetadata entry) {
     return entry.move().isEmpty() ? entry.listHosts() : entry.descriptor().membership().listMembers();
   }
 }

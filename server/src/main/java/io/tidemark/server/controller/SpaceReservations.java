@@ -1,8 +1,8 @@
 package io.tidemark.server.controller;
 
 import io.tidemark.client.TidemarkException;
-import io.tidemark.core.retention.Budget;
-import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.core.space.Budget;
+import io.tidemark.core.space.SpaceDivision;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;

@@ -1,10 +1,10 @@
 package io.tidemark.server.controller;
 
 import io.tidemark.core.log.LogDescriptor;
-import io.tidemark.core.retention.SpaceDivision;
-import io.tidemark.protocol.message.Command;
-import io.tidemark.protocol.message.Response;
-import io.tidemark.server.metadata.LogEntry;
+import io.tidemark.core.space.SpaceDivision;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.server.catalog.LogMetadata;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
 final class TrackedLog {
   private static final long PEAK_LIFETIME_NANOS = TimeUnit.HOURS.toNanos(6);
 
-  private LogEntry entry;
-  private Response.Usage usage;
+  private LogMetadata entry;
+  private RetentionResponse.Usage usage;
   /** Whether {@code usage} is more than the values at the log's creation, or this controller has created it. */
   private boolean known;
   /** Whether the log has itself answered with the budget and {@code max-bytes} of {@code usage}. */
@@ -43,10 +43,11 @@ final class TrackedLog {
   private long retryNanos;
 
   /** {@code isNew} tells that this controller reserved the log's initial budget. */
-  TrackedLog(LogEntry entry, boolean isNew, long nanoTime) {
+  TrackedLog(LogMetadata entry, boolean isNew, long nanoTime) {
     this.entry = entry;
     LogDescriptor descriptor = entry.descriptor();
-    usage = new Response.Usage(descriptor.initialBudgetBytes(), descriptor.initialSettings().maxBytes(), 0, 0, 0, 0,
+    usage = new RetentionResponse.Usage(descriptor.initialBudgetBytes(), descriptor.initialSettings().maxBytes(), 0, 0,
+        0, 0,
         false, false, 0, 0, false, false, false);
     known = isNew;
     confirmed = isNew;
@@ -56,15 +57,15 @@ final class TrackedLog {
     peakUnknownUntilNanos = nanoTime + (isNew ? 0 : PEAK_LIFETIME_NANOS);
   }
 
-  LogEntry getEntry() {
+  LogMetadata getEntry() {
     return entry;
   }
 
-  void setEntry(LogEntry newEntry) {
+  void setEntry(LogMetadata newEntry) {
     entry = newEntry;
   }
 
-  Response.Usage getUsage() {
+  RetentionResponse.Usage getUsage() {
     return usage;
   }
 
@@ -156,13 +157,13 @@ final class TrackedLog {
     }
   }
 
-  void recordCommand(Command.SetBudget command) {
+  void recordCommand(PolicyCommand.SetBudget command) {
     sentToken = command.fencingToken();
     unconfirmedBytes = Math.max(unconfirmedBytes, command.budgetBytes());
   }
 
   /** Reports and answers overtake each other, so one that precedes a known change of the budget is dropped. */
-  void recordUsage(Response.Usage reported, boolean isAnswer, long nanoTime) {
+  void recordUsage(RetentionResponse.Usage reported, boolean isAnswer, long nanoTime) {
     if (reported.fencingToken() < usage.fencingToken()) {
       return;
     }

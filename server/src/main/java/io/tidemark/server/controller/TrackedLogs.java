@@ -4,9 +4,10 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.placement.PlacedLog;
 import io.tidemark.core.placement.PlannedMove;
 import io.tidemark.core.placement.ReferenceCapacity;
-import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.core.space.SpaceDivision;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.server.metadata.LogEntry;
+import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.server.catalog.LogMetadata;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -60,7 +61,7 @@ final class TrackedLogs {
   }
 
   /** Returns where the log is, with its last known leader. */
-  Response.LogLocation locateLog(LogEntry entry) {
+  Response.LogLocation locateLog(LogMetadata entry) {
     return context.locateLog(entry, findLog(entry.getLogId()).map(TrackedLog::getLeaderId).orElse(0));
   }
 
@@ -76,7 +77,7 @@ final class TrackedLogs {
     return grant;
   }
 
-  void putLog(LogEntry entry) {
+  void putLog(LogMetadata entry) {
     if (entry.getLogId() != LogDescriptor.METADATA_LOG_ID) {
       TrackedLog log = logsById.computeIfAbsent(entry.getLogId(), _ -> new TrackedLog(entry,
           removeGrant(entry.getName()).isPresent(), context.eventLoop.getNanoTime()));
@@ -105,7 +106,7 @@ final class TrackedLogs {
   }
 
   /** {@code isAnswer} tells an answer to this controller's query from a leader's report. */
-  void recordUsage(TrackedLog log, Response.Usage usage, boolean isAnswer) {
+  void recordUsage(TrackedLog log, RetentionResponse.Usage usage, boolean isAnswer) {
     log.recordUsage(usage, isAnswer, context.eventLoop.getNanoTime());
     updateLayout(log);
   }
@@ -130,7 +131,7 @@ final class TrackedLogs {
    * Returns the usable part of the log's {@link ReferenceCapacity}, for capacities that the catalog may not have yet. A
    * move that leaves most voters with less lowers it at once, since the log has to fit on them.
    */
-  long computeReferenceBytes(LogEntry entry) {
+  long computeReferenceBytes(LogMetadata entry) {
     long bytes = ReferenceCapacity.computeBytes(SpaceDivision.computeUsableBytes(entry.referenceCapacityBytes()),
         streamCapacities(entry.descriptor().voters()));
     return entry.move().isEmpty()

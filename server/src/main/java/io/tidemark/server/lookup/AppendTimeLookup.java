@@ -6,15 +6,15 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.ReadTarget;
-import io.tidemark.core.replica.ClockSteps;
-import io.tidemark.core.replica.DataEntries;
 import io.tidemark.core.replica.Replica;
+import io.tidemark.core.state.ClockSteps;
+import io.tidemark.core.state.DataEntries;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Query;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.record.ProducerHeader;
-import io.tidemark.server.replica.ReplicaContext;
-import io.tidemark.server.replica.Responder;
+import io.tidemark.server.runtime.Responder;
+import io.tidemark.server.service.ReplicaContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -129,7 +129,7 @@ public final class AppendTimeLookup {
       firstIndex = Math.max(firstIndex, step.index());
     }
     if (firstIndex > visible.getIndex() || visible.timeMillis() < timeMillis) {
-      responder.respond(new Response.OffsetFound(visible.getEndOffset()));
+      responder.respond(new ReadResponse.OffsetFound(visible.getEndOffset()));
     } else {
       bisectEntries(firstIndex, visible.getIndex());
     }
@@ -154,7 +154,7 @@ public final class AppendTimeLookup {
     boolean isOldestStored = first.index() <= storedStart.getIndex() + 1;
     long neededOffset = isOldestStored ? Math.max(logFirstOffset, first.firstOffset() - 1) : first.firstOffset();
     Optional<Failure> failure = replica.getRetention().checkRead(neededOffset, "");
-    responder.respond(failure.isPresent() ? failure.get() : new Response.OffsetFound(first.firstOffset()));
+    responder.respond(failure.isPresent() ? failure.get() : new ReadResponse.OffsetFound(first.firstOffset()));
   }
 
   private void readEntry(ReadTarget target, Consumer<Entry> onRead) {

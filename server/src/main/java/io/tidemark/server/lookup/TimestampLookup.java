@@ -6,19 +6,20 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.log.SegmentTable;
-import io.tidemark.core.replica.DataEntries;
-import io.tidemark.core.replica.LogTimes;
 import io.tidemark.core.replica.Replica;
-import io.tidemark.core.replica.TimestampIndex;
+import io.tidemark.core.state.DataEntries;
+import io.tidemark.core.state.LogTimes;
+import io.tidemark.core.state.TimestampIndex;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.CodecUnavailableException;
 import io.tidemark.protocol.record.ProducerHeader;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.protocol.record.RecordCursor;
-import io.tidemark.server.replica.ReplicaContext;
+import io.tidemark.server.service.ReplicaContext;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -90,7 +91,7 @@ final class TimestampLookup {
   private void searchIndex() {
     Optional<TimestampIndex> index = getIndex().filter(found -> found.getMaxTimestamp() >= minTimestamp);
     if (index.isEmpty()) {
-      onResponse.accept(Response.TimestampFound.NONE);
+      onResponse.accept(ReadResponse.TimestampFound.NONE);
       return;
     }
     OptionalLong scanStart = index.get().findScanStart(minTimestamp);
@@ -102,7 +103,7 @@ final class TimestampLookup {
   private void bisectCheckpoints(List<LogTail> starts, long fromOffset) {
     if (starts.isEmpty()) {
       nextOffset = fromOffset;
-      scanRecords(endOffset, () -> onResponse.accept(Response.TimestampFound.NONE));
+      scanRecords(endOffset, () -> onResponse.accept(ReadResponse.TimestampFound.NONE));
       return;
     }
     int middle = starts.size() / 2;
@@ -135,7 +136,7 @@ final class TimestampLookup {
       raft.readVisibleEntries(new ReadTarget(ReadTarget.Key.OFFSET, nextOffset), READ_BYTES, entries -> {
         switch (entries.isEmpty() ? replica.createUnavailableFailure() : searchEntries(entries, toOffset)) {
           case null -> scheduleSlice(context, () -> scanRecords(toOffset, onNoMatch));
-          case Response.TimestampFound found -> respondWithRecord(found);
+          case ReadResponse.TimestampFound found -> respondWithRecord(found);
           case Response failure -> onResponse.accept(failure);
         }
       });
@@ -179,7 +180,7 @@ final class TimestampLookup {
       for (RecordCursor cursor = new RecordCursor(batch.nioBuffer()); cursor.advance();) {
         maxTimestamp = Math.max(maxTimestamp, cursor.getTimestamp());
         if (found == null && cursor.getTimestamp() >= minTimestamp) {
-          found = new Response.TimestampFound(cursor.getOffset(), cursor.getTimestamp());
+          found = new ReadResponse.TimestampFound(cursor.getOffset(), cursor.getTimestamp());
         }
       }
       if (!isIndexed) {
@@ -190,7 +191,7 @@ final class TimestampLookup {
     return found;
   }
 
-  private void respondWithRecord(Response.TimestampFound found) {
+  private void respondWithRecord(ReadResponse.TimestampFound found) {
     long offset = found.offset();
     boolean followsUnknown = offset == getUnknownEndOffset() && offset > context.descriptor().firstOffset();
     Optional<Failure> failure = replica.getRetention().checkRead(followsUnknown ? offset - 1 : offset, "");

@@ -2,7 +2,7 @@ package io.tidemark.server.lookup;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.LogTail;
-import io.tidemark.core.replica.TimestampIndex;
+import io.tidemark.core.state.TimestampIndex;
 import io.tidemark.protocol.record.RecordBatches;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -2,10 +2,12 @@ package io.tidemark.server.metadata;
 
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.NodeState;
+import io.tidemark.server.catalog.Catalog;
+import io.tidemark.server.catalog.NodeEntry;
+import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.shard.NodeDirectory;
-import io.tidemark.storage.StorageContext;
-import io.tidemark.storage.ValueFile;
+import io.tidemark.storage.io.StorageContext;
+import io.tidemark.storage.io.ValueFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -18,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * the node neither dials nor advertises the catalog's addresses. They are stored, because the catalog soon lists the
  * new ones too. Runs on the metadata log's event loop.
  */
-final class AddressQuarantine {
+public final class AddressQuarantine {
   private static final Logger LOGGER = LoggerFactory.getLogger(AddressQuarantine.class);
 
   /** The stored form. */
@@ -30,7 +32,7 @@ final class AddressQuarantine {
   private final ValueFile<State> file;
   private Runnable onEnded = () -> {};
 
-  AddressQuarantine(NodeConfig config, NodeDirectory directory, StorageContext storage) {
+  public AddressQuarantine(NodeConfig config, NodeDirectory directory, StorageContext storage) {
     this.config = config;
     this.directory = directory;
     diskExecutor = storage.maintenanceExecutor();
@@ -39,7 +41,7 @@ final class AddressQuarantine {
   }
 
   /** Must precede the use of {@code storedCatalog}. Runs {@code listener} if the quarantine ends later. Blocks. */
-  void start(Catalog storedCatalog, Runnable listener) throws IOException {
+  public void start(Catalog storedCatalog, Runnable listener) throws IOException {
     onEnded = listener;
     List<NodeInfo> stored = file.readValue().map(State::nodes).orElse(List.of());
     List<NodeInfo> listed = storedCatalog.getNodes().stream().map(NodeEntry::node).toList();
@@ -63,7 +65,7 @@ final class AddressQuarantine {
    * Ends the quarantine if it covers {@code node}, which has connected to this one or has answered as a seed. Neither
    * happens to a copy: its original does not know it, and its seeds are copies too.
    */
-  void confirmMember(NodeInfo node) {
+  public void confirmMember(NodeInfo node) {
     if (!directory.isQuarantined(node)) {
       return;
     }

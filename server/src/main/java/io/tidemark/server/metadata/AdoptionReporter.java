@@ -6,9 +6,9 @@ import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.ControllerRequest;
+import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
-import io.tidemark.server.shard.Shard;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * Tells the controller about the logs that this node leads and that the catalog lacks or locates wrongly, as it does
  * after a restore of the metadata log's nodes alone. Runs on the metadata log's event loop.
  */
-final class AdoptionReporter {
+public final class AdoptionReporter {
   private static final Logger LOGGER = LoggerFactory.getLogger(AdoptionReporter.class);
   private static final long INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -34,25 +34,25 @@ final class AdoptionReporter {
   private final Set<Long> refusedLogIds = new HashSet<>();
   private long lastScanNanos;
 
-  AdoptionReporter(ReplicaManager replicas, MetadataLog metadataLog) {
+  public AdoptionReporter(ReplicaManager replicas, MetadataLog metadataLog) {
     this.replicas = replicas;
     this.metadataLog = metadataLog;
-    eventLoop = replicas.getShard(LogDescriptor.METADATA_LOG_ID).eventLoop();
+    eventLoop = replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID).eventLoop();
     lastScanNanos = eventLoop.getNanoTime();
   }
 
   /** Call it a few times a second while the catalog is current. */
-  void onTick() {
+  public void onTick() {
     if (eventLoop.getNanoTime() - lastScanNanos < INTERVAL_NANOS
         || metadataLog.getCatalog().getFormatVersion() < FormatVersion.V2) {
       return;
     }
     lastScanNanos = eventLoop.getNanoTime();
-    for (Shard shard : replicas.getShards()) {
-      List<LogReplica> led = replicas.getReplicasOf(shard).values().stream()
+    for (EventLoopContext loop : replicas.getLoopContexts()) {
+      List<LogReplica> led = replicas.getReplicasOf(loop).values().stream()
           .filter(replica -> replica.getLeaderId() == replicas.getConfig().nodeId()).toList();
       if (!led.isEmpty()) {
-        CompletableFuture.supplyAsync(() -> describeLogs(led), shard.eventLoop())
+        CompletableFuture.supplyAsync(() -> describeLogs(led), loop.eventLoop())
             .thenAcceptAsync(logs -> logs.forEach(this::reportIfUnlisted), eventLoop);
       }
     }

@@ -1,7 +1,8 @@
 package io.tidemark.server.metadata;
 
-import io.tidemark.storage.StorageContext;
-import io.tidemark.storage.ValueFile;
+import io.tidemark.server.catalog.MetadataSnapshot;
+import io.tidemark.storage.io.StorageContext;
+import io.tidemark.storage.io.ValueFile;
 import io.tidemark.transport.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,11 +17,11 @@ import org.slf4j.LoggerFactory;
  * A node's copy of the catalog on disk. With it, a restarted node reaches its peers and locates logs while the metadata
  * log has no majority, and reads only the records that it has missed. Losing it loses nothing else.
  */
-final class CatalogFile {
+public final class CatalogFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogFile.class);
   private static final long MIN_DELAY_NANOS = Duration.ofMillis(20).toNanos();
   /** The delay after a failed write of the catalog or the rights. */
-  static final long RETRY_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
+  public static final long RETRY_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
   /** The delay grows with the catalog, which bounds the bytes that are written per second. */
   private static final long DELAY_PER_ENTRY_NANOS = Duration.ofMillis(2).toNanos();
   private static final long URGENT_DELAY_PER_ENTRY_NANOS = DELAY_PER_ENTRY_NANOS / 20;
@@ -35,7 +36,7 @@ final class CatalogFile {
   private long writtenOffset;
   private boolean closed;
 
-  CatalogFile(StorageContext storage, Path dataDirectory, EventLoop eventLoop, MetadataLog metadataLog) {
+  public CatalogFile(StorageContext storage, Path dataDirectory, EventLoop eventLoop, MetadataLog metadataLog) {
     file = new ValueFile<>(storage.fileSystem(), dataDirectory.toAbsolutePath().resolve("catalog"), "TMCT",
         MetadataSnapshot.class);
     diskExecutor = storage.maintenanceExecutor();
@@ -44,13 +45,13 @@ final class CatalogFile {
   }
 
   /** Restores the stored copy, if there is an intact one. Blocks. */
-  void loadCatalog() throws IOException {
+  public void loadCatalog() throws IOException {
     file.readValue().ifPresent(metadataLog::restoreSnapshot);
     writtenOffset = metadataLog.getCatalog().getNextOffset();
   }
 
   /** {@code isUrgent} tells that an address has changed, without which a replica could not reach its peers. */
-  void scheduleWrite(boolean isUrgent) {
+  public void scheduleWrite(boolean isUrgent) {
     long delayNanos = MIN_DELAY_NANOS
         + metadataLog.getCatalog().getEntryCount() * (isUrgent ? URGENT_DELAY_PER_ENTRY_NANOS : DELAY_PER_ENTRY_NANOS);
     long newDueNanos = eventLoop.getNanoTime() + delayNanos;
@@ -71,7 +72,7 @@ final class CatalogFile {
   }
 
   /** Completes once the newest catalog is stored. */
-  CompletableFuture<Void> close() {
+  public CompletableFuture<Void> close() {
     writeCatalog();
     closed = true;
     return lastWrite;

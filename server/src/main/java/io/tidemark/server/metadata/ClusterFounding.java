@@ -3,16 +3,17 @@ package io.tidemark.server.metadata;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.replica.Replica;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.catalog.Catalog;
+import io.tidemark.server.cluster.ClusterIdentity;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
-import io.tidemark.server.shard.ClusterIdentity;
-import io.tidemark.server.shard.Shard;
 import io.tidemark.storage.DataDirectory;
-import io.tidemark.storage.StorageContext;
-import io.tidemark.storage.ValueFile;
+import io.tidemark.storage.io.StorageContext;
+import io.tidemark.storage.io.ValueFile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -40,7 +41,7 @@ public final class ClusterFounding {
   private final DataDirectory dataDirectory;
   private final Catalog catalog;
   private final ClusterIdentity identity;
-  private final Shard shard;
+  private final EventLoopContext loop;
   private final Executor diskExecutor;
   private final ValueFile<ClusterIdentity.State> file;
   private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
@@ -50,7 +51,7 @@ public final class ClusterFounding {
   private int roundCount;
 
   /** Reads the stored state. {@code hasStoredLogs} tells that the node has replicas of ordinary logs. */
-  ClusterFounding(ReplicaManager replicas, StorageContext storage, DataDirectory dataDirectory, Catalog catalog,
+  public ClusterFounding(ReplicaManager replicas, StorageContext storage, DataDirectory dataDirectory, Catalog catalog,
       boolean hasStoredLogs) throws IOException {
     this.replicas = replicas;
     this.dataDirectory = dataDirectory;
@@ -58,7 +59,7 @@ public final class ClusterFounding {
     hasHistory = hasStoredLogs;
     config = replicas.getConfig();
     identity = replicas.getNodeDirectory().getIdentity();
-    shard = replicas.getShard(LogDescriptor.METADATA_LOG_ID);
+    loop = replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID);
     diskExecutor = storage.maintenanceExecutor();
     file = openFile(config, storage);
     identity.setState(file.readValue().orElse(ClusterIdentity.State.UNKNOWN));
@@ -79,7 +80,7 @@ public final class ClusterFounding {
   }
 
   /** Runs {@code listener} once the node may start its replica of the metadata log. */
-  void start(Runnable listener) {
+  public void start(Runnable listener) {
     onDecided = listener;
     if (!identity.getState().founding()) {
       listener.run();
@@ -91,25 +92,25 @@ public final class ClusterFounding {
   }
 
   /** Completes once the state is stored. */
-  CompletableFuture<Void> close() {
+  public CompletableFuture<Void> close() {
     closed = true;
     return lastWrite;
   }
 
   /** Returns what this node tells a formatted founder. */
-  Response.NodeDescription.Founding describeFounding() {
+  public StatusResponse.NodeDescription.Founding describeFounding() {
     LogReplica owner = replicas.findReplica(LogDescriptor.METADATA_LOG_ID);
     Optional<Replica> replica = Optional.ofNullable(owner).flatMap(LogReplica::getRunningReplica);
     if (hasHistory || catalog.getNextOffset() > 0 || replica.filter(run -> run.getRaft().getTerm() > 0).isPresent()) {
-      return Response.NodeDescription.Founding.FOUNDED;
+      return StatusResponse.NodeDescription.Founding.FOUNDED;
     }
     return owner != null && replica.isEmpty()
-        ? Response.NodeDescription.Founding.UNKNOWN
-        : Response.NodeDescription.Founding.NEW;
+        ? StatusResponse.NodeDescription.Founding.UNKNOWN
+        : StatusResponse.NodeDescription.Founding.NEW;
   }
 
   /** Takes over the UUID of a current catalog, and returns false if that is the catalog of another cluster. */
-  boolean acceptCatalog() {
+  public boolean acceptCatalog() {
     if (identity.getState().founding()) {
       joinFoundedCluster("the metadata log");
     }
@@ -134,7 +135,7 @@ public final class ClusterFounding {
             "this node was formatted, and founds a cluster once the nodes {} run and are new too; only {} answer",
             voters, answers.stream().map(answer -> answer.node().nodeId()).toList());
       }
-      shard.eventLoop().schedule(RETRY_DELAY_NANOS, () -> {
+      loop.eventLoop().schedule(RETRY_DELAY_NANOS, () -> {
         if (isUndecided()) {
           askVoters();
         }
@@ -143,15 +144,17 @@ public final class ClusterFounding {
   }
 
   /** Passes on the answers of the nodes that are new, in order, unless one knows of a cluster. */
-  private void askFounders(List<Integer> nodeIds, Consumer<List<Response.NodeDescription>> onAnswered) {
-    List<CompletableFuture<Optional<Response.NodeDescription>>> calls = replicas.getNodeDirectory().listNodes(nodeIds)
-        .stream().map(node -> shard.describeNode(node, TIMEOUT).thenApply(answer -> {
-          if (isUndecided()
-              && answer.filter(found -> found.founding() == Response.NodeDescription.Founding.FOUNDED).isPresent()) {
-            joinFoundedCluster("node " + node.nodeId());
-          }
-          return answer.filter(found -> found.founding() == Response.NodeDescription.Founding.NEW);
-        })).toList();
+  private void askFounders(List<Integer> nodeIds, Consumer<List<StatusResponse.NodeDescription>> onAnswered) {
+    List<CompletableFuture<Optional<StatusResponse.NodeDescription>>> calls =
+        replicas.getNodeDirectory().listNodes(nodeIds)
+            .stream().map(node -> loop.describeNode(node, TIMEOUT).thenApply(answer -> {
+              if (isUndecided()
+                  && answer.filter(found -> found.founding() == StatusResponse.NodeDescription.Founding.FOUNDED)
+                      .isPresent()) {
+                joinFoundedCluster("node " + node.nodeId());
+              }
+              return answer.filter(found -> found.founding() == StatusResponse.NodeDescription.Founding.NEW);
+            })).toList();
     CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new)).thenRun(() -> {
       if (isUndecided()) {
         onAnswered.accept(calls.stream().flatMap(call -> call.join().stream()).toList());
@@ -164,23 +167,23 @@ public final class ClusterFounding {
   }
 
   /** All voters take the proposal of the first. If that was not formatted, the first controller draws a UUID. */
-  private void foundCluster(Response.NodeDescription firstVoter) {
+  private void foundCluster(StatusResponse.NodeDescription firstVoter) {
     var state = new ClusterIdentity.State(firstVoter.clusterUuid(), false);
     lastWrite = lastWrite.thenRunAsync(() -> {
       try {
         if (!dataDirectory.listLogIds().contains(LogDescriptor.METADATA_LOG_ID)) {
           // An earlier cluster with the same cluster-id may have left one.
-          replicas.deleteWitness(LogDescriptor.METADATA_LOG_ID);
+          replicas.deleteDurabilityMarker(LogDescriptor.METADATA_LOG_ID);
           dataDirectory.createReplica(MetadataLocator.describeMetadataLog(config.nodes()), HardState.FOUNDING);
         }
         file.writeValue(state);
-        shard.eventLoop().execute(() -> {
+        loop.eventLoop().execute(() -> {
           identity.setState(state);
           onDecided.run();
         });
       } catch (IOException e) {
         LOGGER.warn("cannot create the metadata log, retrying: {}", e.toString());
-        shard.eventLoop().schedule(TIMEOUT.toNanos(), this::askVoters);
+        loop.eventLoop().schedule(TIMEOUT.toNanos(), this::askVoters);
       }
     }, diskExecutor);
   }

@@ -1,8 +1,8 @@
 package io.tidemark.server.metadata;
 
-import io.tidemark.storage.StorageContext;
 import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.fs.FileSystem;
+import io.tidemark.storage.io.StorageContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -10,13 +10,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Tests whether the data directory's disk completes a flush, which an idle replica cannot tell. */
-final class DiskProbe {
+public final class DiskProbe {
   private final StorageContext storage;
   private final Path file;
   private final Executor eventLoop;
   private CompletableFuture<String> result = CompletableFuture.completedFuture("");
 
-  DiskProbe(StorageContext storage, Path dataDirectory, Executor eventLoop) {
+  public DiskProbe(StorageContext storage, Path dataDirectory, Executor eventLoop) {
     this.storage = storage;
     this.eventLoop = eventLoop;
     file = dataDirectory.resolve("disk-probe");
@@ -26,7 +26,7 @@ final class DiskProbe {
    * Completes with the I/O error, or an empty string. Called and completed on {@code eventLoop}. Concurrent calls share
    * one flush, so a hung disk blocks one thread.
    */
-  CompletableFuture<String> probeDisk() {
+  public CompletableFuture<String> probeDisk() {
     if (result.isDone()) {
       result = CompletableFuture.supplyAsync(this::flushFile, storage.writeExecutor())
           .whenCompleteAsync((_, _) -> {}, eventLoop);

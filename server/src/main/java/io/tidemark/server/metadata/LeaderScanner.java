@@ -6,11 +6,11 @@ import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.message.ControllerRequest;
-import io.tidemark.protocol.message.LogRequest;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.ReplicaRequest;
+import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
-import io.tidemark.server.shard.Shard;
 import io.tidemark.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,7 +31,7 @@ final class LeaderScanner {
     long sampledIndex;
     /** Whether the next scan must look at the log even if it has applied nothing, because its rate is falling. */
     boolean hasRate;
-    Response.@Nullable Usage reported;
+    RetentionResponse.@Nullable Usage reported;
     int handoverCount;
 
     LedLog(long term) {
@@ -40,20 +40,20 @@ final class LeaderScanner {
   }
 
   private final ReplicaManager replicas;
-  private final Shard shard;
+  private final EventLoopContext loop;
   private final SuccessorProbes probes;
   private final Map<Long, LedLog> logsById = new HashMap<>();
   private long scannedTurnCount;
   private boolean hasRates;
 
-  LeaderScanner(ReplicaManager replicas, Shard shard) {
+  LeaderScanner(ReplicaManager replicas, EventLoopContext loop) {
     this.replicas = replicas;
-    this.shard = shard;
-    probes = new SuccessorProbes(shard);
+    this.loop = loop;
+    probes = new SuccessorProbes(loop);
   }
 
   EventLoop getEventLoop() {
-    return shard.eventLoop();
+    return loop.eventLoop();
   }
 
   /**
@@ -63,12 +63,12 @@ final class LeaderScanner {
    * @param successorIds present if this node is drained: the nodes to which it hands its leaderships
    */
   List<ControllerRequest.LogReport> scanLogs(boolean reportAll, Optional<Set<Integer>> successorIds) {
-    if (!reportAll && successorIds.isEmpty() && !hasRates && scannedTurnCount == shard.getReplicaTurnCount()) {
+    if (!reportAll && successorIds.isEmpty() && !hasRates && scannedTurnCount == loop.getReplicaTurnCount()) {
       return List.of();
     }
-    scannedTurnCount = shard.getReplicaTurnCount();
+    scannedTurnCount = loop.getReplicaTurnCount();
     List<ControllerRequest.LogReport> reports = new ArrayList<>();
-    Map<Long, LogReplica> localReplicas = replicas.getReplicasOf(shard);
+    Map<Long, LogReplica> localReplicas = replicas.getReplicasOf(loop);
     logsById.keySet().retainAll(localReplicas.keySet());
     localReplicas.forEach((logId, logReplica) -> {
       Replica replica = logReplica.getRunningReplica().orElse(null);
@@ -99,11 +99,11 @@ final class LeaderScanner {
   }
 
   /** The rate is the replica's own, which it has measured as a follower too, so a new leader does not report 0. */
-  private static Optional<Response.Usage> sampleUsage(LogReplica replica, long appliedIndex, LedLog log) {
+  private static Optional<RetentionResponse.Usage> sampleUsage(LogReplica replica, long appliedIndex, LedLog log) {
     if (log.reported != null && appliedIndex == log.sampledIndex && !log.hasRate) {
       return Optional.empty();
     }
-    Response.Usage usage = replica.describeUsage();
+    RetentionResponse.Usage usage = replica.describeUsage();
     log.hasRate = usage.appendBytesPerSecond() > 0 || appliedIndex != log.sampledIndex;
     log.sampledIndex = appliedIndex;
     if (log.reported != null && !differsNoticeably(log.reported, usage)) {
@@ -114,7 +114,7 @@ final class LeaderScanner {
   }
 
   /** The thresholds are relative, so the number of reports follows the turnover of the disk and not the requests. */
-  static boolean differsNoticeably(Response.Usage previous, Response.Usage next) {
+  static boolean differsNoticeably(RetentionResponse.Usage previous, RetentionResponse.Usage next) {
     long stepBytes = next.budgetBytes() / PINNED_STEP_DIVISOR;
     long higherRate = Math.max(previous.appendBytesPerSecond(), next.appendBytesPerSecond());
     return previous.budgetBytes() != next.budgetBytes() || previous.maxBytes() != next.maxBytes()
@@ -138,7 +138,7 @@ final class LeaderScanner {
           long rotation = logId + log.handoverCount++;
           return leader.getTransfer().chooseSuccessor(healthyIds, rotation)
               .or(() -> leader.getTransfer().chooseSuccessor(nodeIds, rotation));
-        }).ifPresent(nodeId -> logReplica.submitRequest(new LogRequest.TransferLeadership(logId, nodeId),
+        }).ifPresent(nodeId -> logReplica.submitRequest(new ReplicaRequest.TransferLeadership(logId, nodeId),
             Unpooled.EMPTY_BUFFER, (_, _) -> {}));
   }
 }

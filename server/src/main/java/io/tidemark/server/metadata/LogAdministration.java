@@ -6,33 +6,36 @@ import io.tidemark.client.internal.LogStatusQuery;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.server.catalog.Catalog;
+import io.tidemark.server.catalog.CatalogRecord;
+import io.tidemark.server.catalog.LogMetadata;
+import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.controller.LogCreator;
-import io.tidemark.server.shard.NodeDirectory;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The steps of creating and deleting a log that need no controller, so that the node that was asked takes them. */
-final class LogAdministration {
-  static final Duration STEP_TIMEOUT = Duration.ofSeconds(3);
+public final class LogAdministration {
+  public static final Duration STEP_TIMEOUT = Duration.ofSeconds(3);
 
   private final NodeDirectory nodeDirectory;
   private final AsyncClient client;
   private final MetadataLog metadataLog;
 
-  LogAdministration(NodeDirectory nodeDirectory, AsyncClient client, MetadataLog metadataLog) {
+  public LogAdministration(NodeDirectory nodeDirectory, AsyncClient client, MetadataLog metadataLog) {
     this.nodeDirectory = nodeDirectory;
     this.client = client;
     this.metadataLog = metadataLog;
   }
 
   /** Completes once the log has a leader. */
-  CompletableFuture<LogEntry> createLog(NodeRequest.CreateLog request) {
+  public CompletableFuture<LogMetadata> createLog(NodeRequest.CreateLog request) {
     LogCreator.parseSettings(request);
     return metadataLog.callController(request, STEP_TIMEOUT).thenCompose(response -> {
       long logId = ((Response.LogLocation) response).logId();
@@ -46,18 +49,18 @@ final class LogAdministration {
   }
 
   /** The log itself decides, in its own order, whether a consumer is registered; only then is it removed. */
-  CompletableFuture<Catalog> deleteLog(NodeRequest.DeleteLog request) {
+  public CompletableFuture<Catalog> deleteLog(NodeRequest.DeleteLog request) {
     if (request.logId() == LogDescriptor.METADATA_LOG_ID) {
       throw new IllegalArgumentException("log '" + MetadataLocator.METADATA_LOG_NAME + "' cannot be deleted");
     }
     return metadataLog.readCurrentCatalog(STEP_TIMEOUT).thenCompose(catalog -> {
-      Optional<LogEntry> log = catalog.findById(request.logId());
+      Optional<LogMetadata> log = catalog.findById(request.logId());
       if (log.isEmpty()) {
         return CompletableFuture.completedFuture(catalog);
       }
       Response.LogLocation location = locateLog(log.get());
       var markDeleted = new LogRequest.Control(request.logId(), request.token(), request.actor(),
-          new Command.MarkDeleted(), request.firstIndex());
+          new PolicyCommand.MarkDeleted(), request.firstIndex());
       return LogRemoval.ignoreRemovedLog(client.callLeader(location, markDeleted, STEP_TIMEOUT))
           .handle((_, error) -> error == null
               ? MetadataLog.afterFirstStep(new LogRemoval(client, metadataLog).removeLog(location))
@@ -77,7 +80,7 @@ final class LogAdministration {
     });
   }
 
-  private Response.LogLocation locateLog(LogEntry log) {
+  private Response.LogLocation locateLog(LogMetadata log) {
     return log.toLocation(nodeDirectory::listDialedNodes, 0);
   }
 }

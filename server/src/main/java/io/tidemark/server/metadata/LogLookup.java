@@ -5,6 +5,8 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.server.catalog.Catalog;
+import io.tidemark.server.catalog.LogMetadata;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.transport.EventLoop;
@@ -17,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers where logs are, from this node's catalog. Runs on the metadata log's event loop. */
-final class LogLookup {
+public final class LogLookup {
   private static final Duration BARRIER_TIMEOUT = Duration.ofMillis(500);
   private static final long FAILURE_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -35,21 +37,21 @@ final class LogLookup {
   private long failureNanos;
 
   /** {@code storedLogs} are the replicas that the node found on its disk, which its stored catalog may lack. */
-  LogLookup(ReplicaManager replicas, MetadataLog metadataLog, MetadataLocator locator,
+  public LogLookup(ReplicaManager replicas, MetadataLog metadataLog, MetadataLocator locator,
       List<LogDescriptor> storedLogs) {
     this.replicas = replicas;
     this.metadataLog = metadataLog;
     this.locator = locator;
     this.storedLogs = storedLogs;
     catalog = metadataLog.getCatalog();
-    eventLoop = replicas.getShard(LogDescriptor.METADATA_LOG_ID).eventLoop();
+    eventLoop = replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID).eventLoop();
   }
 
   /**
    * Existing logs stay usable without the metadata log; only the claim that a log does not exist needs it. An answer
    * without it is marked as unconfirmed, so that the client compares it with those of other nodes.
    */
-  CompletableFuture<Response> resolveLog(String name, boolean requiresConfirmation) {
+  public CompletableFuture<Response> resolveLog(String name, boolean requiresConfirmation) {
     if (name.equals(MetadataLocator.METADATA_LOG_NAME) && locator.getMembership().isPresent()) {
       return CompletableFuture.completedFuture(locator.getAdvertisedLocation());
     }
@@ -59,7 +61,7 @@ final class LogLookup {
     }
     boolean isKnown = findLog(name).isPresent();
     return (isKnown ? awaitSharedBarrier() : startBarrier()).thenApply(isConfirmed -> {
-      Optional<LogEntry> log = findLog(name);
+      Optional<LogMetadata> log = findLog(name);
       if (log.isEmpty()) {
         return describeUnknownLog(name, isConfirmed);
       }
@@ -69,7 +71,7 @@ final class LogLookup {
     });
   }
 
-  CompletableFuture<Response> listLogs(NodeRequest.ListLogs request) {
+  public CompletableFuture<Response> listLogs(NodeRequest.ListLogs request) {
     if (request.maxCount() < 1) {
       throw new IllegalArgumentException("maxCount=" + request.maxCount() + " must be at least 1");
     }
@@ -77,7 +79,7 @@ final class LogLookup {
       if (request.equals(NodeRequest.ListLogs.CATALOG_END)) {
         return new Response.LogList(List.of(), catalog.getNextOffset() + 1);
       }
-      List<LogEntry> logs = catalog.streamLogsFrom(request.fromLogId())
+      List<LogMetadata> logs = catalog.streamLogsFrom(request.fromLogId())
           .filter(log -> request.nodeId() == 0
               ? log.getLogId() != LogDescriptor.METADATA_LOG_ID
               : log.listHosts().contains(request.nodeId()))
@@ -87,23 +89,23 @@ final class LogLookup {
     });
   }
 
-  Response.LogLocation locateLog(LogEntry log) {
+  public Response.LogLocation locateLog(LogMetadata log) {
     LogReplica replica = replicas.findReplica(log.getLogId());
     return log.toLocation(replicas.getNodeDirectory()::listNodes, replica == null ? 0 : replica.getLeaderId());
   }
 
-  private Optional<LogEntry> findLog(String name) {
-    Optional<LogEntry> listed = catalog.findByName(name);
+  private Optional<LogMetadata> findLog(String name) {
+    Optional<LogMetadata> listed = catalog.findByName(name);
     if (metadataLog.isCurrent()) {
       return listed;
     }
     return Stream.concat(listed.stream(), storedLogs.stream()
-        .filter(log -> log.name().equals(name)).map(LogEntry::of)
+        .filter(log -> log.name().equals(name)).map(LogMetadata::of)
         .filter(log -> getCreationVersion(log) > catalog.getNextOffset()))
         .max(Comparator.comparingLong(LogLookup::getCreationVersion));
   }
 
-  private static long getCreationVersion(LogEntry log) {
+  private static long getCreationVersion(LogMetadata log) {
     return LogDescriptor.getCreationVersion(log.getLogId());
   }
 

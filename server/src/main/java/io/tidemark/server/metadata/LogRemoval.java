@@ -5,11 +5,14 @@ import io.tidemark.client.internal.Failures;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.server.catalog.Catalog;
+import io.tidemark.server.catalog.CatalogRecord;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,7 +26,7 @@ public record LogRemoval(AsyncClient client, MetadataLog metadataLog) {
     CompletableFuture<Response> recorded = metadataLog.getCatalog().getFormatVersion() < FormatVersion.V2
         ? CompletableFuture.completedFuture(Response.DONE)
         : ignoreRemovedLog(client.queryLog(log, new Query.FindDecision(Long.MAX_VALUE), LogAdministration.STEP_TIMEOUT))
-            .thenCompose(response -> response instanceof Response.DecisionList list
+            .thenCompose(response -> response instanceof RetentionResponse.DecisionList list
                 ? recordDecision(log, list.decisions().stream().findFirst().orElseThrow(
                     () -> new IllegalArgumentException("log '" + log.name() + "' has not committed its deletion")))
                 : CompletableFuture.completedFuture(response));
@@ -45,8 +48,9 @@ public record LogRemoval(AsyncClient client, MetadataLog metadataLog) {
   }
 
   private CompletableFuture<Response> recordDecision(Response.LogLocation log, Decision decision) {
-    var command = new Command.RecordLogDeletion(log.name(), decision.actor(), decision.reason() + " with the floor at "
-        + decision.floorOffset() + ", by decision " + decision.decisionId() + " with hash " + decision.hash());
+    var command =
+        new PolicyCommand.RecordLogDeletion(log.name(), decision.actor(), decision.reason() + " with the floor at "
+            + decision.floorOffset() + ", by decision " + decision.decisionId() + " with hash " + decision.hash());
     // Every node derives the same token, so the decision is recorded once.
     long token = HexFormat.fromHexDigitsToLong(decision.hash(), 0, 2 * Long.BYTES) | 1;
     return client.callLeader(metadataLog.getLocation(),

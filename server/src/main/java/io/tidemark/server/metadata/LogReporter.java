@@ -4,6 +4,8 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.model.NodeState;
+import io.tidemark.server.catalog.Catalog;
+import io.tidemark.server.catalog.NodeEntry;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
@@ -18,7 +20,7 @@ import java.util.stream.Collectors;
  * Sends the controller the changes of the logs that this node leads, in one message for all of them, so that the
  * controller polls none. While the node is drained, the same pass hands those logs over.
  */
-final class LogReporter {
+public final class LogReporter {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   /** Keeps a message below {@link Limits#MAX_REQUEST_MESSAGE_BYTES}. */
   private static final int MAX_REPORTS_PER_MESSAGE = 1_000;
@@ -32,15 +34,15 @@ final class LogReporter {
   private int runningScanCount;
   private boolean sending;
 
-  LogReporter(ReplicaManager replicas, MetadataLog metadataLog) {
+  public LogReporter(ReplicaManager replicas, MetadataLog metadataLog) {
     this.metadataLog = metadataLog;
     nodeId = replicas.getConfig().nodeId();
-    eventLoop = replicas.getShard(LogDescriptor.METADATA_LOG_ID).eventLoop();
-    scanners = replicas.getShards().stream().map(shard -> new LeaderScanner(replicas, shard)).toList();
+    eventLoop = replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID).eventLoop();
+    scanners = replicas.getLoopContexts().stream().map(loop -> new LeaderScanner(replicas, loop)).toList();
   }
 
   /** Call it a few times a second, and when a controller has started. */
-  void reportChanges() {
+  public void reportChanges() {
     if (runningScanCount > 0) {
       return;
     }

@@ -4,7 +4,9 @@ import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.LogStatusQuery;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import java.time.Duration;
@@ -31,10 +33,11 @@ final class MembershipQuery {
       long nonce) {
     return client.callNode(node, new LogRequest.Inspect(logId, new Query.GetOffsets()), TIMEOUT)
         .thenCompose(barrier -> barrier instanceof Response.Offsets
-            ? client.callNode(node, new LogRequest.DescribeReplica(logId), TIMEOUT)
+            ? client.callNode(node, new ReplicaRequest.DescribeReplica(logId), TIMEOUT)
             : CompletableFuture.completedFuture(barrier))
-        .thenApply(response -> response instanceof Response.ReplicaReport report && report.status().nonce() == nonce
-            ? Optional.of(report.status().membership().membership())
-            : Optional.empty());
+        .thenApply(
+            response -> response instanceof StatusResponse.ReplicaReport report && report.status().nonce() == nonce
+                ? Optional.of(report.status().membership().membership())
+                : Optional.empty());
   }
 }

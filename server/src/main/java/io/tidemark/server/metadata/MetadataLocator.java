@@ -5,15 +5,18 @@ import io.tidemark.core.placement.RackAwarePlacement;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.catalog.Catalog;
+import io.tidemark.server.catalog.LogMetadata;
+import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.replica.FoundingProof;
 import io.tidemark.server.replica.ReplicaManager;
-import io.tidemark.server.shard.NodeDirectory;
-import io.tidemark.server.shard.Shard;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +45,7 @@ public final class MetadataLocator {
   private final NodeConfig config;
   private final ReplicaManager replicas;
   private final NodeDirectory directory;
-  private final Shard shard;
+  private final EventLoopContext loop;
   private final PeerLocator peers;
   private final AddressQuarantine quarantine;
   private Runnable onMoved = () -> {};
@@ -53,16 +56,16 @@ public final class MetadataLocator {
   private boolean verifying;
   private String lastProblem = "";
 
-  MetadataLocator(ReplicaManager replicas, AddressQuarantine quarantine) {
+  public MetadataLocator(ReplicaManager replicas, AddressQuarantine quarantine) {
     this.quarantine = quarantine;
     this.replicas = replicas;
     config = replicas.getConfig();
     directory = replicas.getNodeDirectory();
-    shard = replicas.getShard(LogDescriptor.METADATA_LOG_ID);
-    peers = new PeerLocator(shard, () -> onMoved.run());
-    lastQueryNanos = shard.eventLoop().getNanoTime() - (config.nodes().isEmpty() ? SEARCH_INTERVAL_NANOS : 0);
+    loop = replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID);
+    peers = new PeerLocator(loop, () -> onMoved.run());
+    lastQueryNanos = loop.eventLoop().getNanoTime() - (config.nodes().isEmpty() ? SEARCH_INTERVAL_NANOS : 0);
     if (!config.nodes().isEmpty()) {
-      acceptEntry(LogEntry.of(describeMetadataLog(config.nodes())));
+      acceptEntry(LogMetadata.of(describeMetadataLog(config.nodes())));
     }
   }
 
@@ -71,11 +74,11 @@ public final class MetadataLocator {
     return describeMetadataLog(Membership.createInitial(RackAwarePlacement.chooseVoters(founders)));
   }
 
-  static LogDescriptor describeMetadataLog(Membership membership) {
+  public static LogDescriptor describeMetadataLog(Membership membership) {
     return new LogDescriptor(LogDescriptor.METADATA_LOG_ID, METADATA_LOG_NAME, membership, SETTINGS, BUDGET_BYTES, 0);
   }
 
-  void setListener(Runnable listener) {
+  public void setListener(Runnable listener) {
     onMoved = listener;
   }
 
@@ -84,11 +87,11 @@ public final class MetadataLocator {
     return withReplicas(directory::listDialedNodes);
   }
 
-  Response.LogLocation getAdvertisedLocation() {
+  public Response.LogLocation getAdvertisedLocation() {
     return withReplicas(directory::listNodes);
   }
 
-  Optional<Membership> getMembership() {
+  public Optional<Membership> getMembership() {
     return Optional.ofNullable(membership);
   }
 
@@ -97,12 +100,12 @@ public final class MetadataLocator {
     return location.replicas().stream().anyMatch(node -> node.nodeId() == config.nodeId());
   }
 
-  void acceptEntry(LogEntry entry) {
+  public void acceptEntry(LogMetadata entry) {
     acceptLocation(entry.toLocation(directory::listNodes, 0), entry.descriptor().membership());
   }
 
   /** Replaces a location that the catalog still lacks after a barrier, and that is therefore of a discarded history. */
-  void verifyLocation(MetadataLog metadataLog) {
+  public void verifyLocation(MetadataLog metadataLog) {
     if (verifying || findDifferingEntry(metadataLog.getCatalog()).isEmpty()) {
       return;
     }
@@ -114,24 +117,24 @@ public final class MetadataLocator {
         findDifferingEntry(catalog).ifPresent(
             entry -> setLocation(entry.toLocation(directory::listNodes, 0), entry.descriptor().membership()));
       }
-    }, shard.eventLoop());
+    }, loop.eventLoop());
   }
 
   /** Starts this node's replica without the catalog, which cannot be read if the log needs that replica's vote. */
-  void startOwnReplica() {
+  public void startOwnReplica() {
     if (membership != null && isLocalReplica() && !directory.getIdentity().getState().founding()) {
       replicas.startReplica(describeMetadataLog(membership), FoundingProof.NONE);
     }
   }
 
   /** Considers the address that a connecting peer has stated. */
-  void checkPeerAddress(NodeInfo peer) {
+  public void checkPeerAddress(NodeInfo peer) {
     peers.checkAddress(peer);
   }
 
   /** Asks a random node if it is time to. {@code isSearching} tells that the metadata log has not been reached yet. */
-  void queryIfDue(boolean isSearching) {
-    long now = shard.eventLoop().getNanoTime();
+  public void queryIfDue(boolean isSearching) {
+    long now = loop.eventLoop().getNanoTime();
     if (now - lastQueryNanos < (isSearching ? SEARCH_INTERVAL_NANOS : CHECK_INTERVAL_NANOS)) {
       return;
     }
@@ -140,14 +143,14 @@ public final class MetadataLocator {
         directory.listNodes().stream().filter(node -> node.nodeId() != config.nodeId()).map(config::getDialAddress))
         .toList();
     if (!addresses.isEmpty()) {
-      Address address = addresses.get(shard.random().nextInt(addresses.size()));
-      shard.client().callNode(new NodeInfo(0, "", address), new NodeRequest.DescribeNode(), TIMEOUT)
+      Address address = addresses.get(loop.random().nextInt(addresses.size()));
+      loop.client().callNode(new NodeInfo(0, "", address), new NodeRequest.DescribeNode(), TIMEOUT)
           .thenAccept(response -> handleAnswer(address, response, isSearching));
     }
   }
 
   private void handleAnswer(Address address, Response response, boolean isSearching) {
-    if (!(response instanceof Response.NodeDescription description)) {
+    if (!(response instanceof StatusResponse.NodeDescription description)) {
       if (location.replicas().isEmpty()) {
         reportProblem("seed " + address + " does not answer; check the setting 'seeds'");
       }
@@ -194,7 +197,7 @@ public final class MetadataLocator {
     onMoved.run();
   }
 
-  private Optional<LogEntry> findDifferingEntry(Catalog catalog) {
+  private Optional<LogMetadata> findDifferingEntry(Catalog catalog) {
     return catalog.findById(LogDescriptor.METADATA_LOG_ID).filter(
         entry -> entry.version() != location.placementVersion() || !entry.descriptor().membership().equals(membership));
   }

@@ -17,6 +17,9 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.MissingRange;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.protocol.record.RecordCursor;
+import io.tidemark.server.catalog.Catalog;
+import io.tidemark.server.catalog.CatalogRecord;
+import io.tidemark.server.catalog.MetadataSnapshot;
 import io.tidemark.server.security.AccessStore;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -49,14 +52,14 @@ public final class MetadataLog implements SubscriptionListener {
   private final Catalog catalog = new Catalog();
   private final Set<Waiter> waiters = new LinkedHashSet<>();
   private @Nullable AsyncSubscription subscription;
-  private long historyId;
+  private long leaderEpochId;
   private long openingEndOffset = Long.MAX_VALUE;
   private boolean current;
   private boolean restoring;
   private boolean closed;
 
   /** {@code onChanged} is called only while the catalog is {@linkplain #isCurrent current}. */
-  MetadataLog(AsyncClient client, MetadataLocator locator, AccessStore accessStore,
+  public MetadataLog(AsyncClient client, MetadataLocator locator, AccessStore accessStore,
       Consumer<Catalog.Changes> onChanged) {
     this.accessStore = accessStore;
     this.client = client;
@@ -74,37 +77,37 @@ public final class MetadataLog implements SubscriptionListener {
   }
 
   public MetadataSnapshot createSnapshot() {
-    return new MetadataSnapshot(catalog.createImage(), accessStore.encodePolicy(), historyId);
+    return new MetadataSnapshot(catalog.createImage(), accessStore.encodePolicy(), leaderEpochId);
   }
 
   /**
    * Returns whether the catalog covers everything that was committed when this process started. Only then may it start
    * and remove replicas: an older one would revive deleted logs, and remove replicas that have moved here since.
    */
-  boolean isCurrent() {
+  public boolean isCurrent() {
     return current;
   }
 
   void restoreSnapshot(MetadataSnapshot snapshot) {
     catalog.restoreImage(snapshot.catalog());
     accessStore.restorePolicy(snapshot.access());
-    historyId = snapshot.historyId();
+    leaderEpochId = snapshot.leaderEpochId();
   }
 
   /** Starts to follow the log, or starts over at the log's newest location. */
-  void subscribe() {
+  public void subscribe() {
     closeSubscription();
     Response.LogLocation location = getLocation();
     if (!closed && !restoring && !location.replicas().isEmpty()) {
       subscription = client.subscribe(location,
-          SubscriptionSpec.followFrom(catalog.getNextOffset()).withHistoryId(historyId), this);
+          SubscriptionSpec.followFrom(catalog.getNextOffset()).withLeaderEpochId(leaderEpochId), this);
       if (!locator.isLocalReplica()) {
         subscription.setQuietTime(QUIET_TIME);
       }
     }
   }
 
-  void close() {
+  public void close() {
     closed = true;
     closeSubscription();
   }
@@ -112,10 +115,10 @@ public final class MetadataLog implements SubscriptionListener {
   /** Completes once the catalog includes everything that is committed now. */
   public CompletableFuture<Catalog> readCurrentCatalog(Duration timeout) {
     long knownOffset = catalog.getNextOffset();
-    long knownHistoryId = historyId;
+    long knownLeaderEpochId = leaderEpochId;
     return client.queryLog(getLocation(), new Query.GetOffsets(), timeout).thenCompose(response -> {
       long endOffset = ((Response.Offsets) response).endOffset();
-      if (endOffset < knownOffset && knownHistoryId == historyId && endOffset < catalog.getNextOffset()) {
+      if (endOffset < knownOffset && knownLeaderEpochId == leaderEpochId && endOffset < catalog.getNextOffset()) {
         discardHistory();
         subscribe();
       }
@@ -124,7 +127,7 @@ public final class MetadataLog implements SubscriptionListener {
   }
 
   /** Completes once the record is committed and in the catalog. The controller writes through a session of its own. */
-  CompletableFuture<Catalog> appendRecord(CatalogRecord record, Duration timeout) {
+  public CompletableFuture<Catalog> appendRecord(CatalogRecord record, Duration timeout) {
     return client.openSession(getLocation(), "", timeout)
         .thenCompose(session -> session.append(null, CatalogRecord.CODEC.encode(record))
             .whenComplete((_, _) -> session.close()))
@@ -139,7 +142,7 @@ public final class MetadataLog implements SubscriptionListener {
   }
 
   /** Sends a request to the leader of the metadata log. */
-  CompletableFuture<Response> callController(ControllerRequest request, Duration timeout) {
+  public CompletableFuture<Response> callController(ControllerRequest request, Duration timeout) {
     return client.callLeader(getLocation(), new LogRequest.CallController(LogDescriptor.METADATA_LOG_ID, request),
         timeout);
   }
@@ -162,7 +165,7 @@ public final class MetadataLog implements SubscriptionListener {
 
   @Override
   public void onHistory(long id) {
-    historyId = id;
+    leaderEpochId = id;
   }
 
   @Override
@@ -209,7 +212,7 @@ public final class MetadataLog implements SubscriptionListener {
     LOGGER.warn("the metadata log has lost records that this node had read, so the node reads it again");
     catalog.restoreImage(new Catalog().createImage());
     accessStore.discardHistory();
-    historyId = 0;
+    leaderEpochId = 0;
     current = false;
     openingEndOffset = Long.MAX_VALUE;
   }

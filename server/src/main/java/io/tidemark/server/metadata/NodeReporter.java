@@ -9,8 +9,9 @@ import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.NodeState;
+import io.tidemark.server.catalog.NodeEntry;
+import io.tidemark.server.peer.PeerMonitor;
 import io.tidemark.server.replica.ReplicaManager;
-import io.tidemark.server.shard.PeerMonitor;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.HashSet;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * Tells the controller about transitions only: that this node is new, has changed or is back, and that a peer has gone
  * silent. Runs on the metadata log's event loop.
  */
-final class NodeReporter {
+public final class NodeReporter {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeReporter.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final long SILENCE_CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
@@ -48,23 +49,24 @@ final class NodeReporter {
   private boolean removalLogged;
   private String lastProblem = "";
 
-  NodeReporter(ReplicaManager replicas, MetadataLog metadataLog, long capacityBytes, Consumer<Throwable> onFatalError) {
+  public NodeReporter(ReplicaManager replicas, MetadataLog metadataLog, long capacityBytes,
+      Consumer<Throwable> onFatalError) {
     this.metadataLog = metadataLog;
     this.capacityBytes = capacityBytes;
     this.onFatalError = onFatalError;
     ownNode = replicas.getConfig().getOwnNode();
     bootNonce = replicas.getBootNonce();
     peerMonitor = replicas.getPeerMonitor();
-    eventLoop = replicas.getShard(LogDescriptor.METADATA_LOG_ID).eventLoop();
+    eventLoop = replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID).eventLoop();
     lastSilenceCheckNanos = eventLoop.getNanoTime();
   }
 
-  void onNodesChanged() {
+  public void onNodesChanged() {
     ringOutdated = true;
   }
 
   /** Call it a few times a second while the catalog is current. */
-  void reportTransitions() {
+  public void reportTransitions() {
     Optional<NodeEntry> ownEntry = metadataLog.getCatalog().findNode(ownNode.nodeId());
     if (ownEntry.filter(entry -> entry.state() == NodeState.REMOVED).isPresent()) {
       if (!removalLogged) {

@@ -1,8 +1,8 @@
 package io.tidemark.server.metadata;
 
 import io.tidemark.protocol.model.NodeInfo;
-import io.tidemark.server.shard.NodeDirectory;
-import io.tidemark.server.shard.Shard;
+import io.tidemark.server.cluster.NodeDirectory;
+import io.tidemark.server.loop.EventLoopContext;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Optional;
@@ -19,15 +19,15 @@ final class PeerLocator {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLocator.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  private final Shard shard;
+  private final EventLoopContext loop;
   private final NodeDirectory directory;
   private final Runnable onRelocated;
   private final Set<Integer> probedNodeIds = new HashSet<>();
 
-  PeerLocator(Shard shard, Runnable onRelocated) {
-    this.shard = shard;
+  PeerLocator(EventLoopContext loop, Runnable onRelocated) {
+    this.loop = loop;
     this.onRelocated = onRelocated;
-    directory = shard.nodeDirectory();
+    directory = loop.nodeDirectory();
   }
 
   /**
@@ -40,9 +40,9 @@ final class PeerLocator {
       return;
     }
     CompletableFuture<Boolean> hasLeft =
-        known.map(node -> shard.describeNode(node, TIMEOUT).thenApply(Optional::isEmpty))
+        known.map(node -> loop.describeNode(node, TIMEOUT).thenApply(Optional::isEmpty))
             .orElseGet(() -> CompletableFuture.completedFuture(true));
-    hasLeft.thenAcceptBoth(shard.describeNode(claimed, TIMEOUT), (isGone, answer) -> {
+    hasLeft.thenAcceptBoth(loop.describeNode(claimed, TIMEOUT), (isGone, answer) -> {
       probedNodeIds.remove(claimed.nodeId());
       if (isGone && answer.isPresent() && directory.findNode(claimed.nodeId()).equals(known)) {
         LOGGER.info("node {} is at {}", claimed.nodeId(), claimed.address());

@@ -2,6 +2,8 @@ package io.tidemark.server.metadata;
 
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.catalog.Catalog;
+import io.tidemark.server.catalog.LogMetadata;
 import io.tidemark.server.replica.FoundingProof;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.transport.EventLoop;
@@ -17,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Starts and removes this node's replicas as the catalog says. Runs on the metadata log's event loop. */
-final class ReplicaReconciler {
+public final class ReplicaReconciler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaReconciler.class);
   private static final long TOMBSTONE_CHECK_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -35,17 +37,17 @@ final class ReplicaReconciler {
   private boolean active;
   private boolean closed;
 
-  ReplicaReconciler(ReplicaManager replicas, Catalog catalog, long processNonce, Collection<Long> storedLogIds) {
+  public ReplicaReconciler(ReplicaManager replicas, Catalog catalog, long processNonce, Collection<Long> storedLogIds) {
     this.replicas = replicas;
     this.catalog = catalog;
     this.processNonce = processNonce;
-    eventLoop = replicas.getShard(LogDescriptor.METADATA_LOG_ID).eventLoop();
+    eventLoop = replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID).eventLoop();
     localLogIds = new TreeSet<>(storedLogIds);
     localLogIds.add(LogDescriptor.METADATA_LOG_ID);
   }
 
   /** Does nothing until the catalog lists this node at its address: two processes must never act as one node. */
-  void reconcileChanges(Catalog.Changes changes) {
+  public void reconcileChanges(Catalog.Changes changes) {
     if (active) {
       changes.logIds().forEach(this::reconcileLog);
       return;
@@ -63,11 +65,11 @@ final class ReplicaReconciler {
     }
   }
 
-  void close() {
+  public void close() {
     closed = true;
   }
 
-  private Optional<LogEntry> findBlockedLog(long logId) {
+  private Optional<LogMetadata> findBlockedLog(long logId) {
     return catalog.findById(logId).filter(log -> !closed && !retiringLogIds.contains(logId)
         && log.listHosts().contains(replicas.getConfig().nodeId()) && replicas.isBlockedByTombstone(log.descriptor()));
   }
@@ -86,11 +88,11 @@ final class ReplicaReconciler {
    * log's leader tells which.
    */
   private CompletableFuture<Void> checkTombstone(long logId) {
-    Optional<LogEntry> log = findBlockedLog(logId);
+    Optional<LogMetadata> log = findBlockedLog(logId);
     if (log.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    return MembershipQuery.readMembership(replicas.getShard(LogDescriptor.METADATA_LOG_ID).client(),
+    return MembershipQuery.readMembership(replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID).client(),
         log.get().toLocation(replicas.getNodeDirectory()::listDialedNodes, 0)).thenAcceptAsync(membership -> {
           if (membership.isPresent() && membership.get().listMembers().contains(replicas.getConfig().nodeId())
               && findBlockedLog(logId).equals(log)) {
@@ -110,7 +112,7 @@ final class ReplicaReconciler {
     }, eventLoop);
   }
 
-  private FoundingProof findFounding(LogEntry log) {
+  private FoundingProof findFounding(LogMetadata log) {
     if (log.foundingNonces().contains(processNonce)) {
       return FoundingProof.BY_PROCESS;
     }
@@ -129,7 +131,7 @@ final class ReplicaReconciler {
   }
 
   private void reconcileLog(long logId) {
-    Optional<LogEntry> log = catalog.findById(logId);
+    Optional<LogMetadata> log = catalog.findById(logId);
     if (retiringLogIds.contains(logId)) {
       return;
     }

@@ -1,7 +1,7 @@
 package io.tidemark.server.metadata;
 
 import io.tidemark.core.consensus.RoundTrips;
-import io.tidemark.server.shard.Shard;
+import io.tidemark.server.loop.EventLoopContext;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -19,16 +19,16 @@ final class SuccessorProbes {
   /** {@code durationNanos} is empty if the probe has failed. */
   private record Probe(long startNanos, CompletableFuture<OptionalLong> durationNanos) {}
 
-  private final Shard shard;
+  private final EventLoopContext loop;
   private final Map<Integer, Probe> probesByNodeId = new HashMap<>();
 
-  SuccessorProbes(Shard shard) {
-    this.shard = shard;
+  SuccessorProbes(EventLoopContext loop) {
+    this.loop = loop;
   }
 
   /** Returns those of {@code nodeIds} that flush not much later than the median, or nothing while a probe runs. */
   Optional<Set<Integer>> findHealthyNodes(List<Integer> nodeIds) {
-    long now = shard.eventLoop().getNanoTime();
+    long now = loop.eventLoop().getNanoTime();
     // All probes expire together, or staggered renewals could keep one of them running at all times.
     if (probesByNodeId.values().stream().anyMatch(probe -> now - probe.startNanos() > LIFETIME_NANOS)) {
       probesByNodeId.clear();
@@ -46,9 +46,9 @@ final class SuccessorProbes {
   }
 
   private Probe startProbe(int nodeId) {
-    long startNanos = shard.eventLoop().getNanoTime();
-    return new Probe(startNanos, shard.probeDisk(nodeId, TIMEOUT).thenApply(
-        hasFlushed -> hasFlushed ? OptionalLong.of(shard.eventLoop().getNanoTime() - startNanos)
+    long startNanos = loop.eventLoop().getNanoTime();
+    return new Probe(startNanos, loop.probeDisk(nodeId, TIMEOUT).thenApply(
+        hasFlushed -> hasFlushed ? OptionalLong.of(loop.eventLoop().getNanoTime() - startNanos)
             : OptionalLong.empty()));
   }
 }

@@ -5,13 +5,13 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.util.internal.PlatformDependent;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.server.Node;
-import io.tidemark.server.NodeEnvironment;
-import io.tidemark.server.ResourceLimits;
-import io.tidemark.server.WarmUpControl;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.runtime.NodeEnvironment;
+import io.tidemark.server.runtime.ResourceLimits;
+import io.tidemark.server.runtime.WarmUpControl;
 import io.tidemark.server.security.NodeTls;
 import io.tidemark.storage.FileMarkerStore;
-import io.tidemark.storage.MappedWitnessStore;
+import io.tidemark.storage.MappedDurabilityMarkerStore;
 import io.tidemark.transport.Credentials;
 import io.tidemark.transport.Network;
 import io.tidemark.transport.netty.NettyNetwork;
@@ -74,7 +74,8 @@ public final class NodeProcess implements AutoCloseable {
     try {
       var environment = new NodeEnvironment(network,
           pools.createContext(config, network.getAllocator(), createRandom()),
-          logId -> MappedWitnessStore.open(getWitnessDirectory(config), config.clusterId(), config.nodeId(), logId),
+          logId -> MappedDurabilityMarkerStore.open(getWitnessDirectory(config), config.clusterId(), config.nodeId(),
+              logId),
           createRandom(), onFatalError, _ -> {}, warmUp, NodeEnvironment.THREAD_PER_TASK, FormatVersion.CURRENT,
           readResourceLimits(), createMarkerStore(config));
       var process = new NodeProcess(config.nodeId(), Node.start(config, environment), network, pools);
@@ -88,9 +89,9 @@ public final class NodeProcess implements AutoCloseable {
     }
   }
 
-  /** Deletes this host's witnesses and markers of a cluster whose nodes are all stopped. */
-  public static void deleteWitnesses(NodeConfig config) throws IOException {
-    MappedWitnessStore.deleteCluster(getWitnessDirectory(config), config.clusterId());
+  /** Deletes this host's durability markers and markers of a cluster whose nodes are all stopped. */
+  public static void deleteDurabilityMarkers(NodeConfig config) throws IOException {
+    MappedDurabilityMarkerStore.deleteCluster(getWitnessDirectory(config), config.clusterId());
     createMarkerStore(config).deleteCluster();
   }
 
@@ -157,7 +158,7 @@ public final class NodeProcess implements AutoCloseable {
   }
 
   private static Path getWitnessDirectory(NodeConfig config) {
-    return config.witnessDirectory().orElseGet(MappedWitnessStore::getDefaultDirectory);
+    return config.witnessDirectory().orElseGet(MappedDurabilityMarkerStore::getDefaultDirectory);
   }
 
   private static FileMarkerStore createMarkerStore(NodeConfig config) {

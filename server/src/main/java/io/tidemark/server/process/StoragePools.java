@@ -2,10 +2,10 @@ package io.tidemark.server.process;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.storage.StorageContext;
 import io.tidemark.storage.fs.FreeSpaceMonitor;
 import io.tidemark.storage.fs.PacedDeleter;
 import io.tidemark.storage.fs.RealFileSystem;
+import io.tidemark.storage.io.StorageContext;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedTransferQueue;
@@ -22,7 +22,8 @@ final class StoragePools implements AutoCloseable {
   private static final int MAX_WRITE_THREADS = 64;
   /**
    * Maintenance waits for metadata flushes, and concurrent ones share a commit of the file system's journal. With few
-   * threads its queues grow without bound when many logs start segments; see journal/35.
+   * threads its queues grow without bound when many logs start segments; see
+   * journal/decisions/35-maintenance-backlog.md.
    */
   private static final int MAX_MAINTENANCE_THREADS = 64;
   private static final int MAX_READ_THREADS = 4;

@@ -6,10 +6,11 @@ import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.server.read.DiskReadQueue.Policy;
 import io.tidemark.server.read.DiskReadQueue.Request;
-import io.tidemark.server.replica.ReplicaContext;
+import io.tidemark.server.runtime.CatchUpBudget;
+import io.tidemark.server.service.ReplicaContext;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
@@ -115,7 +116,7 @@ final class BacklogReader {
       // The record exists but is damaged or not stored here, so another replica must serve it.
       subscription.fail(replica.createUnavailableFailure());
     } else {
-      Response.Records header = FanOut.createRecordsHeader(raft);
+      ReadResponse.Records header = FanOut.createRecordsHeader(raft);
       subscription.getEventLoop().execute(() -> subscription.onReadCompleted(chunks, header));
     }
   }

@@ -4,12 +4,13 @@ import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.replica.Replica;
-import io.tidemark.core.replica.TermHistory;
+import io.tidemark.core.state.LeaderEpochIndex;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
-import io.tidemark.protocol.message.Response;
-import io.tidemark.server.replica.ReplicaContext;
+import io.tidemark.protocol.message.ReadResponse;
+import io.tidemark.server.runtime.CatchUpBudget;
+import io.tidemark.server.service.ReplicaContext;
 import io.tidemark.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -26,7 +27,7 @@ public final class FanOut {
   /**
    * Each push costs a system call and a wakeup per reader, so commits that follow one closely share the next, for an
    * interval that grows with the number of readers. The first commit after a pause is pushed at once, and so are enough
-   * bytes to make that cost small. See journal/40-fan-out.md.
+   * bytes to make that cost small. See journal/measurements/40-fan-out.md.
    */
   private static final long INTERVAL_NANOS_PER_READER = TimeUnit.MICROSECONDS.toNanos(250);
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -168,8 +169,8 @@ public final class FanOut {
     });
   }
 
-  static Response.Records createRecordsHeader(RaftReplica raft) {
-    return new Response.Records(raft.getWatermarks().getVisible().getOffset(), raft.getLeader() != null);
+  static ReadResponse.Records createRecordsHeader(RaftReplica raft) {
+    return new ReadResponse.Records(raft.getWatermarks().getVisible().getOffset(), raft.getLeader() != null);
   }
 
   private void startSubscription(Subscription subscription, boolean canServe) {
@@ -187,18 +188,18 @@ public final class FanOut {
       subscription.fail(Failure.of(ErrorCode.OFFSET_OUT_OF_RANGE, "offset " + startOffset + " is outside log "
           + context.descriptor().name() + "; read from an offset between " + raft.getWatermarks().getFloor().offset()
           + " and " + endOffset));
-    } else if (startOffset > endOffset && request.historyId() != TermHistory.UNKNOWN) {
+    } else if (startOffset > endOffset && request.leaderEpochId() != LeaderEpochIndex.UNKNOWN) {
       subscription.fail(Failure.of(ErrorCode.REPLICA_UNAVAILABLE, "node " + context.config().nodeId() + " has log "
           + context.descriptor().name() + " only up to offset " + endOffset + ", not up to " + startOffset));
-    } else if (replica.getHistory().hasDiverged(startOffset, request.historyId())) {
+    } else if (replica.getHistory().hasDiverged(startOffset, request.leaderEpochId())) {
       subscription.fail(Failure.of(ErrorCode.HISTORY_DIVERGED, "the records of log " + context.descriptor().name()
           + " below offset " + startOffset + " are not those that were read: the log was restored from an older copy."
           + " Discard what was built from them, and read it again"));
     } else if (backlog.checkOffset(subscription, startOffset)) {
       subscriptionCount++;
       groups.computeIfAbsent(subscription.getEventLoop(), loop -> new SubscriberGroup(this, loop))
-          .addSubscription(subscription, new Response.Subscribed(startOffset, endOffset,
-              startOffset > endOffset ? TermHistory.UNKNOWN : replica.getHistory().findHistoryId(startOffset),
+          .addSubscription(subscription, new ReadResponse.Subscribed(startOffset, endOffset,
+              startOffset > endOffset ? LeaderEpochIndex.UNKNOWN : replica.getHistory().findLeaderEpochId(startOffset),
               Optional.of(replica.getVersion())));
     }
   }

@@ -1,7 +1,7 @@
 package io.tidemark.server.read;
 
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.transport.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,7 +29,7 @@ final class SubscriberGroup {
     return eventLoop;
   }
 
-  void addSubscription(Subscription subscription, Response.Subscribed opening) {
+  void addSubscription(Subscription subscription, ReadResponse.Subscribed opening) {
     memberCount++;
     eventLoop.execute(() -> {
       subscriptions.add(subscription);
@@ -47,7 +47,7 @@ final class SubscriberGroup {
     return --memberCount;
   }
 
-  void publish(List<RecordChunk> chunks, Response.Records header) {
+  void publish(List<RecordChunk> chunks, ReadResponse.Records header) {
     chunks.forEach(chunk -> chunk.batches().retain());
     eventLoop.execute(() -> {
       for (Subscription subscription : subscriptions) {

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.MemoryQuota;
@@ -93,7 +93,7 @@ public final class Subscription {
     return connection.getEventLoop();
   }
 
-  void start(SubscriberGroup owner, Response.Subscribed opening) {
+  void start(SubscriberGroup owner, ReadResponse.Subscribed opening) {
     if (closed) {
       owner.removeSubscription(this);
       return;
@@ -106,7 +106,7 @@ public final class Subscription {
   }
 
   /** Sends those of {@code chunks} that continue the subscription, as far as the credit and the memory go. */
-  void offerRecords(List<RecordChunk> chunks, Response.Records header) {
+  void offerRecords(List<RecordChunk> chunks, ReadResponse.Records header) {
     visibleOffset = Math.max(visibleOffset, header.visibleOffset());
     if (readReservation != null || closed) {
       return;
@@ -123,7 +123,7 @@ public final class Subscription {
     readIfBehind();
   }
 
-  void onReadCompleted(List<RecordChunk> chunks, Response.Records header) {
+  void onReadCompleted(List<RecordChunk> chunks, ReadResponse.Records header) {
     visibleOffset = Math.max(visibleOffset, header.visibleOffset());
     MemoryQuota.Reservation reservation = readReservation;
     readReservation = null;
@@ -160,7 +160,7 @@ public final class Subscription {
   }
 
   /** Takes over {@code reservation}, which lasts until the last of the chunks has left the node. */
-  private void sendChunks(List<RecordChunk> chunks, Response.Records header, MemoryQuota.Reservation reservation) {
+  private void sendChunks(List<RecordChunk> chunks, ReadResponse.Records header, MemoryQuota.Reservation reservation) {
     if (chunks.isEmpty()) {
       reservation.close();
       return;
@@ -177,7 +177,7 @@ public final class Subscription {
       nextOffset = chunk.endOffset();
       payload.add(isLast ? reservation.attachTo(batches, this::onChunksSent) : batches);
       if (isLast || messageBytes >= MAX_MESSAGE_BYTES) {
-        connection.send(requestId, header.withHistoryId(chunk.historyId()), payload);
+        connection.send(requestId, header.withLeaderEpochId(chunk.leaderEpochId()), payload);
         payload = new ArrayList<>();
         messageBytes = 0;
       }

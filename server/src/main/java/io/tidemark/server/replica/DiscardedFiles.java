@@ -42,18 +42,18 @@ final class DiscardedFiles {
   }
 
   /** Only for use on the replica's event loop. */
-  void watchRun(ReplicaRun run) {
+  void watchRun(ReplicaIncarnation run) {
     scheduleCheck(run, Long.MAX_VALUE);
   }
 
-  private void scheduleCheck(ReplicaRun run, long requiredIndex) {
+  private void scheduleCheck(ReplicaIncarnation run, long requiredIndex) {
     if (sizeBytes > 0 && !run.isClosed()) {
       eventLoop.schedule(CHECK_INTERVAL_NANOS, () -> run.runGuarded(() -> checkCopy(run, requiredIndex)));
     }
   }
 
   /** The copy must reach the first commit index that a leader has announced for its own term. */
-  private void checkCopy(ReplicaRun run, long previousRequiredIndex) {
+  private void checkCopy(ReplicaIncarnation run, long previousRequiredIndex) {
     RaftReplica raft = run.getReplica().getRaft();
     Watermarks watermarks = raft.getWatermarks();
     boolean isCommitCurrent = raft.getLeaderId() != 0 && watermarks.getCommit().position().term() == raft.getTerm();

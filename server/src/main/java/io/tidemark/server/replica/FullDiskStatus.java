@@ -35,36 +35,36 @@ final class FullDiskStatus {
   }
 
   /** Passes an unresolved failure to a new run, and withdraws it once it is resolved. */
-  void watchRun(ReplicaRun run) {
+  void watchRun(ReplicaIncarnation run) {
     run.getReplica().setDiskProblem(reason);
     if (!reason.isEmpty()) {
       scheduleCheck(run);
     }
   }
 
-  private void scheduleCheck(ReplicaRun run) {
+  private void scheduleCheck(ReplicaIncarnation run) {
     eventLoop.schedule(CHECK_INTERVAL_NANOS, () -> {
       if (!run.isClosed()) {
         diskExecutor.execute(() -> {
-          boolean hasRoom = hasRoom();
-          eventLoop.execute(() -> run.runGuarded(() -> updateStatus(run, hasRoom)));
+          boolean hasCapacity = hasCapacity();
+          eventLoop.execute(() -> run.runGuarded(() -> updateStatus(run, hasCapacity)));
         });
       }
     });
   }
 
   /** The failed write may be larger than the free space, so it must also have succeeded or become unnecessary. */
-  private void updateStatus(ReplicaRun run, boolean hasRoom) {
+  private void updateStatus(ReplicaIncarnation run, boolean hasCapacity) {
     RaftReplica raft = run.getReplica().getRaft();
     Watermarks watermarks = raft.getWatermarks();
     long requiredIndex = raft.getLeaderId() == 0 ? 0 : Math.min(failedIndex, watermarks.getCommit().getIndex());
-    if (hasRoom && watermarks.getDurable().getIndex() >= requiredIndex) {
+    if (hasCapacity && watermarks.getDurable().getIndex() >= requiredIndex) {
       reason = "";
     }
     watchRun(run);
   }
 
-  private boolean hasRoom() {
+  private boolean hasCapacity() {
     try {
       return !dataDirectory.isDiskFull();
     } catch (IOException _) {

@@ -3,12 +3,15 @@ package io.tidemark.server.replica;
 import io.netty.buffer.Unpooled;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.metrics.ReplicaSample;
-import io.tidemark.server.shard.PeerMonitor;
+import io.tidemark.server.peer.PeerMonitor;
+import io.tidemark.server.service.ReplicaService;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,12 +32,12 @@ record LeaderSampler(long logId, RaftReplica raft, ReplicaService retention, Pee
     boolean isHealthyVoter = raft.getState() == ReplicaStatus.State.ACTIVE && voters.contains(raft.getLeaderId())
         && !raft.isDiskHung();
     return Optional.of(new ReplicaSample.LeaderView(voters.size(), (int) followerCount + (isHealthyVoter ? 1 : 0),
-        ((Response.Explanation) runQuery(new Query.ExplainRetention())).explanation(),
-        ((Response.ConsumerList) runQuery(new Query.ListConsumers())).consumers()));
+        ((RetentionResponse.Explanation) runQuery(new Query.ExplainRetention())).explanation(),
+        ((ConsumerResponse.ConsumerList) runQuery(new Query.ListConsumers())).consumers()));
   }
 
-  Response.Usage describeUsage() {
-    return (Response.Usage) runQuery(new Query.GetUsage());
+  RetentionResponse.Usage describeUsage() {
+    return (RetentionResponse.Usage) runQuery(new Query.GetUsage());
   }
 
   /** Only for queries that are answered from memory. */

@@ -1,29 +1,32 @@
 package io.tidemark.server.replica;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.core.log.DurabilityMarker;
+import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogDescriptor;
-import io.tidemark.core.log.ReplicaMarker;
-import io.tidemark.core.log.Witness;
-import io.tidemark.core.log.WitnessStore;
-import io.tidemark.core.replica.Proposal;
+import io.tidemark.core.log.PersistentMarker;
 import io.tidemark.core.replica.Replica;
+import io.tidemark.core.state.Proposal;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PeerMessage;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.ReplicaRequest;
+import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.ReplicaStatus;
-import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.metrics.ReplicaSample;
 import io.tidemark.server.read.Subscription;
-import io.tidemark.server.retention.NodeSpace;
-import io.tidemark.server.shard.Shard;
+import io.tidemark.server.runtime.NodeEnvironment;
+import io.tidemark.server.runtime.NodeSpace;
+import io.tidemark.server.runtime.Responder;
 import io.tidemark.storage.DataDirectory;
 import io.tidemark.storage.ReplicaStore;
 import io.tidemark.storage.fs.DiskFullException;
@@ -54,17 +57,17 @@ public final class LogReplica {
   private final NodeConfig config;
   private final NodeEnvironment environment;
   private final DataDirectory dataDirectory;
-  private final Shard shard;
+  private final EventLoopContext loop;
   private final EventLoop eventLoop;
   private final NodeSpace.Account spaceAccount;
   private final FullDiskStatus fullDisk;
   private final DiscardedFiles discardedFiles;
   private final BootNonce bootNonce;
-  private final MarkerService markers;
+  private final PersistentMarkerService markers;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
   private volatile LogDescriptor descriptor;
-  private @Nullable ReplicaRun run;
+  private @Nullable ReplicaIncarnation run;
   /** Whether a store is being opened, is open or is being closed. */
   private boolean filesInUse;
   private boolean stopping;
@@ -72,16 +75,16 @@ public final class LogReplica {
   private String failureReason = "";
   private volatile int leaderId;
 
-  LogReplica(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory, Shard shard,
-      LogDescriptor descriptor, NodeSpace.Account spaceAccount, BootNonce bootNonce, MarkerService markers) {
+  LogReplica(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory, EventLoopContext loop,
+      LogDescriptor descriptor, NodeSpace.Account spaceAccount, BootNonce bootNonce, PersistentMarkerService markers) {
     this.markers = markers;
     this.bootNonce = bootNonce;
     this.config = config;
     this.environment = environment;
     this.dataDirectory = dataDirectory;
-    this.shard = shard;
+    this.loop = loop;
     this.descriptor = descriptor;
-    eventLoop = shard.eventLoop();
+    eventLoop = loop.eventLoop();
     this.spaceAccount = spaceAccount;
     stopped.thenRun(() -> spaceAccount.setUsedBytes(0));
     discardedFiles =
@@ -101,7 +104,7 @@ public final class LogReplica {
 
   /** Returns the state machine while the replica runs. Only for use on the replica's event loop. */
   public Optional<Replica> getRunningReplica() {
-    return Optional.ofNullable(run).map(ReplicaRun::getReplica);
+    return Optional.ofNullable(run).map(ReplicaIncarnation::getReplica);
   }
 
   /** Only for use on the replica's event loop. */
@@ -126,18 +129,18 @@ public final class LogReplica {
   }
 
   /** Returns the running replica's use of its budget, without a barrier. Only for use on its event loop. */
-  public Response.Usage describeUsage() {
+  public RetentionResponse.Usage describeUsage() {
     return Objects.requireNonNull(run).getSampler().describeUsage();
   }
 
   public void submitBatch(Proposal.Batch batch) {
-    MemoryQuota.Reservation reservation = shard.resources().getRequestQuota().tryOverdraw(batch.getSize());
+    MemoryQuota.Reservation reservation = loop.resources().getRequestQuota().tryOverdraw(batch.getSize());
     long arrivalNanos = eventLoop.getNanoTime();
     var timedBatch = new Proposal.Batch(batch.append(), batch.bytes(), batch.largestRecordBytes(), response -> {
       if (reservation != null) {
         reservation.close();
       }
-      shard.meters().countAppend(response, eventLoop.getNanoTime() - arrivalNanos);
+      loop.meters().countAppend(response, eventLoop.getNanoTime() - arrivalNanos);
       batch.onResponse().accept(response);
     });
     if (reservation == null && descriptor.logId() != LogDescriptor.METADATA_LOG_ID) {
@@ -162,8 +165,8 @@ public final class LogReplica {
       }
     }, () -> {
       payload.release();
-      responder.respond(request instanceof LogRequest.DescribeReplica
-          ? new Response.ReplicaReport(getStatus())
+      responder.respond(request instanceof ReplicaRequest.DescribeReplica
+          ? new StatusResponse.ReplicaReport(getStatus())
           : createUnavailableFailure());
     });
   }
@@ -271,9 +274,9 @@ public final class LogReplica {
     }
   }
 
-  private void submit(Consumer<ReplicaRun> task, Runnable onUnavailable) {
+  private void submit(Consumer<ReplicaIncarnation> task, Runnable onUnavailable) {
     eventLoop.dispatch(() -> {
-      ReplicaRun current = run;
+      ReplicaIncarnation current = run;
       if (current == null || current.isClosed()) {
         onUnavailable.run();
       } else {
@@ -311,8 +314,9 @@ public final class LogReplica {
     try {
       // A restored disk has no tombstone, and former voters must not elect a leader of the outdated membership.
       var position = new LogPosition(removal.index(), removal.term(), 0);
-      environment.witnessStores().apply(descriptor.logId()).writeWitness(Witness.createRollback(position, 0, true));
-      markers.putMarker(descriptor.logId(), ReplicaMarker.createRemoval(position), true);
+      environment.durabilityMarkerStores().apply(descriptor.logId())
+          .writeDurabilityMarker(DurabilityMarker.createRollback(position, 0, true));
+      markers.putMarker(descriptor.logId(), PersistentMarker.createRemoval(position), true);
       dataDirectory.retireReplica(descriptor.logId(), removal);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -334,15 +338,15 @@ public final class LogReplica {
           discardingFiles = false;
         }
         discardedFiles.prepareRun();
-        WitnessStore witnessStore = environment.witnessStores().apply(descriptor.logId());
-        boolean neverRan = bootNonce.checkNeverRan(descriptor.logId(), witnessStore);
+        DurabilityMarkerStore durabilityMarkerStore = environment.durabilityMarkerStores().apply(descriptor.logId());
+        boolean neverRan = bootNonce.checkNeverRan(descriptor.logId(), durabilityMarkerStore);
         boolean founding = permission == FoundingProof.BY_PROCESS
             || (permission == FoundingProof.BY_BOOT && neverRan && !dataDirectory.containsReplica(descriptor.logId()));
         if (founding) {
           dataDirectory.createReplica(descriptor, HardState.FOUNDING);
         }
         ReplicaStore store = dataDirectory.openReplica(descriptor, events, events);
-        events.execute(() -> startRun(store, witnessStore, events, founding));
+        events.execute(() -> startRun(store, durabilityMarkerStore, events, founding));
       } catch (DiskFullException e) {
         eventLoop.execute(() -> {
           fullDisk.recordFailure(describeFullDisk(e), 0);
@@ -360,21 +364,22 @@ public final class LogReplica {
     });
   }
 
-  private void startRun(ReplicaStore store, WitnessStore witnessStore, StoreEvents events, boolean founding) {
+  private void startRun(ReplicaStore store, DurabilityMarkerStore durabilityMarkerStore, StoreEvents events,
+      boolean founding) {
     if (stopping) {
       store.close(this::onFilesReleased);
       return;
     }
     failureReason = "";
-    run = new ReplicaRun(this, new ReplicaRun.Setup(config, environment, shard, descriptor, store),
-        markers.attachMarker(descriptor.logId(), witnessStore), founding);
+    run = new ReplicaIncarnation(this, new ReplicaIncarnation.Setup(config, environment, loop, descriptor, store),
+        markers.attachMarker(descriptor.logId(), durabilityMarkerStore), founding);
     events.setRepairService(run.getRepairService());
     fullDisk.watchRun(run);
     discardedFiles.watchRun(run);
     run.start();
   }
 
-  private void endRun(ReplicaRun current) {
+  private void endRun(ReplicaIncarnation current) {
     run = null;
     leaderId = 0;
     current.close(this::onFilesReleased);

@@ -2,15 +2,15 @@ package io.tidemark.server.replica;
 
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.model.Membership;
-import io.tidemark.server.NodeEnvironment;
-import io.tidemark.server.NodeResources;
+import io.tidemark.server.cluster.ClusterClock;
+import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.retention.NodeSpace;
-import io.tidemark.server.shard.ClusterClock;
-import io.tidemark.server.shard.LoopLayout;
-import io.tidemark.server.shard.NodeDirectory;
-import io.tidemark.server.shard.PeerMonitor;
-import io.tidemark.server.shard.Shard;
+import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.server.peer.PeerMonitor;
+import io.tidemark.server.runtime.LoopLayout;
+import io.tidemark.server.runtime.NodeEnvironment;
+import io.tidemark.server.runtime.NodeResources;
+import io.tidemark.server.runtime.NodeSpace;
 import io.tidemark.storage.DataDirectory;
 import io.tidemark.transport.EventLoop;
 import java.io.IOException;
@@ -36,30 +36,30 @@ public final class ReplicaManager {
   private final NodeConfig config;
   private final NodeEnvironment environment;
   private final DataDirectory dataDirectory;
-  private final List<Shard> shards;
+  private final List<EventLoopContext> loops;
   private final LoopLayout layout;
   private final NodeSpace space;
   private final BootNonce bootNonce;
-  private final MarkerService markers;
+  private final PersistentMarkerService markers;
   private final Map<Long, LogReplica> replicas = new ConcurrentHashMap<>();
-  private final Map<Shard, Map<Long, LogReplica>> replicasByShard = new HashMap<>();
+  private final Map<EventLoopContext, Map<Long, LogReplica>> replicasByLoop = new HashMap<>();
   private final Map<Long, String> logNames = new ConcurrentHashMap<>();
   /** By log id, the removal of a deleted log's files. */
   private final Map<Long, CompletableFuture<Void>> deletions = new HashMap<>();
   private boolean stopped;
 
   public ReplicaManager(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory,
-      List<Shard> shards) {
+      List<EventLoopContext> loops) {
     this.config = config;
     this.environment = environment;
     this.dataDirectory = dataDirectory;
-    this.shards = shards;
-    layout = new LoopLayout(shards.size());
+    this.loops = loops;
+    layout = new LoopLayout(loops.size());
     space =
         new NodeSpace(config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes());
     bootNonce = new BootNonce(environment);
-    markers = new MarkerService(config, environment.markerStore(), shards.getFirst());
-    shards.forEach(shard -> replicasByShard.put(shard, new ConcurrentHashMap<>()));
+    markers = new PersistentMarkerService(config, environment.markerStore(), loops.getFirst());
+    loops.forEach(loop -> replicasByLoop.put(loop, new ConcurrentHashMap<>()));
   }
 
   public NodeConfig getConfig() {
@@ -67,42 +67,42 @@ public final class ReplicaManager {
   }
 
   public PeerMonitor getPeerMonitor() {
-    return shards.getFirst().peerMonitor();
+    return loops.getFirst().peerMonitor();
   }
 
   public ClusterClock getClock() {
-    return getShard(0).clock();
+    return getLoopContext(0).clock();
   }
 
   public NodeResources getResources() {
-    return getShard(0).resources();
+    return getLoopContext(0).resources();
   }
 
   public NodeDirectory getNodeDirectory() {
-    return shards.getFirst().nodeDirectory();
+    return loops.getFirst().nodeDirectory();
   }
 
-  /** Returns the shard that owns the log's replica. */
-  public Shard getShard(long logId) {
-    return shards.get(layout.getLogLoopIndex(logId));
+  /** Returns the loop that owns the log's replica. */
+  public EventLoopContext getLoopContext(long logId) {
+    return loops.get(layout.getLogLoopIndex(logId));
   }
 
   /** Returns a loop for a connection that appends to the log. */
   public EventLoop chooseIngestLoop(long logId) {
-    return shards.get(layout.getIngestLoopIndex(logId, ingestConnectionCount.getAndIncrement())).eventLoop();
+    return loops.get(layout.getIngestLoopIndex(logId, ingestConnectionCount.getAndIncrement())).eventLoop();
   }
 
   public List<LogReplica> listReplicas() {
     return List.copyOf(replicas.values());
   }
 
-  public List<Shard> getShards() {
-    return shards;
+  public List<EventLoopContext> getLoopContexts() {
+    return loops;
   }
 
-  /** Returns the replicas that a shard owns, by log id, as a view that follows later changes. */
-  public Map<Long, LogReplica> getReplicasOf(Shard shard) {
-    return Collections.unmodifiableMap(Objects.requireNonNull(replicasByShard.get(shard)));
+  /** Returns the replicas that a loop owns, by log id, as a view that follows later changes. */
+  public Map<Long, LogReplica> getReplicasOf(EventLoopContext loop) {
+    return Collections.unmodifiableMap(Objects.requireNonNull(replicasByLoop.get(loop)));
   }
 
   /** Returns the name of a log of which this node has a replica. */
@@ -114,7 +114,7 @@ public final class ReplicaManager {
     return replicas.get(logId);
   }
 
-  /** Returns what identifies this node's witnesses until its host reboots, or 0. */
+  /** Returns what identifies this node's durability markers until its host reboots, or 0. */
   public long getBootNonce() {
     return bootNonce.getValue();
   }
@@ -140,19 +140,20 @@ public final class ReplicaManager {
     CompletableFuture<Void> deletion = deletions.get(descriptor.logId());
     if (!stopped && !replicas.containsKey(descriptor.logId()) && (deletion == null || deletion.isDone())
         && !dataDirectory.isRetired(descriptor)) {
-      LogReplica replica = new LogReplica(config, environment, dataDirectory, getShard(descriptor.logId()), descriptor,
-          space.openAccount(dataDirectory.getInitialBytes(descriptor.logId())), bootNonce, markers);
+      LogReplica replica =
+          new LogReplica(config, environment, dataDirectory, getLoopContext(descriptor.logId()), descriptor,
+              space.openAccount(dataDirectory.getInitialBytes(descriptor.logId())), bootNonce, markers);
       logNames.put(descriptor.logId(), descriptor.name());
       replicas.put(descriptor.logId(), replica);
-      Objects.requireNonNull(replicasByShard.get(getShard(descriptor.logId()))).put(descriptor.logId(), replica);
+      Objects.requireNonNull(replicasByLoop.get(getLoopContext(descriptor.logId()))).put(descriptor.logId(), replica);
       replica.start(deletion == null ? founding : FoundingProof.NONE);
     }
   }
 
-  /** Deletes the witness and the marker of a log that has no running replica. Blocks. */
-  public void deleteWitness(long logId) {
+  /** Deletes the durability marker and the marker of a log that has no running replica. Blocks. */
+  public void deleteDurabilityMarker(long logId) {
     markers.deleteMarker(logId);
-    environment.witnessStores().apply(logId).deleteWitness();
+    environment.durabilityMarkerStores().apply(logId).deleteDurabilityMarker();
   }
 
   /** Completes with whether this node's replica has lost its state, and has received no entry since. */
@@ -171,7 +172,7 @@ public final class ReplicaManager {
     deletions.put(logId, closed.thenRunAsync(() -> {
       try {
         bootNonce.recordDeletion(logId);
-        deleteWitness(logId);
+        deleteDurabilityMarker(logId);
         if (replica != null) {
           LOGGER.info("removing the files of the deleted log with id {}", logId);
         }
@@ -243,7 +244,7 @@ public final class ReplicaManager {
 
   private @Nullable LogReplica removeReplica(long logId) {
     logNames.remove(logId);
-    Objects.requireNonNull(replicasByShard.get(getShard(logId))).remove(logId);
+    Objects.requireNonNull(replicasByLoop.get(getLoopContext(logId))).remove(logId);
     return replicas.remove(logId);
   }
 }

@@ -8,21 +8,28 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.ReadTarget;
-import io.tidemark.core.replica.CommandHistory;
-import io.tidemark.core.replica.DataEntries;
-import io.tidemark.core.replica.Proposal;
 import io.tidemark.core.replica.Replica;
+import io.tidemark.core.state.CommandDeduplicationTable;
+import io.tidemark.core.state.DataEntries;
+import io.tidemark.core.state.Proposal;
 import io.tidemark.core.watermark.Watermarks;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReadResponse;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.server.lookup.AppendTimeLookup;
 import io.tidemark.server.lookup.TimestampLookups;
-import io.tidemark.server.shard.Shard;
+import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.server.runtime.Responder;
+import io.tidemark.server.service.ReplicaContext;
+import io.tidemark.server.service.ReplicaService;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -79,9 +86,9 @@ final class ReplicaRequests {
     openRequests.add(responder);
     switch (request) {
       case LogRequest.Control control -> handleControl(control, responder);
-      case LogRequest.TransferLeadership transfer ->
+      case ReplicaRequest.TransferLeadership transfer ->
           responder.respond(transferLeadership(transfer.nodeId(), transfer.term(), transfer.balancing()));
-      case LogRequest.ChangeMembership change -> responder.respond(replica.changeMembership(change));
+      case ReplicaRequest.ChangeMembership change -> responder.respond(replica.changeMembership(change));
       case LogRequest.Inspect inspect -> raft.addReadBarrier(passed -> {
         if (passed) {
           answerQuery(inspect, responder);
@@ -116,17 +123,18 @@ final class ReplicaRequests {
     if (encodedBytes > MAX_COMMAND_BYTES) {
       throw new IllegalArgumentException("a command of " + encodedBytes + " bytes exceeds " + MAX_COMMAND_BYTES);
     }
-    if (control.command() instanceof Command.OpenSession(String name) && !name.isEmpty()) {
+    if (control.command() instanceof SessionCommand.OpenSession(String name) && !name.isEmpty()) {
       Names.requireValidName("session name", name);
     }
-    if (control.command() instanceof Command.DeleteSession delete) {
+    if (control.command() instanceof SessionCommand.DeleteSession delete) {
       Names.requireValidName("session name", delete.name());
       if (Names.requireValidText("reason", delete.reason()).isBlank()) {
         throw new IllegalArgumentException("reason is blank; the decision record of a deletion needs one");
       }
     }
-    if (control.logId() == LogDescriptor.METADATA_LOG_ID && !control.actor().startsWith(Shard.NODE_ACTOR_PREFIX)
-        && !(control.command() instanceof Command.RecordTrustedDisk)) {
+    if (control.logId() == LogDescriptor.METADATA_LOG_ID
+        && !control.actor().startsWith(EventLoopContext.NODE_ACTOR_PREFIX)
+        && !(control.command() instanceof PolicyCommand.RecordTrustedDisk)) {
       throw new IllegalArgumentException("only nodes write to log " + context.descriptor().name());
     }
   }
@@ -137,7 +145,8 @@ final class ReplicaRequests {
       return replica.createNotLeaderFailure();
     }
     if (term != 0 && term != raft.getTerm() && nodeId != context.config().nodeId()) {
-      return CommandHistory.createExpiry("the transfer was requested in term " + term + ", not in " + raft.getTerm());
+      return CommandDeduplicationTable
+          .createExpiry("the transfer was requested in term " + term + ", not in " + raft.getTerm());
     }
     if (leader.getTransfer().isCatchingUp(nodeId)) {
       return Failure.of(ErrorCode.OVERLOADED, "node " + nodeId + " is still catching up with log "
@@ -158,7 +167,7 @@ final class ReplicaRequests {
     Watermarks watermarks = raft.getWatermarks();
     switch (inspect.query()) {
       case Query.GetOffsets get when get.prefersVersion() ->
-          responder.respond(new Response.Version(replica.getVersion()));
+          responder.respond(new ReadResponse.Version(replica.getVersion()));
       case Query.GetOffsets _ ->
           responder.respond(new Response.Offsets(watermarks.getFloor().offset(), watermarks.getVisible().getOffset()));
       case Query.FindOffset find -> AppendTimeLookup.findOffset(context, find.timeMillis(), responder);
@@ -190,7 +199,7 @@ final class ReplicaRequests {
         responder.respond(failure.orElseGet(replica::createUnavailableFailure));
         return;
       }
-      responder.respond(new Response.NumberedBatches(
+      responder.respond(new SessionResponse.NumberedBatches(
           dataEntries.stream().flatMap(entry -> DataEntries.listNumberedBatches(entry, query.sessionName()).stream())
               .toList(),
           dataEntries.getLast().header().getEndOffset()));

@@ -4,7 +4,7 @@ import io.tidemark.core.consensus.FollowerStatus;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.replica.Replica;
-import io.tidemark.server.shard.Shard;
+import io.tidemark.server.loop.EventLoopContext;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,31 +27,31 @@ public final class ShutdownHandover {
   private record Attempt(int count, long startNanos) {}
 
   private final ReplicaManager replicas;
-  private final Shard shard;
+  private final EventLoopContext loop;
   private final long attemptTimeoutNanos;
   private final Map<Long, Attempt> attemptsByLogId = new HashMap<>();
   private final CompletableFuture<Integer> result = new CompletableFuture<>();
 
-  private ShutdownHandover(ReplicaManager replicas, Shard shard) {
+  private ShutdownHandover(ReplicaManager replicas, EventLoopContext loop) {
     this.replicas = replicas;
-    this.shard = shard;
+    this.loop = loop;
     attemptTimeoutNanos = 2 * replicas.getConfig().electionTimeout().toNanos();
   }
 
   /** Starts the transfers on all event loops. The result is the number of logs that this node still leads. */
   public static CompletableFuture<Integer> transferLeaderships(ReplicaManager replicas) {
-    return replicas.getShards().stream().map(shard -> {
-      ShutdownHandover handover = new ShutdownHandover(replicas, shard);
-      shard.eventLoop().execute(handover::pollLogs);
+    return replicas.getLoopContexts().stream().map(loop -> {
+      ShutdownHandover handover = new ShutdownHandover(replicas, loop);
+      loop.eventLoop().execute(handover::pollLogs);
       return handover.result;
     }).reduce(CompletableFuture.completedFuture(0), (first, second) -> first.thenCombine(second, Integer::sum));
   }
 
   private void pollLogs() {
-    long now = shard.eventLoop().getNanoTime();
+    long now = loop.eventLoop().getNanoTime();
     int runningCount = 0;
     Map<Long, Leader> leadersByLogId = new TreeMap<>();
-    for (Map.Entry<Long, LogReplica> entry : replicas.getReplicasOf(shard).entrySet()) {
+    for (Map.Entry<Long, LogReplica> entry : replicas.getReplicasOf(loop).entrySet()) {
       RaftReplica raft = entry.getValue().getRunningReplica().map(Replica::getRaft).orElse(null);
       if (raft == null) {
         continue;
@@ -73,7 +73,7 @@ public final class ShutdownHandover {
     if (runningCount == 0) {
       result.complete(leadersByLogId.size());
     } else {
-      shard.eventLoop().schedule(POLL_INTERVAL_NANOS, this::pollLogs);
+      loop.eventLoop().schedule(POLL_INTERVAL_NANOS, this::pollLogs);
     }
   }
 
@@ -81,7 +81,7 @@ public final class ShutdownHandover {
     Attempt previous = attemptsByLogId.get(logId);
     int count = previous == null ? 0 : previous.count();
     Set<Integer> upNodeIds = leader.getFollowers().stream().map(FollowerStatus::nodeId)
-        .filter(shard.peerMonitor()::isUp).collect(Collectors.toSet());
+        .filter(loop.peerMonitor()::isUp).collect(Collectors.toSet());
     // Without a majority of the other voters, a successor could commit nothing after this node has stopped.
     if (count == MAX_ATTEMPTS_PER_LOG || 2 * upNodeIds.size() <= leader.getFollowers().size() + 1) {
       return false;

@@ -4,15 +4,19 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.message.LogRequest;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.ReplicaRequest;
+import io.tidemark.protocol.message.StatusResponse;
+import io.tidemark.server.runtime.Responder;
+import io.tidemark.server.service.ReplicaContext;
+import io.tidemark.server.service.ReplicaService;
 import io.tidemark.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Answers {@link LogRequest.DescribeReplica}. A client that has lost its leader is answered when the next one is known,
- * so it neither polls nor learns the result of an election late.
+ * Answers {@link ReplicaRequest.DescribeReplica}. A client that has lost its leader is answered when the next one is
+ * known, so it neither polls nor learns the result of an election late.
  */
 final class StatusService implements ReplicaService {
   private static final int MAX_WAIT_MILLIS = 1_000;
@@ -30,7 +34,7 @@ final class StatusService implements ReplicaService {
 
   @Override
   public boolean handleRequest(LogRequest request, ByteBuf payload, Responder responder) {
-    if (!(request instanceof LogRequest.DescribeReplica describe)) {
+    if (!(request instanceof ReplicaRequest.DescribeReplica describe)) {
       return false;
     }
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(describe.maxWaitMillis(), MAX_WAIT_MILLIS));
@@ -62,7 +66,7 @@ final class StatusService implements ReplicaService {
     boolean isDue = eventLoop.getNanoTime() - waiter.deadlineNanos() >= 0 || raft.getLeader() != null
         || raft.getLeaderId() != 0 && raft.getTerm() > waiter.knownTerm();
     if (isDue) {
-      waiter.responder().respond(new Response.ReplicaReport(replica.getStatus(),
+      waiter.responder().respond(new StatusResponse.ReplicaReport(replica.getStatus(),
           raft.getWatermarks().getVisible().getIndex() + 1, replica.getRetention().getBudgetBytes(),
           eventLoop.getNanoTime()));
     }

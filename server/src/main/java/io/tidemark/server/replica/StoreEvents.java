@@ -1,6 +1,7 @@
 package io.tidemark.server.replica;
 
-import io.tidemark.storage.StorageListener;
+import io.tidemark.server.repair.RepairService;
+import io.tidemark.storage.io.StorageListener;
 import io.tidemark.transport.EventLoop;
 import java.io.IOException;
 import java.util.concurrent.Executor;

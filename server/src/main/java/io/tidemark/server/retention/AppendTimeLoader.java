@@ -2,6 +2,7 @@ package io.tidemark.server.retention;
 
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.retention.AppendTimes;
+import io.tidemark.server.service.ReplicaAccess;
 import java.util.Iterator;
 import java.util.NavigableSet;
 import java.util.concurrent.TimeUnit;

@@ -6,9 +6,12 @@ import io.tidemark.core.retention.BlobNames;
 import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MalformedDataException;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.model.Decision;
-import io.tidemark.server.replica.Responder;
+import io.tidemark.server.runtime.Responder;
+import io.tidemark.server.service.ReplicaAccess;
+import io.tidemark.server.snapshot.BlobReconciler;
+import io.tidemark.server.snapshot.BlobVerifier;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -19,7 +22,8 @@ record DecisionQueries(ReplicaAccess replica, BlobVerifier verifier, BlobReconci
     DecisionLog log = replica.getState().getDecisions();
     long archiveIndex = Math.max(log.getFirstArchiveIndex(), DecisionLog.findArchiveIndex(fromId));
     Consumer<List<Decision>> respond = decisions -> responder.respond(
-        new Response.DecisionList(decisions.stream().filter(decision -> decision.decisionId() >= fromId).toList()));
+        new RetentionResponse.DecisionList(
+            decisions.stream().filter(decision -> decision.decisionId() >= fromId).toList()));
     if (archiveIndex < log.getNextArchiveIndex()) {
       readArchive(archiveIndex, responder, respond);
     } else {
@@ -30,9 +34,9 @@ record DecisionQueries(ReplicaAccess replica, BlobVerifier verifier, BlobReconci
   void findDecision(long offset, Responder responder) {
     DecisionLog log = replica.getState().getDecisions();
     if (replica.getState().isDeleted() && offset >= replica.getState().getFloor().offset()) {
-      responder.respond(new Response.DecisionList(List.of(log.listRecent().getLast())));
+      responder.respond(new RetentionResponse.DecisionList(List.of(log.listRecent().getLast())));
     } else if (offset < 0 || offset >= replica.getState().getFloor().offset()) {
-      responder.respond(new Response.DecisionList(List.of()));
+      responder.respond(new RetentionResponse.DecisionList(List.of()));
     } else if (!respondWithCut(log.listRecent(), offset, responder)) {
       searchArchives(offset, log.getFirstArchiveIndex(), log.getNextArchiveIndex(), responder);
     }
@@ -42,7 +46,7 @@ record DecisionQueries(ReplicaAccess replica, BlobVerifier verifier, BlobReconci
   private void searchArchives(long offset, long fromIndex, long toIndex, Responder responder) {
     if (fromIndex >= toIndex) {
       // The decision's archive has expired.
-      responder.respond(new Response.DecisionList(List.of()));
+      responder.respond(new RetentionResponse.DecisionList(List.of()));
       return;
     }
     long middleIndex = (fromIndex + toIndex) >>> 1;
@@ -59,7 +63,7 @@ record DecisionQueries(ReplicaAccess replica, BlobVerifier verifier, BlobReconci
     List<Decision> cuts = decisions.stream()
         .filter(decision -> decision.previousFloorOffset() <= offset && offset < decision.floorOffset()).toList();
     if (!cuts.isEmpty()) {
-      responder.respond(new Response.DecisionList(cuts));
+      responder.respond(new RetentionResponse.DecisionList(cuts));
     }
     return !cuts.isEmpty();
   }

@@ -4,17 +4,20 @@ import io.tidemark.core.consensus.FollowerStatus;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.SegmentTable;
-import io.tidemark.core.replica.Proposal;
 import io.tidemark.core.retention.LeaderCommand;
 import io.tidemark.core.retention.RetentionPlanner;
 import io.tidemark.core.retention.RetentionState;
+import io.tidemark.core.state.Proposal;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.SnapshotInfo;
-import io.tidemark.server.replica.Responder;
+import io.tidemark.server.runtime.Responder;
+import io.tidemark.server.service.ReplicaAccess;
+import io.tidemark.server.snapshot.UploadCoordinator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,7 +37,7 @@ final class PlannerDriver {
   private final ReplicaAccess replica;
   private final UploadCoordinator uploads;
   private final BudgetRequests budgetRequests = new BudgetRequests();
-  private final CutDelay cutDelay = new CutDelay();
+  private final TrimDelay trimDelay = new TrimDelay();
   private boolean planScheduled;
   private boolean commandPending;
   private boolean sealPending;
@@ -73,7 +76,7 @@ final class PlannerDriver {
       updateRequestedBudget(blockedBytePosition);
       RetentionPlanner planner = createPlanner(leader, blockedBytePosition);
       trackPressure(planner.isUnderPressure());
-      if (!planner.isCutAvoidable() || !cutDelay.deferCut(state.getBudgetBytes(), replica.getNanoTime())) {
+      if (!planner.isTrimAvoidable() || !trimDelay.deferTrim(state.getBudgetBytes(), replica.getNanoTime())) {
         planner.planNextCommand().ifPresent(this::proposeCommand);
       }
     }
@@ -86,7 +89,7 @@ final class PlannerDriver {
 
   /** Returns whether the planner waits for a larger budget, which it does only for a limited time. */
   boolean hasPendingWork() {
-    return replica.getState().getRequestedBudgetBytes() > 0 || cutDelay.isPending(replica.getNanoTime())
+    return replica.getState().getRequestedBudgetBytes() > 0 || trimDelay.isPending(replica.getNanoTime())
         || pressure != null && replica.getNanoTime() - pressure.startNanos() < 2 * BUDGET_TIMEOUT_NANOS;
   }
 
@@ -97,8 +100,8 @@ final class PlannerDriver {
       return false;
     }
     // An invalid upload must not request a budget, for which other logs would be cut.
-    if (request.command() instanceof Command.BeginSnapshot begin) {
-      if (replica.context().replica().getHistory().hasDiverged(begin.offset(), begin.historyId())) {
+    if (request.command() instanceof SnapshotCommand.BeginSnapshot begin) {
+      if (replica.context().replica().getHistory().hasDiverged(begin.offset(), begin.leaderEpochId())) {
         return false; // The sequencer refuses it.
       }
       if (replica.getState().validateUpload(leader.getTail(), begin).isPresent() && lacksSpace(leader, begin)) {
@@ -106,7 +109,7 @@ final class PlannerDriver {
         return true;
       }
     }
-    if (request.command() instanceof Command.BeginSnapshot begin && deferUpload(leader, begin)) {
+    if (request.command() instanceof SnapshotCommand.BeginSnapshot begin && deferUpload(leader, begin)) {
       responder.respond(Failure.of(ErrorCode.OVERLOADED, "log '" + replica.context().descriptor().name()
           + "' is waiting for room for a snapshot of " + begin.sizeBytes() + " bytes; retry the upload"));
       return true;
@@ -117,14 +120,15 @@ final class PlannerDriver {
     boolean isFormatCurrent =
         replica.getState().getFormatVersion() >= replica.context().nodeDirectory().getClusterFormat();
     if (refusal.isPresent() && isFormatCurrent) {
-      if (request.command() instanceof Command.BeginSnapshot begin && refusal.get().code() == ErrorCode.OVERLOADED) {
+      if (request.command() instanceof SnapshotCommand.BeginSnapshot begin
+          && refusal.get().code() == ErrorCode.OVERLOADED) {
         uploads.markCompetingUploads(begin.kind());
       }
       responder.respond(refusal.get());
-    } else if (request.command() instanceof Command.Trim trim) {
+    } else if (request.command() instanceof PolicyCommand.Trim trim) {
       LeaderCommand cut = createPlanner(leader, 0).planTrim(request.actor(), trim.toOffset(), request.token());
       replica.context().replica().propose(Proposal.Control.ofLeaderCommand(request, cut, responder::respond));
-    } else if (request.command() instanceof Command.BeginSnapshot begin && begin.sizeBytes() > 0) {
+    } else if (request.command() instanceof SnapshotCommand.BeginSnapshot begin && begin.sizeBytes() > 0) {
       proposeUpload(request, begin, responder);
     } else {
       return false;
@@ -132,7 +136,7 @@ final class PlannerDriver {
     return true;
   }
 
-  private boolean lacksSpace(Leader leader, Command.BeginSnapshot begin) {
+  private boolean lacksSpace(Leader leader, SnapshotCommand.BeginSnapshot begin) {
     SegmentTable segments = replica.getRaft().getSegments();
     long endBytePosition = leader.getTail().bytePosition() + pendingUploadBytes;
     return replica.getState().computeBudgetForUpload(segments, endBytePosition, begin) > 0
@@ -140,7 +144,8 @@ final class PlannerDriver {
   }
 
   /** The barrier excludes a deposed leader's outdated state. An earlier attempt may have been applied meanwhile. */
-  private void refuseInvalidUpload(LogRequest.Control request, Command.BeginSnapshot begin, Responder responder) {
+  private void refuseInvalidUpload(LogRequest.Control request, SnapshotCommand.BeginSnapshot begin,
+      Responder responder) {
     replica.getRaft().addReadBarrier(passed -> responder.respond(passed
         ? replica.getState().validateUpload(replica.getVisibleTail(), begin)
             .filter(_ -> !replica.context().replica().remembersToken(request.token()))
@@ -148,13 +153,13 @@ final class PlannerDriver {
         : replica.context().replica().createNotLeaderFailure()));
   }
 
-  private void proposeUpload(LogRequest.Control request, Command.BeginSnapshot begin, Responder responder) {
+  private void proposeUpload(LogRequest.Control request, SnapshotCommand.BeginSnapshot begin, Responder responder) {
     // Until it is applied, the reservation is not in the state that the next upload is checked against.
     pendingUploadBytes += begin.sizeBytes();
     replica.context().replica().propose(Proposal.Control.ofRequest(request, response -> {
       pendingUploadBytes -= begin.sizeBytes();
       RetentionState state = replica.getState();
-      List<SnapshotInfo> displaced = response instanceof Response.UploadOpened opened
+      List<SnapshotInfo> displaced = response instanceof SnapshotResponse.UploadOpened opened
           && state.getSnapshots().findUpload(opened.snapshotId()).isPresent()
               ? state.selectSnapshotsToRemove(replica.getRaft().getSegments(), replica.getVisibleTail().bytePosition(),
                   begin)
@@ -192,7 +197,7 @@ final class PlannerDriver {
   }
 
   /** Returns whether the client must retry the upload, because its admission cannot be decided yet. */
-  private boolean deferUpload(Leader leader, Command.BeginSnapshot begin) {
+  private boolean deferUpload(Leader leader, SnapshotCommand.BeginSnapshot begin) {
     RetentionState state = replica.getState();
     SegmentTable segments = replica.getRaft().getSegments();
     long endBytePosition = leader.getTail().bytePosition() + pendingUploadBytes;
@@ -232,7 +237,7 @@ final class PlannerDriver {
     }
     boolean mayAwaitBudget = pressure == null || replica.getState().getBudgetBytes() > pressure.budgetBytes()
         || replica.getNanoTime() - pressure.startNanos() < BUDGET_TIMEOUT_NANOS;
-    return new RetentionPlanner(replica.getState(), new RetentionPlanner.LeaderFacts(replica.getExtent(),
+    return new RetentionPlanner(replica.getState(), new RetentionPlanner.PlannerInput(replica.getExtent(),
         leader.getTail().bytePosition(), blockedBytePosition, durableOffsets, mayAwaitBudget));
   }
 }

@@ -6,12 +6,26 @@ import io.tidemark.core.log.EntryType;
 import io.tidemark.core.retention.AppendTimes;
 import io.tidemark.core.retention.RetentionExplainer;
 import io.tidemark.core.retention.RetentionState;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.server.replica.ReplicaContext;
-import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.server.replica.Responder;
+import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.protocol.message.SnapshotRequest;
+import io.tidemark.protocol.message.SnapshotResponse;
+import io.tidemark.server.repair.SpaceService;
+import io.tidemark.server.runtime.Responder;
+import io.tidemark.server.service.AppendRateMeter;
+import io.tidemark.server.service.ReplicaAccess;
+import io.tidemark.server.service.ReplicaContext;
+import io.tidemark.server.service.ReplicaService;
+import io.tidemark.server.snapshot.BlobReads;
+import io.tidemark.server.snapshot.BlobReconciler;
+import io.tidemark.server.snapshot.BlobScrubber;
+import io.tidemark.server.snapshot.BlobVerifier;
+import io.tidemark.server.snapshot.SnapshotReceiver;
+import io.tidemark.server.snapshot.TransferPacer;
+import io.tidemark.server.snapshot.UploadCoordinator;
 import java.util.concurrent.TimeUnit;
 
 /** The retention work of one running replica. It has no thread or clock of its own. */
@@ -56,14 +70,14 @@ public final class RetentionService implements ReplicaService {
       }
       case LogRequest.Inspect inspect when inspect.query() instanceof Query.RetentionQuery query ->
           answerQuery(query, responder);
-      case LogRequest.WriteSnapshotChunk write -> uploads.writeChunk(write, payload, responder);
-      case LogRequest.FinishSnapshot finish -> uploads.finishUpload(finish, responder);
-      case LogRequest.CopySnapshotChunk copy ->
+      case SnapshotRequest.WriteSnapshotChunk write -> uploads.writeChunk(write, payload, responder);
+      case SnapshotRequest.FinishSnapshot finish -> uploads.finishUpload(finish, responder);
+      case SnapshotRequest.CopySnapshotChunk copy ->
           receiver.writeChunk(copy.snapshotId(), copy.position(), payload, responder::respond);
-      case LogRequest.FlushSnapshotCopy flush -> receiver.flushCopy(flush.snapshotId(), flush.sha256(),
+      case SnapshotRequest.FlushSnapshotCopy flush -> receiver.flushCopy(flush.snapshotId(), flush.sha256(),
           responder::respond);
-      case LogRequest.ReadSnapshotChunk read -> blobReads.readSnapshotChunk(read, responder);
-      case LogRequest.ReadBlobChunk read -> blobReads.readBlobChunk(read, responder);
+      case SnapshotRequest.ReadSnapshotChunk read -> blobReads.readSnapshotChunk(read, responder);
+      case SnapshotRequest.ReadBlobChunk read -> blobReads.readBlobChunk(read, responder);
       default -> {
         return false;
       }
@@ -137,10 +151,12 @@ public final class RetentionService implements ReplicaService {
     }
     switch (query) {
       case Query.GetSettings _ -> responder.respond(new Response.Settings(state.getSettings(), state.getBudgetBytes()));
-      case Query.ListConsumers _ -> responder.respond(new Response.ConsumerList(explainer.listConsumers()));
-      case Query.ListSnapshots _ -> responder.respond(new Response.SnapshotList(state.getSnapshots().listSnapshots()));
+      case Query.ListConsumers _ -> responder.respond(new ConsumerResponse.ConsumerList(explainer.listConsumers()));
+      case Query.ListSnapshots _ ->
+          responder.respond(new SnapshotResponse.SnapshotList(state.getSnapshots().listSnapshots()));
       case Query.PreviewEviction preview -> responder.respond(explainer.previewEviction(preview.name()));
-      case Query.ExplainRetention _ -> responder.respond(new Response.Explanation(explainer.explainRetention()));
+      case Query.ExplainRetention _ ->
+          responder.respond(new RetentionResponse.Explanation(explainer.explainRetention()));
       case Query.FindStart find -> responder.respond(state.findStart(find.consumerName(), replica.getExtent()));
       case Query.GetUsage _ -> responder.respond(explainer.describeUsage());
       case Query.ListDecisions list -> decisions.listDecisions(list.fromId(), responder);

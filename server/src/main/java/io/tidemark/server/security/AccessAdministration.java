@@ -13,8 +13,8 @@ import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.Right;
 import io.tidemark.protocol.model.TokenInfo;
-import io.tidemark.server.RequiredFields;
-import io.tidemark.server.replica.Responder;
+import io.tidemark.server.runtime.RequiredFields;
+import io.tidemark.server.runtime.Responder;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Optional;
@@ -53,7 +53,7 @@ final class AccessAdministration {
 
   private CompletableFuture<Response> commitChange(Identity identity, AccessRequest.ChangeAccess request) {
     long firstIndex = metadata.getClusterFormat() < FormatVersion.V2 ? 0 : request.firstIndex();
-    Optional<Response> answer = policy.findAnswer(request.token(), firstIndex)
+    Optional<Response> answer = policy.findCachedResponse(request.token(), firstIndex)
         .or(() -> RequiredFields.checkRequest(request, metadata.getClusterFormat()));
     if (answer.isPresent()) {
       return CompletableFuture.completedFuture(answer.get());
@@ -66,7 +66,7 @@ final class AccessAdministration {
             sender);
     // The record may have expired on its way into the log. It may also have been applied, and forgotten since.
     return metadata.appendAccessRecord(record)
-        .thenApply(_ -> policy.findAnswer(request.token(), firstIndex)
+        .thenApply(_ -> policy.findCachedResponse(request.token(), firstIndex)
             .orElseGet(() -> sender.isEmpty() ? Response.DONE : describeRevocation(identity, request)));
   }
 

@@ -1,6 +1,6 @@
 package io.tidemark.server.security;
 
-import io.tidemark.core.replica.CommandHistory;
+import io.tidemark.core.state.CommandDeduplicationTable;
 import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.Response;
@@ -25,7 +25,7 @@ final class AccessPolicy {
 
   /** The whole policy. Its encoding is a disk format. */
   record Image(long nextOffset, List<Grant> grants, List<StoredToken> tokens, List<Long> recentRequests,
-      CommandHistory.Image stampedRequests) {}
+      CommandDeduplicationTable.Image stampedRequests) {}
 
   /** All of a user's grants with a wildcard share one key, so a check scans only those and one log's. */
   private record Key(String user, String logName) {
@@ -38,7 +38,7 @@ final class AccessPolicy {
   private final Map<String, StoredToken> tokens = new ConcurrentHashMap<>();
   private final Set<Long> recentRequests = new LinkedHashSet<>();
   /** Only the records that have a {@code firstIndex}, which every node has applied by the same rules. */
-  private final CommandHistory stampedRequests = new CommandHistory(REMEMBERED_REQUEST_COUNT);
+  private final CommandDeduplicationTable stampedRequests = new CommandDeduplicationTable(REMEMBERED_REQUEST_COUNT);
   private long nextOffset;
   private int grantCount;
 
@@ -70,13 +70,13 @@ final class AccessPolicy {
    * sender has lost the right.
    */
   synchronized boolean applyRecord(long offset, AccessRecord record) {
-    if (offset < nextOffset || findAnswer(record.token(), record.firstIndex()).isPresent()
+    if (offset < nextOffset || findCachedResponse(record.token(), record.firstIndex()).isPresent()
         || record.sender().filter(sender -> !isAllowed(sender, record.change())).isPresent()) {
       return false;
     }
     recentRequests.add(record.token());
     if (record.firstIndex() > 0) {
-      stampedRequests.addAnswer(record.token(), Response.DONE, offset + 1);
+      stampedRequests.cacheResponse(record.token(), Response.DONE, offset + 1);
     }
     nextOffset = offset + 1;
     if (recentRequests.size() > REMEMBERED_REQUEST_COUNT) {
@@ -97,10 +97,10 @@ final class AccessPolicy {
   }
 
   /** Returns the answer to a request that must not be applied, because it has been or may have been. */
-  synchronized Optional<Response> findAnswer(long requestToken, long firstIndex) {
+  synchronized Optional<Response> findCachedResponse(long requestToken, long firstIndex) {
     return recentRequests.contains(requestToken)
         ? Optional.of(Response.DONE)
-        : stampedRequests.findAnswer(requestToken, firstIndex);
+        : stampedRequests.findCachedResponse(requestToken, firstIndex);
   }
 
   /** Returns the number of grants plus the number of tokens. */

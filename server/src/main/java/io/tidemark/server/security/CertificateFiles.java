@@ -6,7 +6,8 @@ import java.nio.file.Path;
 
 /**
  * The file names in the directory of a {@link CertificateAuthority}. They are separate from that class because loading
- * it makes the JVM verify the signed Bouncy Castle jars, which would delay every command (journal/80).
+ * it makes the JVM verify the signed Bouncy Castle jars, which would delay every command
+ * (journal/measurements/80-tls-start-time.md).
  */
 public final class CertificateFiles {
   private static final String AUTHORITY_NAME = "ca";

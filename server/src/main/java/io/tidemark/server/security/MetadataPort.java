@@ -4,7 +4,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.server.replica.Responder;
+import io.tidemark.server.runtime.Responder;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -4,9 +4,15 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.AccessRequest;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.ReplicaRequest;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.model.Right;
 import java.util.OptionalLong;
 
@@ -26,23 +32,23 @@ public final class Permissions {
   public static Permission forCommand(Command command, String logName) {
     Permission admin = Permission.of(Right.ADMIN, logName);
     return switch (command) {
-      case Command.DeleteSession _ -> admin;
-      case Command.SessionCommand _ -> Permission.of(Right.APPEND, logName);
-      case Command.RegisterConsumer register -> Permission.ofCheckpoint(logName, register.name());
-      case Command.OpenConsumer open -> Permission.ofCheckpoint(logName, open.name());
-      case Command.Checkpoint checkpoint -> Permission.ofCheckpoint(logName, checkpoint.name());
-      case Command.RewindConsumer rewind -> Permission.ofCheckpoint(logName, rewind.name());
-      case Command.ResumeConsumer resume -> Permission.ofCheckpoint(logName, resume.name());
-      case Command.RecordRead read -> Permission.ofCheckpoint(logName, read.name());
-      case Command.ReopenConsumer reopen -> Permission.ofCheckpoint(logName, reopen.name());
-      case Command.UnregisterConsumer unregister ->
+      case SessionCommand.DeleteSession _ -> admin;
+      case SessionCommand _ -> Permission.of(Right.APPEND, logName);
+      case ConsumerCommand.RegisterConsumer register -> Permission.ofCheckpoint(logName, register.name());
+      case ConsumerCommand.OpenConsumer open -> Permission.ofCheckpoint(logName, open.name());
+      case ConsumerCommand.Checkpoint checkpoint -> Permission.ofCheckpoint(logName, checkpoint.name());
+      case ConsumerCommand.RewindConsumer rewind -> Permission.ofCheckpoint(logName, rewind.name());
+      case ConsumerCommand.ResumeConsumer resume -> Permission.ofCheckpoint(logName, resume.name());
+      case ConsumerCommand.RecordRead read -> Permission.ofCheckpoint(logName, read.name());
+      case ConsumerCommand.ReopenConsumer reopen -> Permission.ofCheckpoint(logName, reopen.name());
+      case ConsumerCommand.UnregisterConsumer unregister ->
           new Permission.Either(Permission.ofCheckpoint(logName, unregister.name()), admin);
-      case Command.BeginSnapshot _ -> Permission.of(Right.SNAPSHOT, logName);
-      case Command.AbortSnapshot _ -> Permission.of(Right.SNAPSHOT, logName);
-      case Command.PublishExternalSnapshot _ -> Permission.of(Right.SNAPSHOT, logName);
-      case Command.EvictConsumer _ -> admin;
-      case Command.Trim _ -> admin;
-      case Command.UpdateSettings _ -> admin;
+      case SnapshotCommand.BeginSnapshot _ -> Permission.of(Right.SNAPSHOT, logName);
+      case SnapshotCommand.AbortSnapshot _ -> Permission.of(Right.SNAPSHOT, logName);
+      case SnapshotCommand.PublishExternalSnapshot _ -> Permission.of(Right.SNAPSHOT, logName);
+      case ConsumerCommand.EvictConsumer _ -> admin;
+      case PolicyCommand.Trim _ -> admin;
+      case PolicyCommand.UpdateSettings _ -> admin;
       default -> Permission.NODE;
     };
   }
@@ -89,8 +95,8 @@ public final class Permissions {
 
   /** Returns whether {@code message} asks for a change to a log or to the catalog. None of these has a payload. */
   static boolean isChange(Message message) {
-    return message instanceof LogRequest.Control || message instanceof LogRequest.TrustDisk
-        || message instanceof LogRequest.TransferLeadership || isCatalogChange(message);
+    return message instanceof LogRequest.Control || message instanceof ReplicaRequest.TrustDisk
+        || message instanceof ReplicaRequest.TransferLeadership || isCatalogChange(message);
   }
 
   /** Returns whether {@code message} asks for a change that needs a majority of the metadata log. */
@@ -114,13 +120,13 @@ public final class Permissions {
       case LogRequest.Produce _ -> Permission.of(Right.APPEND, logName);
       case LogRequest.Control control -> forCommand(control.command(), logName);
       case LogRequest.Subscribe _ -> Permission.of(Right.READ, logName);
-      case LogRequest.ReadSnapshotChunk _ -> Permission.of(Right.READ, logName);
-      case LogRequest.WriteSnapshotChunk _ -> Permission.of(Right.SNAPSHOT, logName);
-      case LogRequest.FinishSnapshot _ -> Permission.of(Right.SNAPSHOT, logName);
+      case SnapshotRequest.ReadSnapshotChunk _ -> Permission.of(Right.READ, logName);
+      case SnapshotRequest.WriteSnapshotChunk _ -> Permission.of(Right.SNAPSHOT, logName);
+      case SnapshotRequest.FinishSnapshot _ -> Permission.of(Right.SNAPSHOT, logName);
       case LogRequest.Inspect _ -> new Permission.Describe(logName);
-      case LogRequest.DescribeReplica _ -> new Permission.Describe(logName);
-      case LogRequest.TrustDisk _ -> Permission.of(Right.ADMIN, logName);
-      case LogRequest.TransferLeadership _ -> Permission.of(Right.ADMIN, logName);
+      case ReplicaRequest.DescribeReplica _ -> new Permission.Describe(logName);
+      case ReplicaRequest.TrustDisk _ -> Permission.of(Right.ADMIN, logName);
+      case ReplicaRequest.TransferLeadership _ -> Permission.of(Right.ADMIN, logName);
       default -> Permission.NODE;
     };
   }

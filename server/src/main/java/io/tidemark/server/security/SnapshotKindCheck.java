@@ -2,12 +2,13 @@ package io.tidemark.server.security;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.Query;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.Right;
@@ -30,8 +31,8 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
       return Optional.empty();
     }
     Optional<KindUse> use = switch (control.command()) {
-      case Command.BeginSnapshot begin -> createPublication(begin.kind());
-      case Command.PublishExternalSnapshot publish -> createPublication(publish.kind());
+      case SnapshotCommand.BeginSnapshot begin -> createPublication(begin.kind());
+      case SnapshotCommand.PublishExternalSnapshot publish -> createPublication(publish.kind());
       default -> createDeclaration(control.getDeclaredKind());
     };
     return use.filter(_ -> isLimitedPublisher(identity));
@@ -53,10 +54,10 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
     }
     return metadata.queryReplica(request.logId(), new Query.ListSnapshots())
         .thenCombine(metadata.queryReplica(request.logId(), new Query.ListConsumers()), (snapshots, consumers) -> {
-          if (!(snapshots instanceof Response.SnapshotList snapshotList)) {
+          if (!(snapshots instanceof SnapshotResponse.SnapshotList snapshotList)) {
             return (Failure) snapshots;
           }
-          if (!(consumers instanceof Response.ConsumerList consumerList)) {
+          if (!(consumers instanceof ConsumerResponse.ConsumerList consumerList)) {
             return (Failure) consumers;
           }
           List<ConsumerInfo> declarers =

@@ -1,5 +1,5 @@
 /** What the replicas of one event loop share: connections to other nodes. */
 @NullMarked
-package io.tidemark.server.shard;
+package io.tidemark.server.loop;
 
 import org.jspecify.annotations.NullMarked;

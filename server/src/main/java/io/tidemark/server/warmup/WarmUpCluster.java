@@ -2,12 +2,12 @@ package io.tidemark.server.warmup;
 
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.core.log.EmptyWitnessStore;
+import io.tidemark.core.log.EmptyDurabilityMarkerStore;
 import io.tidemark.server.Node;
-import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.storage.MarkerStore;
-import io.tidemark.storage.StorageContext;
+import io.tidemark.server.runtime.NodeEnvironment;
+import io.tidemark.storage.PersistentMarkerStore;
+import io.tidemark.storage.io.StorageContext;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import io.tidemark.transport.netty.NettyNetwork;
@@ -24,7 +24,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.MDC;
 
-/** Nodes that share one thread. They have no socket, file or witness, so they cannot affect a real cluster. */
+/**
+ * Nodes that share one thread. They have no socket, file or durability marker, so they cannot affect a real cluster.
+ */
 final class WarmUpCluster implements AutoCloseable {
   static final int NODE_COUNT = 3;
   /** The log configuration drops the events of a thread whose diagnostic context maps this key to {@code true}. */
@@ -73,9 +75,9 @@ final class WarmUpCluster implements AutoCloseable {
     var storage = new StorageContext(new MemoryFileSystem(DISK_CAPACITY_BYTES), eventLoop, eventLoop, eventLoop,
         network.getAllocator(), random.split());
     try {
-      Node.format(config, storage, MarkerStore.NONE);
+      Node.format(config, storage, PersistentMarkerStore.NONE);
       return Node.start(config,
-          new NodeEnvironment(network, storage, _ -> new EmptyWitnessStore(), random,
+          new NodeEnvironment(network, storage, _ -> new EmptyDurabilityMarkerStore(), random,
               fatalError::completeExceptionally));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

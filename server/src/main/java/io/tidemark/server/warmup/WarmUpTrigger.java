@@ -1,6 +1,6 @@
 package io.tidemark.server.warmup;
 
-import io.tidemark.server.WarmUpControl;
+import io.tidemark.server.runtime.WarmUpControl;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;

@@ -11,7 +11,8 @@ import java.util.stream.IntStream;
 
 /**
  * Appends, reads, cuts and transfers leadership on a {@link WarmUpCluster}. A follower runs none of a leader's code, so
- * without this the JVM would link and interpret that code while a log's appends wait. See journal/29.
+ * without this the JVM would link and interpret that code while a log's appends wait. See
+ * journal/decisions/29-warm-up-and-standby-connections.md.
  */
 final class WarmUpWorkload {
   private static final String LOG_NAME = "warm-up";

@@ -3,6 +3,7 @@ package io.tidemark.server.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.server.catalog.Catalog;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

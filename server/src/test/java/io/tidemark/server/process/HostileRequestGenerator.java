@@ -10,6 +10,9 @@ import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.message.SnapshotRequest;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.record.RecordBatchBuilder;
 import java.lang.reflect.RecordComponent;
@@ -17,6 +20,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+
 /**
  * Generates requests whose components are a mix of plausible and arbitrary values. Entirely random requests would all
  * fail the first check, so identifiers are also taken from the node's earlier responses.
@@ -59,7 +63,7 @@ final class HostileRequestGenerator extends MessageGenerator {
         ? chooseElement(REQUEST_TYPES)
         : chooseElement(List.of(LogRequest.Control.class, LogRequest.Control.class, LogRequest.Control.class,
             LogRequest.Inspect.class, LogRequest.Append.class, LogRequest.Append.class,
-            LogRequest.WriteSnapshotChunk.class, LogRequest.FinishSnapshot.class)));
+            SnapshotRequest.WriteSnapshotChunk.class, SnapshotRequest.FinishSnapshot.class)));
   }
 
   ByteBuf generatePayload(Message request) {
@@ -77,12 +81,12 @@ final class HostileRequestGenerator extends MessageGenerator {
   void learnIdentifiers(Response response) {
     switch (response) {
       case Response.LogLocation log -> createdLogId = log.logId();
-      case Response.SessionOpened session -> {
+      case SessionResponse.SessionOpened session -> {
         sessionId = session.sessionId();
         nextSequence = 0;
       }
-      case Response.Appended _ -> nextSequence++;
-      case Response.UploadOpened upload -> snapshotId = upload.snapshotId();
+      case SessionResponse.Appended _ -> nextSequence++;
+      case SnapshotResponse.UploadOpened upload -> snapshotId = upload.snapshotId();
       default -> {
       }
     }

@@ -14,12 +14,13 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.codec.FrameCodec;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.record.RecordBatchBuilder;
 import io.tidemark.server.config.NodeConfig;
@@ -106,8 +107,8 @@ class HostileRequestTest {
       socket.setSoTimeout((int) TIMEOUT.toMillis());
       createLog(client, LOG_NAME);
       // A node's session stays open if the node is killed, and its id is a small number.
-      var open = new LogRequest.Control(LogDescriptor.METADATA_LOG_ID, 1, "node:1", new Command.OpenSession(""));
-      long sessionId = ((Response.SessionOpened) callNode(socket, open, Unpooled.EMPTY_BUFFER)).sessionId();
+      var open = new LogRequest.Control(LogDescriptor.METADATA_LOG_ID, 1, "node:1", new SessionCommand.OpenSession(""));
+      long sessionId = ((SessionResponse.SessionOpened) callNode(socket, open, Unpooled.EMPTY_BUFFER)).sessionId();
       RecordBatchBuilder batch = new RecordBatchBuilder(Unpooled.buffer());
       batch.addRecord(0, null, createValue(0), List.of());
 

@@ -2,9 +2,9 @@ package io.tidemark.server.process;
 
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.server.Node;
-import io.tidemark.server.NodeEnvironment;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.storage.MappedWitnessStore;
+import io.tidemark.server.runtime.NodeEnvironment;
+import io.tidemark.storage.MappedDurabilityMarkerStore;
 import io.tidemark.transport.Network;
 import io.tidemark.transport.netty.NettyNetwork;
 import java.io.IOException;
@@ -29,11 +29,11 @@ final class TestNode implements AutoCloseable {
     Path witnessDirectory = config.witnessDirectory().orElseThrow();
     node = Node.start(config,
         new NodeEnvironment(network, pools.createContext(config, network.getAllocator(), new SplittableRandom()),
-            logId -> MappedWitnessStore.open(witnessDirectory, config.clusterId(), config.nodeId(), logId),
+            logId -> MappedDurabilityMarkerStore.open(witnessDirectory, config.clusterId(), config.nodeId(), logId),
             new SplittableRandom(), fatalError::complete));
   }
 
-  /** Formats a cluster of one node, whose data and witnesses are under {@code directory}. */
+  /** Formats a cluster of one node, whose data and durability markers are under {@code directory}. */
   static NodeConfig formatCluster(Path directory) throws IOException {
     int port;
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {

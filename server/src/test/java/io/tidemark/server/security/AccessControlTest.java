@@ -19,12 +19,19 @@ import io.tidemark.protocol.codec.MessageGenerator;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.AccessRequest;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.ReadResponse;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.LogPosition;
@@ -193,13 +200,14 @@ class AccessControlTest {
   void refusesInternalRequestsEvenToAdmin() throws IOException {
     List<Message> requests = List.of(new PeerMessage.Hello(SecureCluster.CLUSTER_ID, 2, 1, 0),
         (Message) new MessageGenerator(1).generateValue(PeerMessage.Consensus.class),
-        new LogRequest.FetchEntries(logId, 1, new LogPosition(1, 1, 0)), new LogRequest.FetchCheckpoint(logId, 1),
-        new LogRequest.CopySnapshotChunk(logId, 1, 0), new LogRequest.FlushSnapshotCopy(logId, 1, SHA_256),
-        new LogRequest.ReadBlobChunk(logId, "blob", 0), createControl(new Command.SetBudget(1)),
-        createControl(new Command.MarkDeleted()), createControl(new Command.RecordTrustedDisk(1, "forged")),
+        new ReplicaRequest.FetchEntries(logId, 1, new LogPosition(1, 1, 0)),
+        new ReplicaRequest.FetchRaftSnapshot(logId, 1),
+        new SnapshotRequest.CopySnapshotChunk(logId, 1, 0), new SnapshotRequest.FlushSnapshotCopy(logId, 1, SHA_256),
+        new SnapshotRequest.ReadBlobChunk(logId, "blob", 0), createControl(new PolicyCommand.SetBudget(1)),
+        createControl(new PolicyCommand.MarkDeleted()), createControl(new PolicyCommand.RecordTrustedDisk(1, "forged")),
         new LogRequest.Append(LogDescriptor.METADATA_LOG_ID, 1, 0, -1, -1),
-        new LogRequest.Control(LogDescriptor.METADATA_LOG_ID, 1, "node:1", new Command.OpenSession("")),
-        new LogRequest.Control(LogDescriptor.METADATA_LOG_ID, 1, "node:1", new Command.Trim(1)));
+        new LogRequest.Control(LogDescriptor.METADATA_LOG_ID, 1, "node:1", new SessionCommand.OpenSession("")),
+        new LogRequest.Control(LogDescriptor.METADATA_LOG_ID, 1, "node:1", new PolicyCommand.Trim(1)));
     try (RawConnection connection = cluster.openConnection(1, cluster.createUserCredentials("admin"))) {
       for (Message request : requests) {
         assertThat(connection.sendRequest(request)).as("%s", request).isEqualTo(
@@ -269,11 +277,11 @@ class AccessControlTest {
     cluster.startNode(1);
     try (RawConnection connection = cluster.openConnection(1, cluster.createTokenCredentials(token))) {
       assertThat(RawConnection.awaitResult(connection.handshake)).isEmpty();
-      assertThat(connection.sendRequest(createControl(new Command.OpenSession("")))).isInstanceOfSatisfying(
+      assertThat(connection.sendRequest(createControl(new SessionCommand.OpenSession("")))).isInstanceOfSatisfying(
           Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.ACCESS_DENIED));
       SecureCluster.waitUntil("a local read is served", () -> connection
           .sendRequest(
-              new LogRequest.Subscribe(logId, LogRequest.FROM_FLOOR, true, "", 1)) instanceof Response.Subscribed);
+              new LogRequest.Subscribe(logId, LogRequest.FROM_FLOOR, true, "", 1)) instanceof ReadResponse.Subscribed);
     } finally {
       cluster.startNode(2);
       cluster.startNode(3);
@@ -283,26 +291,30 @@ class AccessControlTest {
   private static List<Message> listRequests(Right right) {
     return switch (right) {
       case APPEND -> List.of(new LogRequest.Append(logId, 1, 0, -1, -1), new LogRequest.Produce(logId),
-          createControl(new Command.OpenSession("name")), createControl(new Command.CloseSession(1, 1)));
+          createControl(new SessionCommand.OpenSession("name")), createControl(new SessionCommand.CloseSession(1, 1)));
       case READ ->
-          List.of(new LogRequest.Subscribe(logId, 0, true, "", 1), new LogRequest.ReadSnapshotChunk(logId, 1, 0, 1));
-      case CHECKPOINT -> List.of(createControl(new Command.RegisterConsumer("reader", 0, false, "", "")),
-          createControl(new Command.OpenConsumer("reader")), createControl(new Command.Checkpoint("reader", -1, 0)),
-          createControl(new Command.RewindConsumer("reader", 0)));
-      case SNAPSHOT -> List.of(createControl(new Command.BeginSnapshot(0, "kind", 1)),
-          createControl(new Command.AbortSnapshot(1)), new LogRequest.WriteSnapshotChunk(logId, 1, 0),
-          createControl(new Command.PublishExternalSnapshot(0, "kind", "file:/snapshot", 1, "")),
-          new LogRequest.FinishSnapshot(logId, 1, SHA_256));
-      case ADMIN -> List.of(createControl(new Command.Trim(1)), createControl(new Command.UpdateSettings(Map.of())),
-          createControl(new Command.DeleteSession("name", "why", 0)),
-          createControl(new Command.EvictConsumer("reader", "why")), new LogRequest.TrustDisk(logId, "actor", "why"),
-          new LogRequest.TransferLeadership(logId, 0), new NodeRequest.DeleteLog(logId, "actor", 1, 0),
-          new NodeRequest.CreateLog("new", Map.of(), 1, "actor"),
-          new NodeRequest.SetNodeState(1, NodeState.values()[0], "actor"),
-          new NodeRequest.ChangeReplicas(logId, List.of(), List.of(), List.of(), "actor"),
-          new AccessRequest.ChangeAccess(1, new AccessChange.AddGrant(new Grant("user", Right.READ, LOG))),
-          new AccessRequest.ChangeAccess(1, new AccessChange.AddToken("admin", SHA_256, 0)),
-          new LogRequest.Subscribe(LogDescriptor.METADATA_LOG_ID, 0, true, "", 1));
+          List.of(new LogRequest.Subscribe(logId, 0, true, "", 1),
+              new SnapshotRequest.ReadSnapshotChunk(logId, 1, 0, 1));
+      case CHECKPOINT -> List.of(createControl(new ConsumerCommand.RegisterConsumer("reader", 0, false, "", "")),
+          createControl(new ConsumerCommand.OpenConsumer("reader")),
+          createControl(new ConsumerCommand.Checkpoint("reader", -1, 0)),
+          createControl(new ConsumerCommand.RewindConsumer("reader", 0)));
+      case SNAPSHOT -> List.of(createControl(new SnapshotCommand.BeginSnapshot(0, "kind", 1)),
+          createControl(new SnapshotCommand.AbortSnapshot(1)), new SnapshotRequest.WriteSnapshotChunk(logId, 1, 0),
+          createControl(new SnapshotCommand.PublishExternalSnapshot(0, "kind", "file:/snapshot", 1, "")),
+          new SnapshotRequest.FinishSnapshot(logId, 1, SHA_256));
+      case ADMIN ->
+          List.of(createControl(new PolicyCommand.Trim(1)), createControl(new PolicyCommand.UpdateSettings(Map.of())),
+              createControl(new SessionCommand.DeleteSession("name", "why", 0)),
+              createControl(new ConsumerCommand.EvictConsumer("reader", "why")),
+              new ReplicaRequest.TrustDisk(logId, "actor", "why"),
+              new ReplicaRequest.TransferLeadership(logId, 0), new NodeRequest.DeleteLog(logId, "actor", 1, 0),
+              new NodeRequest.CreateLog("new", Map.of(), 1, "actor"),
+              new NodeRequest.SetNodeState(1, NodeState.values()[0], "actor"),
+              new NodeRequest.ChangeReplicas(logId, List.of(), List.of(), List.of(), "actor"),
+              new AccessRequest.ChangeAccess(1, new AccessChange.AddGrant(new Grant("user", Right.READ, LOG))),
+              new AccessRequest.ChangeAccess(1, new AccessChange.AddToken("admin", SHA_256, 0)),
+              new LogRequest.Subscribe(LogDescriptor.METADATA_LOG_ID, 0, true, "", 1));
     };
   }
 

@@ -3,9 +3,9 @@ package io.tidemark.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.model.Identity;
-import io.tidemark.server.NodeResources;
-import io.tidemark.server.ResourceLimits;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.runtime.NodeResources;
+import io.tidemark.server.runtime.ResourceLimits;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import io.tidemark.transport.netty.NettyNetwork;

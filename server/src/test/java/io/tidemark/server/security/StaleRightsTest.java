@@ -12,13 +12,18 @@ import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.AccessRequest;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
@@ -26,12 +31,12 @@ import io.tidemark.protocol.model.MoveInfo;
 import io.tidemark.protocol.model.MoveReason;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.protocol.model.Right;
-import io.tidemark.server.NodeResources;
-import io.tidemark.server.ResourceLimits;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.replica.Responder;
-import io.tidemark.storage.StorageContext;
+import io.tidemark.server.runtime.NodeResources;
+import io.tidemark.server.runtime.ResourceLimits;
+import io.tidemark.server.runtime.Responder;
 import io.tidemark.storage.fs.RealFileSystem;
+import io.tidemark.storage.io.StorageContext;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
@@ -66,7 +71,7 @@ class StaleRightsTest implements MetadataPort, Connection {
   private static final String TOKEN_HASH = Tokens.computeHash("token");
   private static final Identity HOLDER = new Identity(Identity.Kind.USER, "deploy", Tokens.getTokenId(TOKEN_HASH));
   private static final AccessChange REVOCATION = new AccessChange.RemoveToken(HOLDER.tokenId());
-  private static final Message TRIM = new LogRequest.Control(7, 1, "", new Command.Trim(1));
+  private static final Message TRIM = new LogRequest.Control(7, 1, "", new PolicyCommand.Trim(1));
 
   private final List<AccessRecord> committedRecords = new ArrayList<>();
   private @TempDir Path directory;
@@ -99,9 +104,9 @@ class StaleRightsTest implements MetadataPort, Connection {
   }
 
   static List<Message> listChanges() {
-    return List.of(TRIM, new LogRequest.Control(7, 1, "", new Command.UpdateSettings(Map.of())),
-        new LogRequest.Control(7, 1, "", new Command.EvictConsumer("reader", "why")),
-        new LogRequest.TrustDisk(7, "", "why"), new NodeRequest.DeleteLog(7, "", 1, 0),
+    return List.of(TRIM, new LogRequest.Control(7, 1, "", new PolicyCommand.UpdateSettings(Map.of())),
+        new LogRequest.Control(7, 1, "", new ConsumerCommand.EvictConsumer("reader", "why")),
+        new ReplicaRequest.TrustDisk(7, "", "why"), new NodeRequest.DeleteLog(7, "", 1, 0),
         new NodeRequest.SetNodeState(1, NodeState.DRAINED, ""),
         new AccessRequest.ChangeAccess(99, new AccessChange.AddToken("admin", "0".repeat(64), 0)));
   }
@@ -147,7 +152,7 @@ class StaleRightsTest implements MetadataPort, Connection {
     readCommittedRecords(BARRIER_TIMEOUT);
 
     assertFailure(sendRequest(HOLDER, TRIM), ErrorCode.UNAUTHENTICATED);
-    assertFailure(sendRequest(Identity.ofUser("u0"), new LogRequest.DescribeReplica(7)), ErrorCode.ACCESS_DENIED);
+    assertFailure(sendRequest(Identity.ofUser("u0"), new ReplicaRequest.DescribeReplica(7)), ErrorCode.ACCESS_DENIED);
   }
 
   @Test
@@ -169,7 +174,7 @@ class StaleRightsTest implements MetadataPort, Connection {
   void allowsPublicationAfterGrantThatTheNodeHasNotRead() {
     commitPublisherGrants("red");
     readCommittedRecords(BARRIER_TIMEOUT);
-    Message publication = new LogRequest.Control(7, 1, "", new Command.BeginSnapshot(0, "ledger", 1));
+    Message publication = new LogRequest.Control(7, 1, "", new SnapshotCommand.BeginSnapshot(0, "ledger", 1));
     assertFailure(sendRequest(Identity.ofUser("red"), publication), ErrorCode.ACCESS_DENIED);
 
     commitChange(new AccessChange.AddGrant(new Grant("red", Right.CHECKPOINT, "orders", "blue")));
@@ -234,7 +239,7 @@ class StaleRightsTest implements MetadataPort, Connection {
 
   private Message declareKind(String kind) {
     return sendRequest(Identity.ofUser("red"),
-        new LogRequest.Control(7, 1, "", new Command.RegisterConsumer("red", 0, false, kind, "")));
+        new LogRequest.Control(7, 1, "", new ConsumerCommand.RegisterConsumer("red", 0, false, kind, "")));
   }
 
   private void commitChange(AccessChange change) {
@@ -348,7 +353,7 @@ class StaleRightsTest implements MetadataPort, Connection {
   public CompletableFuture<Response> queryReplica(long logId, Query query) {
     var declarer = new ConsumerInfo("blue", ConsumerInfo.State.REGISTERED, 0, 1, false, "ledger", "", 0, 0, 0, 0);
     return CompletableFuture.completedFuture(query instanceof Query.ListConsumers
-        ? new Response.ConsumerList(List.of(declarer))
-        : new Response.SnapshotList(List.of()));
+        ? new ConsumerResponse.ConsumerList(List.of(declarer))
+        : new SnapshotResponse.SnapshotList(List.of()));
   }
 }

@@ -5,11 +5,14 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.protocol.model.NodeSummary;
@@ -156,7 +159,7 @@ final class RecoveryCheck {
   }
 
   private void awaitRepair(SimulatedNode node, SnapshotInfo snapshot) {
-    LogRequest read = new LogRequest.ReadSnapshotChunk(log.logId(), snapshot.snapshotId(), 0,
+    LogRequest read = new SnapshotRequest.ReadSnapshotChunk(log.logId(), snapshot.snapshotId(), 0,
         (int) snapshot.sizeBytes());
     for (long attempt = 0; isRetained(snapshot); attempt++) {
       Response response = cluster.awaitResult(client.getAsyncClient().callNode(node.getInfo(), read, TIMEOUT));
@@ -199,7 +202,7 @@ final class RecoveryCheck {
     while (listed.size() < expected.size()) {
       CompletableFuture<Response> page = client.queryLog(log, new Query.ListDecisions(listed.size() + 1));
       awaitSuccess("listing the decisions", page);
-      if (!listed.addAll(((Response.DecisionList) page.join()).decisions())) {
+      if (!listed.addAll(((RetentionResponse.DecisionList) page.join()).decisions())) {
         break;
       }
     }
@@ -213,10 +216,11 @@ final class RecoveryCheck {
     if (!awaitSuccess("an append", append, ErrorCode.DISK_FULL)) {
       for (RetentionView.ConsumerView consumer : committed.getRetention().consumers()) {
         awaitSuccess("unregistering a consumer of a full log",
-            client.commitCommand(log, new Command.UnregisterConsumer(consumer.name())), ErrorCode.UNKNOWN_CONSUMER);
+            client.commitCommand(log, new ConsumerCommand.UnregisterConsumer(consumer.name())),
+            ErrorCode.UNKNOWN_CONSUMER);
       }
       awaitSuccess("changing the policy of a full log", client.commitCommand(log,
-          new Command.UpdateSettings(Map.of("snapshot-policy", "position", "snapshot-kinds", ""))));
+          new PolicyCommand.UpdateSettings(Map.of("snapshot-policy", "position", "snapshot-kinds", ""))));
       awaitSuccess("an append after the floor was released", appendRecord());
     }
     cluster.awaitConvergence(log.logId());

@@ -12,7 +12,10 @@ import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.simulation.invariant.CommittedLog;
@@ -66,15 +69,15 @@ public final class SimulatedClient {
 
   /** Sends a request once. A transfer or a trust without its term or deadline gets that of the node's replica. */
   public CompletableFuture<Response> sendRequest(SimulatedNode node, LogRequest request, Duration timeout) {
-    if (request instanceof LogRequest.TrustDisk trust && trust.deadlineNanos() == 0) {
-      return sendRequest(node, new LogRequest.DescribeReplica(trust.logId()), timeout)
-          .thenCompose(response -> response instanceof Response.ReplicaReport report
+    if (request instanceof ReplicaRequest.TrustDisk trust && trust.deadlineNanos() == 0) {
+      return sendRequest(node, new ReplicaRequest.DescribeReplica(trust.logId()), timeout)
+          .thenCompose(response -> response instanceof StatusResponse.ReplicaReport report
               ? sendRequest(node, trust.withDeadline(report, timeout), timeout)
               : CompletableFuture.completedFuture(response));
     }
     return asyncClient.callNode(node.getInfo(),
-        request instanceof LogRequest.TransferLeadership transfer && transfer.term() == 0
-            ? new LogRequest.TransferLeadership(transfer.logId(), transfer.nodeId(),
+        request instanceof ReplicaRequest.TransferLeadership transfer && transfer.term() == 0
+            ? new ReplicaRequest.TransferLeadership(transfer.logId(), transfer.nodeId(),
                 node.findStatus(transfer.logId()).orElseThrow().term(), transfer.balancing())
             : request,
         timeout);
@@ -94,7 +97,7 @@ public final class SimulatedClient {
 
   public CompletableFuture<SnapshotInfo> uploadSnapshot(Response.LogLocation log, long offset, String kind,
       byte[] content) {
-    return new SnapshotUpload(asyncClient, log, new Command.BeginSnapshot(offset, kind, content.length),
+    return new SnapshotUpload(asyncClient, log, new SnapshotCommand.BeginSnapshot(offset, kind, content.length),
         (position, chunk) -> System.arraycopy(content, (int) position, chunk, 0, chunk.length),
         asyncClient.getEventLoop()).start();
   }

@@ -1,15 +1,15 @@
 package io.tidemark.simulation.cluster;
 
 import io.tidemark.simulation.runtime.SimulatedProcess;
-import io.tidemark.storage.MarkerStore;
 import io.tidemark.storage.NodeMarker;
+import io.tidemark.storage.PersistentMarkerStore;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A host's second file system. It outlives power losses and restores of the data disk, and has faults of its own. */
-public final class SimulatedMarkerStore implements MarkerStore {
+public final class SimulatedMarkerStore implements PersistentMarkerStore {
   private static final long WRITE_LATENCY_NANOS = 5_000_000;
 
   /** How the file system answers. */
@@ -37,12 +37,12 @@ public final class SimulatedMarkerStore implements MarkerStore {
   }
 
   @Override
-  public Optional<NodeMarker> readMarker() {
+  public Optional<NodeMarker> readPersistentMarker() {
     return condition == Condition.HUNG ? Optional.empty() : Optional.ofNullable(marker);
   }
 
   @Override
-  public CompletableFuture<Boolean> writeMarker(Supplier<NodeMarker> supplier) {
+  public CompletableFuture<Boolean> writePersistentMarker(Supplier<NodeMarker> supplier) {
     NodeMarker newMarker = supplier.get();
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     pendingWrite = () -> {

@@ -1,17 +1,17 @@
 package io.tidemark.simulation.cluster;
 
-import io.tidemark.core.log.WitnessStore;
+import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.Node;
-import io.tidemark.server.NodeEnvironment;
-import io.tidemark.server.NodeResources;
-import io.tidemark.server.ResourceLimits;
-import io.tidemark.server.WarmUpControl;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metrics.ReplicaSample;
 import io.tidemark.server.replica.LogReplica;
+import io.tidemark.server.runtime.NodeEnvironment;
+import io.tidemark.server.runtime.NodeResources;
+import io.tidemark.server.runtime.ResourceLimits;
+import io.tidemark.server.runtime.WarmUpControl;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
 import io.tidemark.simulation.invariant.CommittedLog;
 import io.tidemark.simulation.invariant.InvariantViolation;
@@ -23,8 +23,8 @@ import io.tidemark.simulation.runtime.SeededRandom;
 import io.tidemark.simulation.runtime.SimulatedClock;
 import io.tidemark.simulation.runtime.SimulatedEventLoop;
 import io.tidemark.simulation.runtime.SimulatedProcess;
-import io.tidemark.storage.StorageContext;
 import io.tidemark.storage.fs.DiskFullException;
+import io.tidemark.storage.io.StorageContext;
 import io.tidemark.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,7 +55,7 @@ public final class SimulatedNode implements NodeDisk {
   private final SimulatedFileSystem fileSystem;
   private final SimulatedClock clock;
   private final DiskTiming diskTiming;
-  private final Map<Long, WitnessStore> witnessStores = new HashMap<>();
+  private final Map<Long, DurabilityMarkerStore> durabilityMarkerStores = new HashMap<>();
   private final SimulatedMarkerStore markerStore = new SimulatedMarkerStore();
   private final List<DiskExecutor> diskExecutors = new ArrayList<>();
   private final Map<Long, LogReplica> checkedReplicas = new HashMap<>();
@@ -225,7 +225,8 @@ public final class SimulatedNode implements NodeDisk {
         .mapToObj(_ -> new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos)).toList();
     sockets = world.network().attachProcess(hostId, started, eventLoops);
     NodeEnvironment environment = new NodeEnvironment(sockets, createStorage(started),
-        logId -> witnessStores.computeIfAbsent(logId, _ -> new MemoryWitnessStore()), random.createChild(),
+        logId -> durabilityMarkerStores.computeIfAbsent(logId, _ -> new MemoryDurabilityMarkerStore()),
+        random.createChild(),
         error -> fatalError = Objects.requireNonNullElse(fatalError, error), world.coverage()::recordEvent,
         WarmUpControl.NONE, new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos), formatVersion,
         resourceLimits, markerStore);
@@ -240,7 +241,7 @@ public final class SimulatedNode implements NodeDisk {
     });
   }
 
-  /** Ends the process as SIGKILL does: unflushed writes and the witnesses stay in the host's memory. */
+  /** Ends the process as SIGKILL does: unflushed writes and the durability markers stay in the host's memory. */
   public void kill() {
     if (process != null) {
       traceAction("is killed");
@@ -249,11 +250,11 @@ public final class SimulatedNode implements NodeDisk {
     }
   }
 
-  /** Loses the witnesses and any part of the unflushed writes, without closing a connection. */
+  /** Loses the durability markers and any part of the unflushed writes, without closing a connection. */
   public void losePower() {
     traceAction("loses power");
     endProcess(true);
-    witnessStores.clear();
+    durabilityMarkerStores.clear();
     fileSystem.losePower();
   }
 
@@ -330,7 +331,7 @@ public final class SimulatedNode implements NodeDisk {
     clock.shiftWallClock(delta.toMillis());
   }
 
-  /** Kills the process and empties the disk. The witnesses stay unless {@link #losePower} is also called. */
+  /** Kills the process and empties the disk. The durability markers stay unless {@link #losePower} is also called. */
   public void eraseDisk() {
     kill();
     recordDamage("has an emptied disk");
@@ -338,7 +339,9 @@ public final class SimulatedNode implements NodeDisk {
     fileSystem.erase();
   }
 
-  /** Kills the process and restores an image from {@link SimulatedFileSystem#copyImage}. The witnesses stay. */
+  /**
+   * Kills the process and restores an image from {@link SimulatedFileSystem#copyImage}. The durability markers stay.
+   */
   public void restoreDisk(SimulatedFileSystem.Image image) {
     kill();
     recordDamage("has a rolled-back disk");
@@ -346,13 +349,16 @@ public final class SimulatedNode implements NodeDisk {
     fileSystem.restoreImage(image);
   }
 
-  /** Kills the process, and gives the next one other witnesses, as another host does. Returns the previous ones. */
-  public Map<Long, WitnessStore> replaceWitnesses(Map<Long, WitnessStore> replacement) {
+  /**
+   * Kills the process, and gives the next one other durability markers, as another host does. Returns the previous
+   * ones.
+   */
+  public Map<Long, DurabilityMarkerStore> replaceDurabilityMarkers(Map<Long, DurabilityMarkerStore> replacement) {
     kill();
     traceAction("has other witnesses");
-    Map<Long, WitnessStore> previous = Map.copyOf(witnessStores);
-    witnessStores.clear();
-    witnessStores.putAll(replacement);
+    Map<Long, DurabilityMarkerStore> previous = Map.copyOf(durabilityMarkerStores);
+    durabilityMarkerStores.clear();
+    durabilityMarkerStores.putAll(replacement);
     return previous;
   }
 
@@ -363,7 +369,8 @@ public final class SimulatedNode implements NodeDisk {
   /** Runs {@code damage}, which changes {@code file} without ending the process, and tells the invariants. */
   public void damageInPlace(Path file, String description, Runnable damage) {
     recordDamage(description + " in " + file);
-    recordDamagedFile(file);
+    recordDamagedPath(file);
+    recordLoggedReplicas(file);
     if (process != null) {
       filesDamagedInProcess.add(file);
     }
@@ -377,7 +384,8 @@ public final class SimulatedNode implements NodeDisk {
     int sizeBytes = (int) fileSystem.getFileSize(file);
     int position = random.nextInt(sizeBytes + 1) >> random.nextInt(4);
     recordDamage("has a damaged file " + file + ": " + damage + " at " + position);
-    recordDamagedFile(file);
+    recordDamagedPath(file);
+    recordLoggedReplicas(file);
     damage.damageFile(fileSystem, file, position);
   }
 
@@ -452,18 +460,12 @@ public final class SimulatedNode implements NodeDisk {
   private void trackRecovery(long logId, boolean isRunning) {
     Path replicaPath = getReplicaPath(logId);
     if (isRunning) {
-      unrecoveredFiles.entrySet()
-          .removeIf(
-              file -> file.getKey().startsWith(replicaPath) && !file.getValue().equals(Optional.ofNullable(process)));
+      unrecoveredFiles.entrySet().removeIf(
+          file -> file.getKey().startsWith(replicaPath) && !file.getValue().equals(Optional.ofNullable(process)));
     } else if (findStatus(logId).isPresent()
         && unrecoveredFiles.keySet().stream().anyMatch(file -> file.startsWith(replicaPath))) {
       recoveryNanosByLogId.put(logId, world.scheduler().getNowNanos());
     }
-  }
-
-  private void recordDamagedFile(Path file) {
-    recordDamagedPath(file);
-    recordLoggedReplicas(file);
   }
 
   private void recordLoggedReplicas(Path file) {

@@ -277,7 +277,7 @@ public final class SimulatedFileSystem implements FileSystem {
   }
 
   @Override
-  public boolean hasRoom(Path directory, long sizeBytes) {
+  public boolean hasCapacity(Path directory, long sizeBytes) {
     return getWritableBytes() >= sizeBytes;
   }
 

@@ -1,7 +1,7 @@
 package io.tidemark.simulation.fault;
 
 import io.tidemark.core.log.LogDescriptor;
-import io.tidemark.server.metadata.CatalogRecord;
+import io.tidemark.server.catalog.CatalogRecord;
 import io.tidemark.simulation.cluster.FileDamage;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;

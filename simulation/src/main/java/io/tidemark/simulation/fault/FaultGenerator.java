@@ -3,6 +3,8 @@ package io.tidemark.simulation.fault;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedMarkerStore;
@@ -138,15 +140,15 @@ public final class FaultGenerator {
   private static double getHazard(Envelope envelope) {
     return switch (envelope.message()) {
       case PeerMessage.Consensus consensus -> switch (consensus.body()) {
-        case ConsensusMessage.InstallCheckpoint _,ConsensusMessage.FeedCheckpoint _ -> 3;
+        case ConsensusMessage.InstallSnapshot _,ConsensusMessage.StreamSnapshot _ -> 3;
         case ConsensusMessage.ChangeProgress progress -> progress.holdsSnapshots() ? 0.2 : 0.05;
         case ConsensusMessage.Vote _,ConsensusMessage.TimeoutNow _ -> 1;
         case ConsensusMessage.AppendRejected _,ConsensusMessage.VoteRequest _ -> 0.3;
         case ConsensusMessage.AppendEntries _ -> 0.02;
         default -> 0;
       };
-      case Response.SnapshotFlushed _,Response.Trimmed _ -> 0.5;
-      case Response.Appended _ -> 0.05;
+      case SnapshotResponse.SnapshotFlushed _,Response.Trimmed _ -> 0.5;
+      case SessionResponse.Appended _ -> 0.05;
       default -> 0;
     };
   }

@@ -1,9 +1,9 @@
 package io.tidemark.simulation.fault;
 
 import io.netty.buffer.Unpooled;
+import io.tidemark.core.log.DurabilityMarker;
+import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.core.log.HardState;
-import io.tidemark.core.log.Witness;
-import io.tidemark.core.log.WitnessStore;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.model.Activation;
@@ -37,7 +37,7 @@ public final class ReleaseUpgrade {
     node.kill();
     node.setFormatVersion(FormatVersion.CURRENT);
     if (previousFormat == FormatVersion.V1) {
-      clearWitnessHashes(node);
+      clearDurabilityMarkerHashes(node);
       SimulatedFileSystem fileSystem = node.getFileSystem();
       fileSystem.cancelFaults();
       fileSystem.listFiles().stream().filter(file -> file.endsWith("hard-state"))
@@ -45,13 +45,16 @@ public final class ReleaseUpgrade {
     }
   }
 
-  /** The witness of a read replica holds a hash of the activations. */
-  private static void clearWitnessHashes(SimulatedNode node) {
-    Map<Long, WitnessStore> stores = node.replaceWitnesses(Map.of());
-    stores.values().forEach(store -> store.readWitness().filter(witness -> witness.state() != Witness.State.ACTIVE)
-        .ifPresent(witness -> store.writeWitness(
-            new Witness(witness.term(), witness.voted(), witness.durable(), witness.commit(), 0, witness.state()))));
-    node.replaceWitnesses(stores);
+  /** The durability marker of a read replica holds a hash of the activations. */
+  private static void clearDurabilityMarkerHashes(SimulatedNode node) {
+    Map<Long, DurabilityMarkerStore> stores = node.replaceDurabilityMarkers(Map.of());
+    stores.values()
+        .forEach(store -> store.readDurabilityMarker()
+            .filter(durabilityMarker -> durabilityMarker.state() != DurabilityMarker.State.ACTIVE)
+            .ifPresent(durabilityMarker -> store.writeDurabilityMarker(
+                new DurabilityMarker(durabilityMarker.term(), durabilityMarker.voted(), durabilityMarker.durable(),
+                    durabilityMarker.commit(), 0, durabilityMarker.state()))));
+    node.replaceDurabilityMarkers(stores);
   }
 
   private static void removePeerActivations(SimulatedFileSystem fileSystem, Path file, int nodeId) {

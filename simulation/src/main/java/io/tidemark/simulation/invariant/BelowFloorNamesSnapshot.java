@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.model.MissingRange;
 
 /** A read that starts below the floor fails, and the failure names a published snapshot at or above the floor. */
@@ -14,7 +16,7 @@ final class BelowFloorNamesSnapshot extends Invariant {
     if (response instanceof Failure failure && failure.code() == ErrorCode.BELOW_FLOOR) {
       require(failure.missingRange().filter(range -> isJustified(log, request, range)).isPresent(),
           "%s got %s, but the log has %s", request.message(), failure, log.getRetention());
-    } else if (response instanceof Response.Subscribed subscribed
+    } else if (response instanceof ReadResponse.Subscribed subscribed
         && request.message() instanceof LogRequest.Subscribe subscribe) {
       require(subscribe.local() || subscribed.startOffset() >= request.floorOffset(), "%s got %s below the floor %s",
           subscribe, subscribed, request.floorOffset());
@@ -28,7 +30,7 @@ final class BelowFloorNamesSnapshot extends Invariant {
     }
     // A refused command can name a snapshot that the same task published and then replaced, which no check has seen.
     boolean isCommand = request.message() instanceof LogRequest.Control
-        || request.message() instanceof LogRequest.FinishSnapshot;
+        || request.message() instanceof SnapshotRequest.FinishSnapshot;
     return range.fromOffset() < range.floorOffset() && range.floorOffset() <= log.getRetention().floorOffset()
         && range.snapshot().filter(snapshot -> snapshot.offset() >= range.floorOffset()
             && (isCommand || log.wasPublished(snapshot))).isPresent();

@@ -7,15 +7,18 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.message.SnapshotRequest;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MoveReason;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.SnapshotInfo;
-import io.tidemark.server.metadata.CatalogRecord;
+import io.tidemark.server.catalog.CatalogRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,17 +79,18 @@ final class CoverageRecorder extends Invariant {
   @Override
   void onResponse(CommittedLog log, SentRequest request, Response response, ByteBuf payload) {
     switch (response) {
-      case Response.Appended appended -> recordIf(appended.baseOffset() < request.commitOffset(),
+      case SessionResponse.Appended appended -> recordIf(appended.baseOffset() < request.commitOffset(),
           RarePath.DUPLICATE_BATCH);
-      case Response.SnapshotPublished published -> recordIf(published.snapshot().form() == SnapshotInfo.Form.STORED,
-          RarePath.SNAPSHOT_STORED);
+      case SnapshotResponse.SnapshotPublished published ->
+          recordIf(published.snapshot().form() == SnapshotInfo.Form.STORED,
+              RarePath.SNAPSHOT_STORED);
       case Failure failure -> Optional.ofNullable(PATHS_BY_CODE.get(failure.code())).ifPresent(coverage::recordEvent);
       default -> {
-        recordIf(request.message() instanceof LogRequest.ReadSnapshotChunk
+        recordIf(request.message() instanceof SnapshotRequest.ReadSnapshotChunk
             && log.getLogId() == LogDescriptor.METADATA_LOG_ID, RarePath.CATALOG_RESTORED);
-        recordIf(request.message() instanceof LogRequest.FetchEntries, RarePath.ENTRIES_REPAIRED);
-        recordIf(request.message() instanceof LogRequest.FetchCheckpoint, RarePath.CHECKPOINT_REPAIRED);
-        recordIf(request.message() instanceof LogRequest.ReadBlobChunk, RarePath.BLOB_COPIED_FROM_PEER);
+        recordIf(request.message() instanceof ReplicaRequest.FetchEntries, RarePath.ENTRIES_REPAIRED);
+        recordIf(request.message() instanceof ReplicaRequest.FetchRaftSnapshot, RarePath.CHECKPOINT_REPAIRED);
+        recordIf(request.message() instanceof SnapshotRequest.ReadBlobChunk, RarePath.BLOB_COPIED_FROM_PEER);
       }
     }
   }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** No witness or marker, however stale, marks an undamaged disk as rolled back. */
+/** No durability or persistent marker, however stale, marks an undamaged disk as rolled back. */
 final class IntactDiskIsNotRolledBack extends Invariant {
   private record ReplicaId(long logId, int nodeId) {}
 

@@ -1,6 +1,7 @@
 package io.tidemark.simulation.invariant;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.RecordBatches;
 
@@ -8,7 +9,7 @@ import io.tidemark.protocol.record.RecordBatches;
 final class ReadsAreCommitted extends Invariant {
   @Override
   void onResponse(CommittedLog log, SentRequest request, Response response, ByteBuf payload) {
-    if (response instanceof Response.Records) {
+    if (response instanceof ReadResponse.Records) {
       for (int start = 0; start < payload.writerIndex(); start += RecordBatches.getSize(payload, start)) {
         long baseOffset = RecordBatches.getBaseOffset(payload, start);
         ByteBuf committed = log.findBatch(baseOffset);

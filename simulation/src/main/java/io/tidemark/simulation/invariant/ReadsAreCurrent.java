@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 
 /** An answer about the end of the log covers all that was committed when the request was sent, and nothing beyond. */
@@ -15,7 +16,7 @@ final class ReadsAreCurrent extends Invariant {
           request.floorOffset());
       requireEndOffset(log, request, offsets.endOffset(), request.commitOffset());
     } else if (request.message() instanceof LogRequest.Subscribe subscribe) {
-      if (response instanceof Response.Subscribed subscribed) {
+      if (response instanceof ReadResponse.Subscribed subscribed) {
         requireEndOffset(log, request, subscribed.endOffset(), subscribe.local() ? 0 : request.commitOffset());
       } else if (response instanceof Failure failure && failure.code() == ErrorCode.OFFSET_OUT_OF_RANGE) {
         require(subscribe.local() || subscribe.fromOffset() > request.commitOffset(),

@@ -4,9 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.codec.Codec;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -84,7 +85,7 @@ public final class SessionsAreExactlyOnce extends Invariant {
   @Override
   void onEntryCommitted(CommittedLog log, Entry entry) {
     if (entry.header().type() == EntryType.CLIENT_COMMAND
-        && CONTROL_CODEC.decode(entry.slicePayload()).command() instanceof Command.DeleteSession delete
+        && CONTROL_CODEC.decode(entry.slicePayload()).command() instanceof SessionCommand.DeleteSession delete
         && delete.sessionId() == 0) {
       getLastNumbers(log, delete.name()).put(entry.getIndex(), LogRequest.NO_NUMBER);
       deletionIndexes.put(new SessionName(log.getLogId(), delete.name()), entry.getIndex());
@@ -101,8 +102,9 @@ public final class SessionsAreExactlyOnce extends Invariant {
 
   @Override
   void onResponse(CommittedLog log, SentRequest request, Response response, ByteBuf payload) {
-    if (response instanceof Response.SessionOpened opened && request.message() instanceof LogRequest.Control control
-        && control.command() instanceof Command.OpenSession(String name) && !name.isEmpty()) {
+    if (response instanceof SessionResponse.SessionOpened opened
+        && request.message() instanceof LogRequest.Control control
+        && control.command() instanceof SessionCommand.OpenSession(String name) && !name.isEmpty()) {
       // A session's id is the index of the entry that opened it.
       long expectedNumber = Objects.requireNonNull(getLastNumbers(log, name).floorEntry(opened.sessionId())).getValue();
       require(opened.lastNumber() >= expectedNumber, "session '%s' got %s, but number %s is committed", name, opened,

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.codec.Codec;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import java.util.HashMap;
@@ -24,7 +24,7 @@ final class SuspensionsAreEnforced extends Invariant {
   @Override
   void onEntryCommitted(CommittedLog log, Entry entry) {
     if (entry.header().type() == EntryType.CLIENT_COMMAND
-        && CONTROL_CODEC.decode(entry.slicePayload()).command() instanceof Command.ResumeConsumer resume) {
+        && CONTROL_CODEC.decode(entry.slicePayload()).command() instanceof ConsumerCommand.ResumeConsumer resume) {
       maxResumedIds.merge(new ConsumerKey(log, resume.name()), resume.suspensionId(), Math::max);
     }
   }
@@ -32,7 +32,7 @@ final class SuspensionsAreEnforced extends Invariant {
   @Override
   void onResponse(CommittedLog log, SentRequest request, Response response, ByteBuf payload) {
     if (response instanceof Response.Done && request.message() instanceof LogRequest.Control control
-        && control.command() instanceof Command.Checkpoint checkpoint) {
+        && control.command() instanceof ConsumerCommand.Checkpoint checkpoint) {
       checkpoint.kafkaCommit().ifPresent(commit -> require(
           Long.parseLong(commit.metadata()) <= maxResumedIds.getOrDefault(new ConsumerKey(log, checkpoint.name()), 0L),
           "%s succeeded during a suspension", checkpoint));

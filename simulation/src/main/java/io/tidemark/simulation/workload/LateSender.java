@@ -1,13 +1,15 @@
 package io.tidemark.simulation.workload;
 
 import io.tidemark.core.retention.LogExtent;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.protocol.model.NumberHistory;
+import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.model.SequenceRanges;
 import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
@@ -34,7 +36,7 @@ final class LateSender {
   private record RequestId(long connectionId, long requestId) {}
 
   /** What stays the same while the numbers of a session's name grow. */
-  private record SessionAnswer(Response.SessionOpened opened, boolean hasRunOfLastNumber) {}
+  private record SessionAnswer(SessionResponse.SessionOpened opened, boolean hasRunOfLastNumber) {}
 
   private final SimulatedCluster cluster;
   private final SeededRandom random;
@@ -78,7 +80,8 @@ final class LateSender {
 
   /** Such a checkpoint is answered like a query, so a later attempt may find that the consumer has moved since. */
   private boolean isUnchangedCheckpoint(int nodeId, Message command, Response response) {
-    if (!(command instanceof LogRequest.Control control && control.command() instanceof Command.Checkpoint checkpoint
+    if (!(command instanceof LogRequest.Control control
+        && control.command() instanceof ConsumerCommand.Checkpoint checkpoint
         && response instanceof Response.Done)) {
       return false;
     }
@@ -86,7 +89,7 @@ final class LateSender {
         .filter(replica -> !replica.remembersToken(control.token()))
         .map(replica -> replica.getRetention().findStart(checkpoint.name(),
             new LogExtent(replica.getRaft().getSegments(), replica.getRaft().getWatermarks().getVisible().tail())))
-        .flatMap(answer -> answer instanceof Response.StartPoint start ? start.consumer() : Optional.empty())
+        .flatMap(answer -> answer instanceof ConsumerResponse.StartPoint start ? start.consumer() : Optional.empty())
         .filter(consumer -> consumer.checkpointOffset() == checkpoint.offset()).isPresent();
   }
 
@@ -97,7 +100,7 @@ final class LateSender {
     // A location has the log's present replicas and leader, and an opened session its name's present numbers.
     Object answer = switch (response) {
       case Response.LogLocation location -> new Response.LogLocation(location.logId(), location.name(), List.of(), 0);
-      case Response.SessionOpened opened -> new SessionAnswer(opened.withNumbers(NumberHistory.EMPTY),
+      case SessionResponse.SessionOpened opened -> new SessionAnswer(opened.withNumbers(SequenceRanges.EMPTY),
           opened.numbers().findRun(opened.lastNumber()).isPresent());
       default -> response;
     };

@@ -1,10 +1,13 @@
 package io.tidemark.simulation.workload;
 
 import io.tidemark.core.retention.DecisionLog;
-import io.tidemark.protocol.message.Command;
-import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.ReplicaRequest;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.KafkaCommit;
 import io.tidemark.protocol.model.KafkaSuspension;
@@ -26,17 +29,18 @@ final class Operator extends Actor {
     addAction(4, () -> client.uploadSnapshot(context.log(), drawRecentOffset(), drawKind(),
         drawBytes(context.parameters().maxSnapshotBytes())));
     addAction(2, () -> commitCommand(
-        new Command.PublishExternalSnapshot(drawRecentOffset(), drawKind(), "s3://bucket/snapshot", 1, "")));
-    addAction(4, () -> commitCommand(new Command.Trim(random.nextBoolean() ? Long.MAX_VALUE : context.drawOffset())));
-    addAction(1, () -> commitCommand(new Command.RewindConsumer(drawConsumerName(), context.drawOffset())));
-    addAction(1, () -> commitCommand(new Command.EvictConsumer(drawConsumerName(), "simulation")));
-    addAction(1, () -> commitCommand(new Command.UnregisterConsumer(drawConsumerName())));
+        new SnapshotCommand.PublishExternalSnapshot(drawRecentOffset(), drawKind(), "s3://bucket/snapshot", 1, "")));
+    addAction(4,
+        () -> commitCommand(new PolicyCommand.Trim(random.nextBoolean() ? Long.MAX_VALUE : context.drawOffset())));
+    addAction(1, () -> commitCommand(new ConsumerCommand.RewindConsumer(drawConsumerName(), context.drawOffset())));
+    addAction(1, () -> commitCommand(new ConsumerCommand.EvictConsumer(drawConsumerName(), "simulation")));
+    addAction(1, () -> commitCommand(new ConsumerCommand.UnregisterConsumer(drawConsumerName())));
     addAction(1, () -> commitCommand(
-        new Command.DeleteSession(random.drawElement(List.of("orders", "payments")), "simulation", 0)));
+        new SessionCommand.DeleteSession(random.drawElement(List.of("orders", "payments")), "simulation", 0)));
     addAction(1, this::changeSettings);
     addAction(2, this::commitOrResumeKafkaReader);
     addAction(2, () -> client.getAsyncClient().callLeader(context.log(),
-        new LogRequest.TransferLeadership(context.log().logId(),
+        new ReplicaRequest.TransferLeadership(context.log().logId(),
             random.nextInt(context.cluster().getNodes().size() + 1)),
         Duration.ofSeconds(1)));
     addAction(2, () -> client.queryLog(context.log(), drawQuery()));
@@ -61,10 +65,10 @@ final class Operator extends Actor {
     if (random.drawChance(0.25)) {
       // Each change is a decision, so this fills an archive.
       for (int count = 0; count < DecisionLog.DECISIONS_PER_ARCHIVE; count++) {
-        commitCommand(new Command.UpdateSettings(Map.of("snapshots-per-kind", Integer.toString(1 + count % 3))));
+        commitCommand(new PolicyCommand.UpdateSettings(Map.of("snapshots-per-kind", Integer.toString(1 + count % 3))));
       }
     }
-    return commitCommand(new Command.UpdateSettings(random.drawElement(List.of(
+    return commitCommand(new PolicyCommand.UpdateSettings(random.drawElement(List.of(
         Map.of("segment-bytes", random.nextInt(4, 33) + "KiB"), Map.of("snapshot-policy", "position"),
         Map.of("snapshot-policy", "required"), Map.of("snapshot-kinds", random.nextBoolean() ? drawKind() : "")))));
   }
@@ -72,14 +76,14 @@ final class Operator extends Actor {
   private CompletableFuture<?> commitOrResumeKafkaReader() {
     String name = drawConsumerName();
     return client.queryLog(context.log(), new Query.FindStart(name)).thenCompose(response -> {
-      if (!(response instanceof Response.StartPoint start) || start.consumer().isEmpty()) {
+      if (!(response instanceof ConsumerResponse.StartPoint start) || start.consumer().isEmpty()) {
         return CompletableFuture.completedFuture(response);
       }
       ConsumerInfo consumer = start.consumer().get();
       long suspensionId = consumer.kafkaSuspension().map(KafkaSuspension::id).orElse(0L);
       return commitCommand(suspensionId != 0 && random.nextBoolean()
-          ? new Command.ResumeConsumer(name, suspensionId)
-          : new Command.Checkpoint(name, consumer.epoch(), consumer.checkpointOffset(), 0, 0,
+          ? new ConsumerCommand.ResumeConsumer(name, suspensionId)
+          : new ConsumerCommand.Checkpoint(name, consumer.epoch(), consumer.checkpointOffset(), 0, 0,
               Optional.of(new KafkaCommit(KafkaCommit.Sender.READER, Long.toString(suspensionId)))));
     });
   }

@@ -4,7 +4,8 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.CheckpointWriter;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.MissingRange;
@@ -36,7 +37,7 @@ final class Projection extends Actor {
 
   @Override
   void start() {
-    continueAfter(commitCommand(new Command.OpenConsumer(name)), this::follow, failure -> {
+    continueAfter(commitCommand(new ConsumerCommand.OpenConsumer(name)), this::follow, failure -> {
       if (failure.getCode() == ErrorCode.UNKNOWN_CONSUMER) {
         // Often the floor, which the next cut is about to pass.
         long offset = random.drawElement(List.of(0L, context.getCommittedLog().getRetention().floorOffset()));
@@ -48,7 +49,7 @@ final class Projection extends Actor {
   }
 
   private CompletableFuture<Response> register(long offset) {
-    return commitCommand(new Command.RegisterConsumer(name, offset, evictable, snapshotKind, ""));
+    return commitCommand(new ConsumerCommand.RegisterConsumer(name, offset, evictable, snapshotKind, ""));
   }
 
   private void restore(TidemarkException failure) {
@@ -75,11 +76,12 @@ final class Projection extends Actor {
   }
 
   private void follow(Response opened) {
-    ConsumerInfo consumer = ((Response.ConsumerResult) opened).consumer();
+    ConsumerInfo consumer = ((ConsumerResponse.ConsumerResult) opened).consumer();
     CheckedSubscription subscription = new CheckedSubscription(this,
         new SubscriptionSpec(consumer.checkpointOffset(), true, false, 0, name, Duration.ofSeconds(2)));
     // Kafka's automatic commits repeat an offset, which the native client avoids.
-    client.commitCommand(context.log(), new Command.Checkpoint(name, consumer.epoch(), consumer.checkpointOffset()));
+    client.commitCommand(context.log(),
+        new ConsumerCommand.Checkpoint(name, consumer.epoch(), consumer.checkpointOffset()));
     scheduleCheckpoint(subscription, new CheckpointWriter(client.getAsyncClient(), context.log(), consumer));
   }
 

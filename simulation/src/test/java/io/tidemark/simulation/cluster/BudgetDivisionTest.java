@@ -4,15 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.internal.Failures;
-import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.core.space.SpaceDivision;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.simulation.network.MessageRule;
@@ -117,7 +119,7 @@ class BudgetDivisionTest extends ControllerScenario {
     appendBytes(fixed, 14 << 20);
     long budgetBytes = observeBudget(cluster.createLog("orders", POSITION_POLICY));
 
-    commitCommand(fixed, new Command.RegisterConsumer("projection", 0, false, "balances", ""));
+    commitCommand(fixed, new ConsumerCommand.RegisterConsumer("projection", 0, false, "balances", ""));
     cluster.runFor(Duration.ofSeconds(2));
 
     assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
@@ -128,7 +130,7 @@ class BudgetDivisionTest extends ControllerScenario {
     startCluster(3, SMALL_DISKS);
     observeBudget(cluster.createLog("payments", POSITION_POLICY));
     MessageRule delay = cluster.getNetwork().addRule(frame -> frame.message() instanceof LogRequest.Control control
-        && control.command() instanceof Command.SetBudget);
+        && control.command() instanceof PolicyCommand.SetBudget);
 
     Response response = cluster.awaitResult(cluster.getClient().getAsyncClient()
         .createLog("refunds", Map.of("max-bytes", "16MiB"), Duration.ofSeconds(10))
@@ -147,10 +149,10 @@ class BudgetDivisionTest extends ControllerScenario {
   void newControllerShrinksNoLogBeforeAllHaveReported() {
     startCluster(3, SMALL_DISKS);
     Response.LogLocation lowered = cluster.createLog("import", Map.of("max-bytes", "24MiB"));
-    commitCommand(lowered, new Command.UpdateSettings(Map.of("max-bytes", "1MiB")));
+    commitCommand(lowered, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "1MiB")));
     Response.LogLocation log = cluster.createLog("payments", POSITION_POLICY);
     cluster.awaitResult(cluster.getClient().getAsyncClient().callLeader(log,
-        new LogRequest.TransferLeadership(log.logId(), cluster.awaitLeader(lowered.logId()).getNodeId() % 3 + 1),
+        new ReplicaRequest.TransferLeadership(log.logId(), cluster.awaitLeader(lowered.logId()).getNodeId() % 3 + 1),
         TIMEOUT));
     long budgetBytes = observeBudget(log);
     cluster.getNetwork().addRule(frame -> frame.message() instanceof LogRequest.CallController call
@@ -169,10 +171,10 @@ class BudgetDivisionTest extends ControllerScenario {
     Response.LogLocation log = cluster.createLog("payments", POSITION_POLICY);
     cluster.createLog("audit", POSITION_POLICY);
     cluster.createLog("search", POSITION_POLICY);
-    commitCommand(log, new Command.RegisterConsumer("indexer", 0, false, "", ""));
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("indexer", 0, false, "", ""));
     appendBytes(log, 7 << 20);
     cluster.runFor(Duration.ofSeconds(1));
-    commitCommand(log, new Command.UnregisterConsumer("indexer"));
+    commitCommand(log, new ConsumerCommand.UnregisterConsumer("indexer"));
     cluster.runFor(Duration.ofSeconds(40));
     long budgetBytes = observeBudget(log);
 
@@ -196,7 +198,7 @@ class BudgetDivisionTest extends ControllerScenario {
     Response.LogLocation lowered = cluster.createLog("orders", Map.of("max-bytes", "24MiB"));
     cluster.runFor(Duration.ofSeconds(1));
     Message delayed = reports.getLast();
-    commitCommand(lowered, new Command.UpdateSettings(Map.of("max-bytes", "1MiB")));
+    commitCommand(lowered, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "1MiB")));
     Response.LogLocation log = cluster.createLog("events", Map.of("max-bytes", maxBytes));
     long budgetBytes = observeBudget(log);
 
@@ -206,7 +208,7 @@ class BudgetDivisionTest extends ControllerScenario {
     cluster.runFor(Duration.ofSeconds(2));
 
     assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
-    commitCommand(log, new Command.UpdateSettings(Map.of("max-bytes", "20MiB")));
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "20MiB")));
     waitUntil("the budget is granted", () -> getBudget(log) == 20 << 20);
   }
 
@@ -216,7 +218,7 @@ class BudgetDivisionTest extends ControllerScenario {
     Response.LogLocation raised = cluster.createLog("import", Map.of("max-bytes", "2MiB"));
     long budgetBytes = observeBudget(cluster.createLog("payments", POSITION_POLICY));
 
-    commitCommand(raised, new Command.UpdateSettings(Map.of("max-bytes", "1GiB")));
+    commitCommand(raised, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "1GiB")));
     cluster.runFor(Duration.ofSeconds(2));
     assertThat(lowestBudgetBytes).isEqualTo(budgetBytes);
 
@@ -305,8 +307,8 @@ class BudgetDivisionTest extends ControllerScenario {
     long budgetBytes = observeBudget(sharing);
 
     for (int index = 0; index < 800; index++) {
-      commitCommand(small, new Command.RegisterConsumer("reader", 0, false, "", ""));
-      commitCommand(small, new Command.EvictConsumer("reader", "x".repeat(500)));
+      commitCommand(small, new ConsumerCommand.RegisterConsumer("reader", 0, false, "", ""));
+      commitCommand(small, new ConsumerCommand.EvictConsumer("reader", "x".repeat(500)));
     }
     cluster.runFor(Duration.ofSeconds(1));
 
@@ -337,11 +339,11 @@ class BudgetDivisionTest extends ControllerScenario {
     added.forEach(SimulatedNode::kill);
     replaceController();
 
-    commitCommand(healthy, new Command.UpdateSettings(Map.of("max-bytes", "12MiB")));
+    commitCommand(healthy, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "12MiB")));
     waitUntil("the budget has grown", () -> getBudget(healthy) == 12 << 20);
 
     cluster.createLog("refunds", Map.of("max-bytes", "1MiB"));
-    commitCommand(healthy, new Command.UpdateSettings(Map.of("max-bytes", "24MiB")));
+    commitCommand(healthy, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "24MiB")));
     cluster.runFor(Duration.ofSeconds(2));
     assertThat(getBudget(healthy) + (8 << 20)).as("the budgets on nodes 1 and 2")
         .isLessThan(SpaceDivision.computeUsableBytes(32 << 20));
@@ -361,7 +363,8 @@ class BudgetDivisionTest extends ControllerScenario {
     Map<Long, Long> budgetsByLogId = logs.stream().collect(Collectors.toMap(log -> log.logId(), this::getBudget));
     List<Message> reductions = new ArrayList<>();
     cluster.getNetwork().addObserver(frame -> {
-      if (frame.message() instanceof LogRequest.Control control && control.command() instanceof Command.SetBudget change
+      if (frame.message() instanceof LogRequest.Control control
+          && control.command() instanceof PolicyCommand.SetBudget change
           && change.budgetBytes() < budgetsByLogId.getOrDefault(control.logId(), 0L)) {
         reductions.add(control);
       }
@@ -378,9 +381,9 @@ class BudgetDivisionTest extends ControllerScenario {
 
     Response.LogLocation log = logs.getFirst();
     logs.stream().skip(1).forEach(other -> callAnyNode(new NodeRequest.DeleteLog(other.logId(), "operator", 1, 0)));
-    commitCommand(log, new Command.RegisterConsumer("indexer", 0, true, "", ""));
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("indexer", 0, true, "", ""));
     appendBytes(log, 18 << 20);
-    assertThat(commitCommand(log, new Command.OpenConsumer("indexer"))).isNotInstanceOf(Failure.class);
+    assertThat(commitCommand(log, new ConsumerCommand.OpenConsumer("indexer"))).isNotInstanceOf(Failure.class);
   }
 
   @Test
@@ -405,18 +408,18 @@ class BudgetDivisionTest extends ControllerScenario {
     List<SimulatedNode> added = Stream.of("rack-0", "rack-0", "rack-1").map(rack -> addNode(rack, "32MiB")).toList();
     moveLog(returning, List.of(1, 2, 6, 7, 8));
     cluster.awaitResult(cluster.getClient().getAsyncClient().callLeader(returning,
-        new LogRequest.TransferLeadership(returning.logId(), 6), TIMEOUT));
+        new ReplicaRequest.TransferLeadership(returning.logId(), 6), TIMEOUT));
     MessageRule isolation = cluster.getNetwork().addRule(frame -> frame
         .findConsensusBody(returning.logId(), ConsensusMessage.AppendEntries.class).isPresent()
         && List.of(1, 2).contains(frame.receiverId()));
-    commitCommand(returning, new Command.UpdateSettings(Map.of("max-bytes", "20MiB")));
+    commitCommand(returning, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "20MiB")));
     waitUntil("the budget has grown", () -> getBudget(returning) == 20 << 20);
     appendBytes(returning, pinnedBytes);
     added.forEach(SimulatedNode::kill);
     cluster.runFor(Duration.ofMillis(100));
     isolation.remove();
     replaceController();
-    commitCommand(healthy, new Command.UpdateSettings(Map.of("max-bytes", "20MiB")));
+    commitCommand(healthy, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "20MiB")));
     waitUntil("the budget has grown", () -> getBudget(healthy) == 20 << 20);
 
     added.forEach(SimulatedNode::start);
@@ -450,7 +453,7 @@ class BudgetDivisionTest extends ControllerScenario {
     lowestBudgetBytes = getBudget(log);
     cluster.getNetwork().addObserver(frame -> {
       if (frame.message() instanceof LogRequest.Control control && control.logId() == log.logId()
-          && control.command() instanceof Command.SetBudget change) {
+          && control.command() instanceof PolicyCommand.SetBudget change) {
         lowestBudgetBytes = Math.min(lowestBudgetBytes, change.budgetBytes());
       }
     });

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.message.Command;
-import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeSummary;
 import java.time.Duration;
@@ -60,7 +60,7 @@ abstract class ControllerScenario {
   void replaceController() {
     SimulatedNode previous = cluster.awaitLeader(METADATA_LOG_ID);
     cluster.awaitResult(cluster.getClient().sendRequest(previous,
-        new LogRequest.TransferLeadership(METADATA_LOG_ID, 0), TIMEOUT));
+        new ReplicaRequest.TransferLeadership(METADATA_LOG_ID, 0), TIMEOUT));
     waitUntil("another node runs the controller", () -> cluster.awaitLeader(METADATA_LOG_ID) != previous);
   }
 

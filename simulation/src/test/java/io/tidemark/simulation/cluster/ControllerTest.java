@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.SubscriptionSpec;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.MoveInfo;
 import io.tidemark.protocol.model.NodeState;
@@ -137,7 +139,7 @@ class ControllerTest extends ControllerScenario {
     assertThat(cluster.awaitResult(session.append("first"))).isZero();
     assertThat(cluster.awaitResult(client.readRecords(resolved, new SubscriptionSpec(0, false, false, 0, "", TIMEOUT))))
         .hasSize(1);
-    assertThat(cluster.awaitResult(client.commitCommand(resolved, new Command.Trim(Long.MAX_VALUE))))
+    assertThat(cluster.awaitResult(client.commitCommand(resolved, new PolicyCommand.Trim(Long.MAX_VALUE))))
         .isInstanceOfSatisfying(Response.Trimmed.class, trimmed -> assertThat(trimmed.floorOffset()).isEqualTo(1));
     assertThat(cluster.findLeader(METADATA_LOG_ID)).isEmpty();
   }
@@ -195,7 +197,7 @@ class ControllerTest extends ControllerScenario {
     SimulatedNode deposed = cluster.awaitLeader(METADATA_LOG_ID);
     int successorId = deposed.getNodeId() % 5 + 1;
     cluster.awaitResult(cluster.getClient().sendRequest(deposed,
-        new LogRequest.TransferLeadership(METADATA_LOG_ID, successorId), TIMEOUT));
+        new ReplicaRequest.TransferLeadership(METADATA_LOG_ID, successorId), TIMEOUT));
 
     // All this happens before the next tick of the deposed controller.
     SimulatedNode joined = cluster.addNode();
@@ -255,7 +257,7 @@ class ControllerTest extends ControllerScenario {
 
     // The log completes the move before the request of the cancellation reaches it.
     MessageRule requests =
-        cluster.getNetwork().addRule(frame -> frame.message() instanceof LogRequest.ChangeMembership change
+        cluster.getNetwork().addRule(frame -> frame.message() instanceof ReplicaRequest.ChangeMembership change
             && change.logId() == logId && !change.voters().equals(newVoters));
     for (int nodeId : List.of(3, 6)) {
       callAnyNode(new NodeRequest.SetNodeState(nodeId, NodeState.DECOMMISSIONING, "operator"));
@@ -316,11 +318,12 @@ class ControllerTest extends ControllerScenario {
     former.kill();
     appendBytes(log, 1);
 
-    commitCommand(log, new Command.Trim(1));
-    commitCommand(log, new Command.Trim(2));
+    commitCommand(log, new PolicyCommand.Trim(1));
+    commitCommand(log, new PolicyCommand.Trim(2));
 
     var list =
-        (Response.DecisionList) cluster.awaitResult(cluster.getClient().queryLog(log, new Query.ListDecisions(1)));
+        (RetentionResponse.DecisionList) cluster
+            .awaitResult(cluster.getClient().queryLog(log, new Query.ListDecisions(1)));
     assertThat(list.decisions()).extracting(Decision::replicasLeftBehind)
         .containsExactly(List.of(), List.of(former.getNodeId()));
   }
@@ -331,7 +334,7 @@ class ControllerTest extends ControllerScenario {
     List<Response.LogLocation> logs = createLogs(4);
     for (Response.LogLocation log : logs) {
       cluster.awaitResult(cluster.getClient().getAsyncClient().callLeader(log,
-          new LogRequest.TransferLeadership(log.logId(), 2), TIMEOUT));
+          new ReplicaRequest.TransferLeadership(log.logId(), 2), TIMEOUT));
     }
     callAnyNode(new NodeRequest.SetNodeState(1, NodeState.DRAINED, "operator"));
     waitUntil("each log has a leader of its own", () -> {

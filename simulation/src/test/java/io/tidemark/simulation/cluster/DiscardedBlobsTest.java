@@ -3,11 +3,13 @@ package io.tidemark.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
 import io.tidemark.storage.fs.FileHandle;
@@ -111,7 +113,7 @@ class DiscardedBlobsTest extends RestoreScenario {
       int leaderId = cluster.getNode(5).findStatus(log.logId()).orElseThrow().leaderId();
       if (leaderId != 5 && leaderId != 0) {
         awaitResult(cluster.client.sendRequest(cluster.getNode(leaderId),
-            new LogRequest.TransferLeadership(log.logId(), 5), TIMEOUT));
+            new ReplicaRequest.TransferLeadership(log.logId(), 5), TIMEOUT));
       }
       return leaderId == 5;
     });
@@ -149,7 +151,7 @@ class DiscardedBlobsTest extends RestoreScenario {
     cluster.runFor(Duration.ofSeconds(5));
 
     assertThat(awaitResult(cluster.client.queryLog(log, new Query.ListDecisions(33))))
-        .isInstanceOf(Response.DecisionList.class);
+        .isInstanceOf(RetentionResponse.DecisionList.class);
     assertThatThrownBy(() -> awaitResult(cluster.client.queryLog(log, new Query.ListDecisions(1))))
         .isInstanceOf(CompletionException.class);
     assertThat(readBlobFiles(cluster.getNode(1))).containsOnlyKeys(expectedBlobs.keySet());
@@ -223,7 +225,7 @@ class DiscardedBlobsTest extends RestoreScenario {
         offset = appendValue(log, "x".repeat(1 << 16));
       }
       snapshots = publishSnapshots("current", offset);
-      awaitResult(cluster.client.commitCommand(log, new Command.Trim(offset)));
+      awaitResult(cluster.client.commitCommand(log, new PolicyCommand.Trim(offset)));
     }
     cluster.runFor(Duration.ofSeconds(5));
     // The discarded history has no records, so after a cut its replicas need a checkpoint.
@@ -237,7 +239,7 @@ class DiscardedBlobsTest extends RestoreScenario {
     for (int index = 0; index < 6; index++) {
       // Snapshot ids are entry indexes, so different strides make some ids of the two histories equal.
       if (content.equals("current")) {
-        awaitResult(cluster.client.commitCommand(log, new Command.UpdateSettings(Map.of("max-bytes", "8MiB"))));
+        awaitResult(cluster.client.commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "8MiB"))));
       }
       published.add(awaitResult(
           cluster.client.uploadSnapshot(log, offset, "kind-" + index, content.getBytes(StandardCharsets.UTF_8))));
@@ -248,7 +250,7 @@ class DiscardedBlobsTest extends RestoreScenario {
   private void addDecisions(int decisionCount) {
     for (int index = 0; index < decisionCount; index++) {
       awaitResult(cluster.client.commitCommand(log,
-          new Command.UpdateSettings(Map.of("snapshots-per-kind", Integer.toString(3 + index % 2)))));
+          new PolicyCommand.UpdateSettings(Map.of("snapshots-per-kind", Integer.toString(3 + index % 2)))));
     }
   }
 
@@ -260,7 +262,7 @@ class DiscardedBlobsTest extends RestoreScenario {
   private CompletableFuture<Optional<String>> readSnapshot(int nodeId, SnapshotInfo snapshot) {
     CompletableFuture<Optional<String>> content = new CompletableFuture<>();
     cluster.client.getAsyncClient().callNode(cluster.getNode(nodeId).getInfo(),
-        new LogRequest.ReadSnapshotChunk(log.logId(), snapshot.snapshotId(), 0, 100), List.of(), TIMEOUT,
+        new SnapshotRequest.ReadSnapshotChunk(log.logId(), snapshot.snapshotId(), 0, 100), List.of(), TIMEOUT,
         (response, payload) -> content.complete(
             response instanceof Failure ? Optional.empty() : Optional.of(payload.toString(StandardCharsets.UTF_8))));
     return content;

@@ -3,6 +3,8 @@ package io.tidemark.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import java.time.Duration;
 import java.util.List;
@@ -23,9 +25,9 @@ class DiscardedFloorTest extends RestoreScenario {
     appendRecords(orders, 288);
     cluster.getNode(3).kill();
     appendRecords(orders, 16);
-    commitCommand(orders, new Command.Checkpoint("audit", Command.Checkpoint.ANY_EPOCH, 268));
-    commitCommand(orders, new Command.Trim(268));
-    commitCommand(orders, new Command.UpdateSettings(Map.of("max-bytes", "5MiB")));
+    commitCommand(orders, new ConsumerCommand.Checkpoint("audit", ConsumerCommand.Checkpoint.ANY_EPOCH, 268));
+    commitCommand(orders, new PolicyCommand.Trim(268));
+    commitCommand(orders, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "5MiB")));
     raiseBudget(payments, 20 << 20);
     appendRecords(payments, 288);
     cluster.getNode(3).start();
@@ -45,7 +47,7 @@ class DiscardedFloorTest extends RestoreScenario {
   private Response.LogLocation createPinnedLog(String name, String maxBytes) {
     Response.LogLocation log = awaitResult(cluster.client.getAsyncClient().createLog(name,
         Map.of("snapshot-policy", "position", "max-bytes", maxBytes), TIMEOUT));
-    commitCommand(log, new Command.RegisterConsumer("audit", 0, false, "", ""));
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
     return log;
   }
 

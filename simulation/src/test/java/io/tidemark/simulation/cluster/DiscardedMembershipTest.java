@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.client.LogStatus;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
@@ -113,7 +114,7 @@ class DiscardedMembershipTest extends RestoreScenario {
     restoreNode(1,
         copyDiskOfDiscardedHistory(1, () -> moveLog(resolveLog("tidemark.metadata"), List.of(1, 2, 3, 6, 7))));
 
-    var description = (Response.NodeDescription) awaitResult(cluster.client.getAsyncClient()
+    var description = (StatusResponse.NodeDescription) awaitResult(cluster.client.getAsyncClient()
         .callNode(cluster.getNode(1).getInfo(), new NodeRequest.DescribeNode(), TIMEOUT));
     assertThat(description.metadataLog().replicas()).map(NodeInfo::nodeId).isEqualTo(FOUNDER_IDS);
   }

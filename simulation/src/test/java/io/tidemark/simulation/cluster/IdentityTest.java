@@ -9,6 +9,8 @@ import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
@@ -170,17 +172,17 @@ class IdentityTest extends RestoreScenario {
     startCluster(5, 5);
     Response.LogLocation log = createLog("payments");
     appendValue(log, "kept");
-    long epoch = ((Response.ConsumerResult) commitAsNewClient(log,
-        new Command.RegisterConsumer("ledger", 0, false, "", ""))).consumer().epoch();
+    long epoch = ((ConsumerResponse.ConsumerResult) commitAsNewClient(log,
+        new ConsumerCommand.RegisterConsumer("ledger", 0, false, "", ""))).consumer().epoch();
     backUpNodes(FOUNDER_IDS);
     appendValue(log, "discarded");
-    long discardedId = findHistoryId(log, 2);
+    long discardedId = findLeaderEpochId(log, 2);
     restoreBackups();
     appendValue(log, "replacement");
 
-    assertThatThrownBy(() -> commitAsNewClient(log, new Command.Checkpoint("ledger", epoch, 2, 0, discardedId)))
+    assertThatThrownBy(() -> commitAsNewClient(log, new ConsumerCommand.Checkpoint("ledger", epoch, 2, 0, discardedId)))
         .hasMessageContaining("restored from an older copy");
-    commitAsNewClient(log, new Command.Checkpoint("ledger", epoch, 2, 0, findHistoryId(log, 2)));
+    commitAsNewClient(log, new ConsumerCommand.Checkpoint("ledger", epoch, 2, 0, findLeaderEpochId(log, 2)));
   }
 
   private Response commitAsNewClient(Response.LogLocation log, Command command) {
@@ -189,10 +191,10 @@ class IdentityTest extends RestoreScenario {
     return result.join();
   }
 
-  private long findHistoryId(Response.LogLocation log, long endOffset) {
+  private long findLeaderEpochId(Response.LogLocation log, long endOffset) {
     return cluster.getNodes().stream().flatMap(node -> node.findReplica(log.logId()).stream())
         .filter(replica -> replica.getRaft().getLeader() != null).findFirst().orElseThrow().getHistory()
-        .findHistoryId(endOffset);
+        .findLeaderEpochId(endOffset);
   }
 
   @ParameterizedTest

@@ -8,13 +8,20 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.AccessList;
 import io.tidemark.protocol.message.AccessRequest;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReadResponse;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.NodeState;
@@ -56,7 +63,7 @@ class LateCommandTest extends ControllerScenario {
     Response.LogLocation log = cluster.createLog("orders", Map.of());
     CheckedSession holder = cluster.awaitResult(cluster.getClient().openSession(log, "outbox"));
     cluster.awaitResult(holder.append(5, new byte[1]));
-    Response first = commitCommand(log, new Command.DeleteSession("outbox", "retired", 0));
+    Response first = commitCommand(log, new SessionCommand.DeleteSession("outbox", "retired", 0));
     Message deletion = getLastRequest(LogRequest.Control.class);
     CheckedSession successor = cluster.awaitResult(cluster.getClient().openSession(log, "outbox"));
 
@@ -74,7 +81,7 @@ class LateCommandTest extends ControllerScenario {
     cluster.awaitResult(cluster.awaitResult(cluster.getClient().openSession(log, "outbox")).append(5, new byte[1]));
     cluster.awaitResult(cluster.getClient().openSession(log, "outbox"));
     Message opening = getLastRequest(LogRequest.Control.class);
-    commitCommand(log, new Command.DeleteSession("outbox", "retired", 0));
+    commitCommand(log, new SessionCommand.DeleteSession("outbox", "retired", 0));
 
     assertOutcomeUnknown(deliverLate(cluster.awaitLeader(log.logId()), opening));
   }
@@ -83,7 +90,7 @@ class LateCommandTest extends ControllerScenario {
   void lateTrimGetsItsFirstAnswerAndCutsNoNewerRecord() {
     Response.LogLocation log = cluster.createLog("orders", POSITION_POLICY);
     appendBytes(log, 1);
-    Response first = commitCommand(log, new Command.Trim(Long.MAX_VALUE));
+    Response first = commitCommand(log, new PolicyCommand.Trim(Long.MAX_VALUE));
     Message trim = getLastRequest(LogRequest.Control.class);
     appendBytes(log, 1);
 
@@ -95,18 +102,18 @@ class LateCommandTest extends ControllerScenario {
   void forgottenCheckpointUndoesNoRewindAfterAllReplicasRestart() {
     Response.LogLocation log = cluster.createLog("orders", Map.of("segment-bytes", "4KiB"));
     appendBytes(log, 1);
-    commitCommand(log, new Command.RegisterConsumer("audit", 0, false, "", ""));
-    commitCommand(log, new Command.Checkpoint("audit", Command.Checkpoint.ANY_EPOCH, 1));
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
+    commitCommand(log, new ConsumerCommand.Checkpoint("audit", ConsumerCommand.Checkpoint.ANY_EPOCH, 1));
     Message checkpoint = getLastRequest(LogRequest.Control.class);
-    commitCommand(log, new Command.RewindConsumer("audit", 0));
-    runConcurrently(600, _ -> cluster.getClient().commitCommand(log, new Command.UpdateSettings(Map.of())));
+    commitCommand(log, new ConsumerCommand.RewindConsumer("audit", 0));
+    runConcurrently(600, _ -> cluster.getClient().commitCommand(log, new PolicyCommand.UpdateSettings(Map.of())));
     appendBytes(log, 1 << 17);
     cluster.getNodes().forEach(SimulatedNode::kill);
     cluster.getNodes().forEach(SimulatedNode::start);
 
     assertOutcomeUnknown(deliverLate(cluster.awaitLeader(log.logId()), checkpoint));
     assertThat(cluster.awaitResult(cluster.getClient().queryLog(log, new Query.ListConsumers())))
-        .isInstanceOfSatisfying(Response.ConsumerList.class,
+        .isInstanceOfSatisfying(ConsumerResponse.ConsumerList.class,
             list -> assertThat(list.consumers().getFirst().checkpointOffset()).isZero());
   }
 
@@ -115,12 +122,13 @@ class LateCommandTest extends ControllerScenario {
     Response.LogLocation log = cluster.createLog("orders", Map.of());
     long logId = log.logId();
     appendBytes(log, 1);
-    commitCommand(log, new Command.RegisterConsumer("audit", 0, false, "", ""));
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
     List<Message> changes = List.of(
-        new LogRequest.Control(logId, 77, "operator", new Command.Checkpoint("audit", Command.Checkpoint.ANY_EPOCH, 1)),
-        new LogRequest.Control(logId, 0, "operator", new Command.CloseSession(3, 0)),
+        new LogRequest.Control(logId, 77, "operator",
+            new ConsumerCommand.Checkpoint("audit", ConsumerCommand.Checkpoint.ANY_EPOCH, 1)),
+        new LogRequest.Control(logId, 0, "operator", new SessionCommand.CloseSession(3, 0)),
         new LogRequest.Append(logId, 3, 1, LogRequest.NO_NUMBER, LogRequest.NO_NUMBER),
-        new LogRequest.TransferLeadership(logId, 0), new LogRequest.TrustDisk(logId, "operator", "reason"),
+        new ReplicaRequest.TransferLeadership(logId, 0), new ReplicaRequest.TrustDisk(logId, "operator", "reason"),
         new NodeRequest.CreateLog("other", Map.of(), 77, "operator"), new NodeRequest.DeleteLog(logId, "", 0, 0),
         new NodeRequest.SetNodeState(1, NodeState.DRAINED, "operator"),
         new NodeRequest.ChangeReplicas(logId, List.of(1), List.of(), List.of(), "operator"),
@@ -135,11 +143,12 @@ class LateCommandTest extends ControllerScenario {
   @Test
   void lateOpeningOfRemovedSessionFencesNoSuccessor() {
     Response.LogLocation log = cluster.createLog("orders", Map.of());
-    long sessionId = ((Response.SessionOpened) commitCommand(log, new Command.OpenSession("outbox"))).sessionId();
+    long sessionId =
+        ((SessionResponse.SessionOpened) commitCommand(log, new SessionCommand.OpenSession("outbox"))).sessionId();
     Message opening = getLastRequest(LogRequest.Control.class);
     long sessionToken = ((LogRequest.Control) getLastRequest(LogRequest.Control.class)).token();
     CheckedSession successor = cluster.awaitResult(cluster.getClient().openSession(log, "outbox"));
-    commitCommand(log, new Command.CloseSession(sessionId, sessionToken));
+    commitCommand(log, new SessionCommand.CloseSession(sessionId, sessionToken));
 
     deliverLate(cluster.awaitLeader(log.logId()), opening);
 
@@ -149,10 +158,10 @@ class LateCommandTest extends ControllerScenario {
   @Test
   void lateAttemptOfRefusedDeletionDeletesNothing() {
     Response.LogLocation log = cluster.createLog("orders", Map.of());
-    commitCommand(log, new Command.RegisterConsumer("audit", 0, false, "", ""));
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
     assertThatThrownBy(() -> deleteLog(log)).hasMessageContaining("registered consumer");
     Message deletion = getLastRequest(NodeRequest.DeleteLog.class);
-    commitCommand(log, new Command.UnregisterConsumer("audit"));
+    commitCommand(log, new ConsumerCommand.UnregisterConsumer("audit"));
 
     deliverLate(cluster.getNode(1), deletion);
 
@@ -241,7 +250,7 @@ class LateCommandTest extends ControllerScenario {
   void lateTransferUndoesNoLaterOne() {
     Response.LogLocation log = cluster.createLog("orders", Map.of());
     transferLeadership(log, 1);
-    Message transfer = getLastRequest(LogRequest.TransferLeadership.class);
+    Message transfer = getLastRequest(ReplicaRequest.TransferLeadership.class);
     transferLeadership(log, 2);
 
     deliverLate(cluster.getNode(2), transfer);
@@ -254,7 +263,7 @@ class LateCommandTest extends ControllerScenario {
   void controllerFinishesInterruptedDeletionAndRecordsItsDecision() {
     Response.LogLocation log = cluster.createLog("orders", Map.of());
     cluster.awaitResult(cluster.getClient().getAsyncClient().callLeader(log,
-        new LogRequest.Control(log.logId(), 1, "alice", new Command.MarkDeleted()), TIMEOUT));
+        new LogRequest.Control(log.logId(), 1, "alice", new PolicyCommand.MarkDeleted()), TIMEOUT));
 
     waitUntil("the log is removed", () -> listLogs().isEmpty());
 
@@ -269,7 +278,7 @@ class LateCommandTest extends ControllerScenario {
     SimulatedNode leader = cluster.awaitLeader(log.logId());
     cluster.getNodes().forEach(SimulatedNode::stallDisk);
     cluster.getClient().getAsyncClient().callNode(leader.getInfo(),
-        new LogRequest.Control(log.logId(), 1, "alice", new Command.MarkDeleted(), 1), TIMEOUT);
+        new LogRequest.Control(log.logId(), 1, "alice", new PolicyCommand.MarkDeleted(), 1), TIMEOUT);
     cluster.runFor(Duration.ofMillis(50));
     CompletableFuture<Long> append = session.append("after the deletion");
     cluster.runFor(Duration.ofMillis(50));
@@ -292,7 +301,7 @@ class LateCommandTest extends ControllerScenario {
   void deletionThatFailsAfterItsFirstStepHasAnUnknownOutcome() {
     Response.LogLocation log = cluster.createLog("orders", Map.of());
     cluster.getNetwork().addRule(
-        frame -> frame.message() instanceof Response.Records && cluster.getCommittedLog(log.logId()).isDeleted());
+        frame -> frame.message() instanceof ReadResponse.Records && cluster.getCommittedLog(log.logId()).isDeleted());
 
     assertThat(deliverLate(cluster.getNode(1), new NodeRequest.DeleteLog(log.logId(), "operator", 1, 0)))
         .isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.code())
@@ -321,7 +330,7 @@ class LateCommandTest extends ControllerScenario {
 
   private void transferLeadership(Response.LogLocation log, int nodeId) {
     cluster.awaitResult(cluster.getClient().getAsyncClient().callLeader(log,
-        new LogRequest.TransferLeadership(log.logId(), nodeId), TIMEOUT));
+        new ReplicaRequest.TransferLeadership(log.logId(), nodeId), TIMEOUT));
     waitUntil("node " + nodeId + " leads", () -> cluster.awaitLeader(log.logId()).getNodeId() == nodeId);
     cluster.awaitConvergence(log.logId());
   }
@@ -331,7 +340,7 @@ class LateCommandTest extends ControllerScenario {
   }
 
   private List<Decision> listMetadataDecisions() {
-    return ((Response.DecisionList) deliverLate(cluster.awaitLeader(METADATA_LOG_ID),
+    return ((RetentionResponse.DecisionList) deliverLate(cluster.awaitLeader(METADATA_LOG_ID),
         new LogRequest.Inspect(METADATA_LOG_ID, new Query.ListDecisions(1)))).decisions();
   }
 

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import java.time.Duration;
 import java.util.List;
@@ -36,15 +39,16 @@ class RecreatedLogTest extends RestoreScenario {
     appendValue(log, "new");
 
     assertThat(awaitResult(cluster.client.uploadSnapshot(log, 0, "default", new byte[1])).offset()).isEqualTo(2);
-    var registered = (Response.ConsumerResult) commitCommand(log, new Command.RegisterConsumer("a", 0, false, "", ""));
+    var registered = (ConsumerResponse.ConsumerResult) commitCommand(log,
+        new ConsumerCommand.RegisterConsumer("a", 0, false, "", ""));
     assertThat(registered.consumer().checkpointOffset()).isEqualTo(2);
-    commitCommand(log, new Command.Checkpoint("a", registered.consumer().epoch(), 0));
-    commitCommand(log, new Command.Checkpoint("a", registered.consumer().epoch(), 3));
-    commitCommand(log, new Command.UpdateSettings(Map.of("snapshot-policy", "position")));
-    commitCommand(log, new Command.Trim(3));
+    commitCommand(log, new ConsumerCommand.Checkpoint("a", registered.consumer().epoch(), 0));
+    commitCommand(log, new ConsumerCommand.Checkpoint("a", registered.consumer().epoch(), 3));
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("snapshot-policy", "position")));
+    commitCommand(log, new PolicyCommand.Trim(3));
 
     assertThatThrownBy(() -> readValues(log)).hasMessageContaining("below the floor 3");
-    assertThatThrownBy(() -> commitCommand(log, new Command.RewindConsumer("a", 0)))
+    assertThatThrownBy(() -> commitCommand(log, new ConsumerCommand.RewindConsumer("a", 0)))
         .hasMessageContaining("below the floor 3");
   }
 
@@ -75,7 +79,7 @@ class RecreatedLogTest extends RestoreScenario {
   @Test
   void keepsTheEndOffsetOfADeletionThatTheControllerFinishes() {
     startCluster(5, 5);
-    commitCommand(createLogWithTwoRecords(), new Command.MarkDeleted());
+    commitCommand(createLogWithTwoRecords(), new PolicyCommand.MarkDeleted());
     cluster.runFor(Duration.ofSeconds(10));
 
     assertThat(createLog("orders").firstOffset()).isEqualTo(2);

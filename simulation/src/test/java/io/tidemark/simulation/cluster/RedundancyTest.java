@@ -3,10 +3,10 @@ package io.tidemark.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsensusMessage;
-import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.simulation.network.MessageRule;
@@ -38,7 +38,7 @@ class RedundancyTest extends ControllerScenario {
   void spareReplacesVoterOfLogWhoseMaxBytesExceedsTheDisks() {
     startCluster(5, SETTINGS);
     Response.LogLocation log = cluster.createLog("orders", Map.of("max-bytes", "4MiB"));
-    commitCommand(log, new Command.UpdateSettings(Map.of("max-bytes", "1GiB")));
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "1GiB")));
     addNode("rack-2", "16MiB");
 
     cluster.getNode(5).kill();
@@ -81,7 +81,7 @@ class RedundancyTest extends ControllerScenario {
     waitUntil("the growth has begun", () -> cluster.getCommittedLog(log.logId()).getMembership().isChanging());
     addNode("rack-2", "16MiB");
     MessageRule cancellations =
-        cluster.getNetwork().addRule(frame -> frame.message() instanceof LogRequest.ChangeMembership change
+        cluster.getNetwork().addRule(frame -> frame.message() instanceof ReplicaRequest.ChangeMembership change
             && change.logId() == log.logId() && change.voters().size() == 4);
     callAnyNode(new NodeRequest.SetNodeState(5, NodeState.DECOMMISSIONING, "operator"));
     waitUntil("the move is cancelled", () -> cancellations.getMatchCount() > 0);
@@ -143,7 +143,7 @@ class RedundancyTest extends ControllerScenario {
   void refusesSecondDecommissioningThatNeedsTheSameSpare() {
     startCluster(5, SETTINGS);
     addNode("rack-1", "16MiB").stallDisk();
-    cluster.getNetwork().addRule(frame -> frame.message() instanceof LogRequest.ChangeMembership);
+    cluster.getNetwork().addRule(frame -> frame.message() instanceof ReplicaRequest.ChangeMembership);
     cluster.getNode(6).kill();
     callAnyNode(new NodeRequest.SetNodeState(1, NodeState.DECOMMISSIONING, "operator"));
 

@@ -3,10 +3,10 @@ package io.tidemark.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.internal.SubscriptionSpec;
-import io.tidemark.protocol.message.Command;
-import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.NodeState;
@@ -38,7 +38,7 @@ abstract class RestoreScenario {
     nodeIds.forEach(nodeId -> backups.put(nodeId, cluster.getNode(nodeId).getFileSystem().copyImage()));
   }
 
-  /** Restores whole hosts, so that neither a witness nor a marker shows the restore. */
+  /** Restores whole hosts, so that neither a durability marker nor a marker shows the restore. */
   void restoreBackups() {
     backups.keySet().forEach(nodeId -> cluster.getNode(nodeId).getMarkerStore().eraseMarker());
     restoreDisksAndReboot();
@@ -77,11 +77,12 @@ abstract class RestoreScenario {
 
   void trustDisks(Response.LogLocation log, List<Integer> nodeIds) {
     nodeIds.forEach(nodeId -> awaitResult(cluster.client.sendRequest(cluster.getNode(nodeId),
-        new LogRequest.TrustDisk(log.logId(), "alice", "all nodes were restored"), TIMEOUT)));
+        new ReplicaRequest.TrustDisk(log.logId(), "alice", "all nodes were restored"), TIMEOUT)));
   }
 
   void raiseBudget(Response.LogLocation log, long budgetBytes) {
-    awaitResult(cluster.client.commitCommand(log, new Command.UpdateSettings(Map.of("max-bytes", "" + budgetBytes))));
+    awaitResult(
+        cluster.client.commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "" + budgetBytes))));
     cluster.runFor(Duration.ofSeconds(10));
     assertThat(((Response.Settings) awaitResult(cluster.client.queryLog(log, new Query.GetSettings()))).budgetBytes())
         .isEqualTo(budgetBytes);

@@ -178,7 +178,7 @@ class RestoreTest extends RestoreScenario {
     assertThat(readValues(log, nodeId)).containsExactly("kept", "current");
   }
 
-  /** Every host reboots with each restore, so no witness shows that a disk is of another history. */
+  /** Every host reboots with each restore, so no durability marker shows that a disk is of another history. */
   @ParameterizedTest
   @CsvSource({"3, 0, false", "3, 3, false", "3, 0, true", "1, 3, true", "6, 0, false", "6, 3, true"})
   void servesNoRecordOfDiscardedHistoryAfterReboot(int nodeId, int discardedElectionCount, boolean rebootsAllHosts) {

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.KafkaCommit;
 import java.time.Duration;
 import java.util.Optional;
@@ -20,13 +24,15 @@ class RestoredConsumerTest extends RestoreScenario {
     backUpNodes(FOUNDER_IDS);
     appendValue(log, "discarded");
     long readEpoch = findStart(log).readEpoch();
-    long historyId = ((Response.UploadOpened) commit(log, new Command.BeginSnapshot(2, "ledger", 1))).historyId();
+    long leaderEpochId =
+        ((SnapshotResponse.UploadOpened) commit(log, new SnapshotCommand.BeginSnapshot(2, "ledger", 1)))
+            .leaderEpochId();
     restoreBackups();
     appendValue(log, "replacement");
 
     assertThat(findStart(log).restoredEndOffset()).contains(1L);
     assertThatThrownBy(() -> checkpoint(log, readEpoch)).hasMessageContaining("may have been restored");
-    assertThatThrownBy(() -> commit(log, new Command.BeginSnapshot(2, "ledger", 1, historyId)))
+    assertThatThrownBy(() -> commit(log, new SnapshotCommand.BeginSnapshot(2, "ledger", 1, leaderEpochId)))
         .hasMessageContaining("restored from an older copy");
     checkpoint(log, findStart(log).readEpoch());
   }
@@ -47,7 +53,7 @@ class RestoredConsumerTest extends RestoreScenario {
   @Test
   void refusesAKafkaReadersCommitUntilResumed() {
     Response.LogLocation log = startWithConsumer();
-    var command = new Command.Checkpoint("ledger", findStart(log).consumer().orElseThrow().epoch(), 2, 0, 0,
+    var command = new ConsumerCommand.Checkpoint("ledger", findStart(log).consumer().orElseThrow().epoch(), 2, 0, 0,
         Optional.of(new KafkaCommit(KafkaCommit.Sender.READER, "0")));
     backUpNodes(FOUNDER_IDS);
     appendValue(log, "discarded");
@@ -56,7 +62,7 @@ class RestoredConsumerTest extends RestoreScenario {
 
     assertThatThrownBy(() -> commit(log, command)).hasMessageContaining("tidemark consumer resume payments ledger");
     long suspensionId = findStart(log).consumer().orElseThrow().kafkaSuspension().orElseThrow().id();
-    commit(log, new Command.ResumeConsumer("ledger", suspensionId));
+    commit(log, new ConsumerCommand.ResumeConsumer("ledger", suspensionId));
     assertThat(commit(log, command)).isEqualTo(Response.DONE);
   }
 
@@ -64,16 +70,16 @@ class RestoredConsumerTest extends RestoreScenario {
     startCluster(5, 5);
     Response.LogLocation log = createLog("payments");
     appendValue(log, "kept");
-    commit(log, new Command.RegisterConsumer("ledger", 0, false, "", ""));
+    commit(log, new ConsumerCommand.RegisterConsumer("ledger", 0, false, "", ""));
     return log;
   }
 
-  private Response.StartPoint findStart(Response.LogLocation log) {
-    return (Response.StartPoint) awaitResult(cluster.client.queryLog(log, new Query.FindStart("ledger")));
+  private ConsumerResponse.StartPoint findStart(Response.LogLocation log) {
+    return (ConsumerResponse.StartPoint) awaitResult(cluster.client.queryLog(log, new Query.FindStart("ledger")));
   }
 
   private void checkpoint(Response.LogLocation log, long readEpoch) {
-    commit(log, new Command.Checkpoint("ledger", Command.Checkpoint.ANY_EPOCH, 2, readEpoch, 0));
+    commit(log, new ConsumerCommand.Checkpoint("ledger", ConsumerCommand.Checkpoint.ANY_EPOCH, 2, readEpoch, 0));
   }
 
   private Response commit(Response.LogLocation log, Command command) {

@@ -5,23 +5,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.Precondition;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** Which offsets need a history id after a restore of all nodes, and that none does after a power loss. */
+/** Which offsets need a leader epoch id after a restore of all nodes, and that none does after a power loss. */
 class RestoredOffsetTest extends RestoreScenario {
   private static final List<Command> COMMANDS_AT_OFFSET_2 = List.of(
-      new Command.PublishExternalSnapshot(2, "state", "file:/state", 0, ""),
-      new Command.RegisterConsumer("search", 2, false, "", ""),
-      new Command.Checkpoint("ledger", Command.Checkpoint.ANY_EPOCH, 2), new Command.Trim(2));
+      new SnapshotCommand.PublishExternalSnapshot(2, "state", "file:/state", 0, ""),
+      new ConsumerCommand.RegisterConsumer("search", 2, false, "", ""),
+      new ConsumerCommand.Checkpoint("ledger", ConsumerCommand.Checkpoint.ANY_EPOCH, 2), new PolicyCommand.Trim(2));
 
   @Test
-  void offsetAboveARestoreNeedsAHistoryIdOfTheNewRecords() {
+  void offsetAboveARestoreNeedsALeaderEpochIdOfTheNewRecords() {
     Response.LogLocation log = startWithOneRecord();
     backUpNodes(FOUNDER_IDS);
     appendValue(log, "discarded");
@@ -34,7 +38,7 @@ class RestoredOffsetTest extends RestoreScenario {
     assertThat(getVersion(log).restoredEndOffset()).contains(1L);
     assertThat(countRecordsFrom(log, 1)).isEqualTo(2);
     assertThatThrownBy(() -> countRecordsFrom(log, 2)).hasMessageContaining("restored to offset 1");
-    assertThatThrownBy(() -> commitCommand(log, new Command.BeginSnapshot(2, "state", 1), Optional.empty()))
+    assertThatThrownBy(() -> commitCommand(log, new SnapshotCommand.BeginSnapshot(2, "state", 1), Optional.empty()))
         .hasMessageContaining("restored to offset 1");
     for (Command command : COMMANDS_AT_OFFSET_2) {
       assertThatThrownBy(() -> commitCommand(log, command, Optional.empty()))
@@ -43,7 +47,7 @@ class RestoredOffsetTest extends RestoreScenario {
           .hasMessageContaining("are not those that were read");
       commitCommand(log, command, getPrecondition(log));
     }
-    commitCommand(log, new Command.PublishExternalSnapshot(3, "state", "file:/state", 0, ""),
+    commitCommand(log, new SnapshotCommand.PublishExternalSnapshot(3, "state", "file:/state", 0, ""),
         Optional.of(Precondition.FORCED));
   }
 
@@ -62,16 +66,16 @@ class RestoredOffsetTest extends RestoreScenario {
     startCluster(5, 5);
     Response.LogLocation log = createLog("payments");
     appendValue(log, "kept");
-    commitCommand(log, new Command.RegisterConsumer("ledger", 0, false, "", ""), Optional.empty());
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("ledger", 0, false, "", ""), Optional.empty());
     return log;
   }
 
   private LogVersion getVersion(Response.LogLocation log) {
-    return ((Response.Version) awaitResult(cluster.client.queryLog(log, new Query.GetOffsets(true)))).version();
+    return ((ReadResponse.Version) awaitResult(cluster.client.queryLog(log, new Query.GetOffsets(true)))).version();
   }
 
   private Optional<Precondition> getPrecondition(Response.LogLocation log) {
-    return Optional.of(new Precondition(getVersion(log).endHistoryId(), 0, Optional.empty(), false));
+    return Optional.of(new Precondition(getVersion(log).endLeaderEpochId(), 0, Optional.empty(), false));
   }
 
   private int countRecordsFrom(Response.LogLocation log, long offset) {

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.core.log.LogDescriptor;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
 import io.tidemark.simulation.invariant.CommittedLog;
@@ -116,7 +116,7 @@ class SimulatedClusterTest {
   @Test
   void replicaServesAllRecordsAgainAfterItsOldestFilesWereRemoved() {
     cluster.awaitResult(cluster.getClient().commitCommand(log,
-        new Command.UpdateSettings(Map.of("segment-bytes", "4KiB"))));
+        new PolicyCommand.UpdateSettings(Map.of("segment-bytes", "4KiB"))));
     for (int count = 0; count < 40; count++) {
       appendRecord();
     }

@@ -3,12 +3,17 @@ package io.tidemark.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.core.retention.SpaceDivision;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.core.space.SpaceDivision;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotRequest;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,7 +63,7 @@ class SnapshotSpaceTest extends ControllerScenario {
     Response.LogLocation other = occupyRemainingSpace();
     assertThat(fillLog(log) << 16).isBetween(MAX_BYTES * 68L / 100, MAX_BYTES * 70L / 100);
 
-    commitCommand(other, new Command.UpdateSettings(Map.of("max-bytes", "1MiB")));
+    commitCommand(other, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "1MiB")));
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(fillLog(log) << 16).isGreaterThan(MAX_BYTES * 93L / 100);
@@ -97,7 +102,7 @@ class SnapshotSpaceTest extends ControllerScenario {
   @Test
   void roomBeyondMaxBytesStaysReservedForAKindThatWillHoldTheFloor() {
     Response.LogLocation log = createFixedLog("ledger,search");
-    commitCommand(log, new Command.RegisterConsumer("audit", 0, false, "", ""));
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
     appendBytes(log, 1 << 20);
     publishSnapshot(log, 8, "ledger", 1 << 20);
     long endOffset = fillLog(log);
@@ -153,7 +158,7 @@ class SnapshotSpaceTest extends ControllerScenario {
   void invalidUploadCutsNoOtherLog(long offset, String kind, String expectedMessage) {
     Response.LogLocation log = cluster.createLog("payments", POSITION_POLICY);
     appendBytes(log, 1);
-    commitCommand(log, new Command.Trim(1));
+    commitCommand(log, new PolicyCommand.Trim(1));
     Response.LogLocation other = cluster.createLog("events", POSITION_POLICY);
     for (int step = 0; step < 10; step++) {
       appendBytes(other, 1 << 20);
@@ -185,7 +190,7 @@ class SnapshotSpaceTest extends ControllerScenario {
 
     assertThatThrownBy(() -> publishSnapshot(log, endOffset, "ledger", MAX_BYTES / 16)).hasMessageContaining("evict");
 
-    commitCommand(log, new Command.EvictConsumer("indexer", "stopped"));
+    commitCommand(log, new ConsumerCommand.EvictConsumer("indexer", "stopped"));
     publishSnapshot(log, endOffset, "ledger", MAX_BYTES / 16);
     appendBytes(log, 1 << 20);
   }
@@ -202,20 +207,20 @@ class SnapshotSpaceTest extends ControllerScenario {
     assertThatThrownBy(() -> publishSnapshot(log, endOffset, "ledger", MAX_BYTES / 5))
         .hasMessageContaining("exceeds the");
 
-    commitCommand(sharing, new Command.UpdateSettings(Map.of("retain-bytes", "11MiB")));
+    commitCommand(sharing, new PolicyCommand.UpdateSettings(Map.of("retain-bytes", "11MiB")));
     publishSnapshot(log, endOffset, "ledger", MAX_BYTES / 4);
     appendBytes(log, 1 << 20);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void fullLogRemovesAnOlderSnapshotOnlyForAnUploadThatNeedsItsRoom(boolean hasSpareRoom) {
+  void fullLogRemovesAnOlderSnapshotOnlyForAnUploadThatNeedsItsRoom(boolean hasSpareCapacity) {
     Response.LogLocation log = createFixedLog("");
-    if (!hasSpareRoom) {
+    if (!hasSpareCapacity) {
       occupyRemainingSpace();
     }
     appendBytes(log, 1 << 20);
-    commitCommand(log, new Command.RegisterConsumer("audit", 0, false, "", ""));
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
     publishSnapshot(log, 10, "ledger", MAX_BYTES / 20);
     fillLog(log);
     publishSnapshot(log, 11, "ledger", MAX_BYTES / 20);
@@ -224,7 +229,7 @@ class SnapshotSpaceTest extends ControllerScenario {
 
     publishSnapshot(log, 12, "ledger", MAX_BYTES / 20);
 
-    assertThat(listSnapshotOffsets(log)).isEqualTo(hasSpareRoom ? List.of(10L, 11L, 12L) : List.of(11L, 12L));
+    assertThat(listSnapshotOffsets(log)).isEqualTo(hasSpareCapacity ? List.of(10L, 11L, 12L) : List.of(11L, 12L));
   }
 
   @ParameterizedTest
@@ -233,7 +238,7 @@ class SnapshotSpaceTest extends ControllerScenario {
     Response.LogLocation log = createFixedLog("ledger");
     publishSnapshot(log, 0, "ledger", previousBytes);
     long endOffset = fillLog(log);
-    commitCommand(log, new Command.UpdateSettings(Map.of("max-bytes", "4MiB")));
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "4MiB")));
 
     publishSnapshot(log, endOffset, "ledger", Math.max(previousBytes, 512 << 10));
 
@@ -245,8 +250,9 @@ class SnapshotSpaceTest extends ControllerScenario {
     Response.LogLocation log = createFixedLog("ledger");
     List<Message> requests = new ArrayList<>();
     cluster.getNetwork().addObserver(frame -> {
-      if (frame.message() instanceof LogRequest.FinishSnapshot || frame.message() instanceof LogRequest.Control control
-          && control.command() instanceof Command.BeginSnapshot) {
+      if (frame.message() instanceof SnapshotRequest.FinishSnapshot
+          || frame.message() instanceof LogRequest.Control control
+              && control.command() instanceof SnapshotCommand.BeginSnapshot) {
         requests.add(frame.message());
       }
     });
@@ -267,7 +273,7 @@ class SnapshotSpaceTest extends ControllerScenario {
     appendBytes(log, 3 << 20);
     publishSnapshot(log, 0, "ledger", MAX_BYTES / 16);
     publishSnapshot(log, 40, "search", MAX_BYTES / 16);
-    commitCommand(log, new Command.RegisterConsumer("indexer", 40, true, "search", ""));
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("indexer", 40, true, "search", ""));
     long endOffset = fillLog(log);
     publishSnapshot(log, endOffset, "search", MAX_BYTES / 16);
     return endOffset;
@@ -287,7 +293,7 @@ class SnapshotSpaceTest extends ControllerScenario {
   /** Appends records of 64 KiB until one is refused, and returns the end offset. */
   private long fillLog(Response.LogLocation log) {
     assertThatThrownBy(() -> appendBytes(log, MAX_BYTES)).hasMessageContaining("refuses appends");
-    return ((Response.Explanation) queryLog(log, new Query.ExplainRetention())).explanation().endOffset();
+    return ((RetentionResponse.Explanation) queryLog(log, new Query.ExplainRetention())).explanation().endOffset();
   }
 
   private SnapshotInfo publishSnapshot(Response.LogLocation log, long offset, String kind, int sizeBytes) {
@@ -299,11 +305,11 @@ class SnapshotSpaceTest extends ControllerScenario {
   }
 
   private List<SnapshotInfo> listSnapshots(Response.LogLocation log) {
-    return ((Response.SnapshotList) queryLog(log, new Query.ListSnapshots())).snapshots();
+    return ((SnapshotResponse.SnapshotList) queryLog(log, new Query.ListSnapshots())).snapshots();
   }
 
-  private Response.Usage getUsage(Response.LogLocation log) {
-    return (Response.Usage) queryLog(log, new Query.GetUsage());
+  private RetentionResponse.Usage getUsage(Response.LogLocation log) {
+    return (RetentionResponse.Usage) queryLog(log, new Query.GetUsage());
   }
 
   private Response queryLog(Response.LogLocation log, Query query) {

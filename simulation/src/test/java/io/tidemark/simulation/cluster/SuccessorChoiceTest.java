@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.message.ConsensusMessage;
-import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeState;
 import java.time.Duration;
@@ -80,7 +80,7 @@ class SuccessorChoiceTest extends ControllerScenario {
     for (Response.LogLocation log : logs) {
       cluster.awaitConvergence(log.logId());
       cluster.awaitResult(cluster.getClient().getAsyncClient().callLeader(log,
-          new LogRequest.TransferLeadership(log.logId(), leaderId), TIMEOUT));
+          new ReplicaRequest.TransferLeadership(log.logId(), leaderId), TIMEOUT));
     }
     cluster.runFor(Duration.ofSeconds(3));
     switch (fault) {

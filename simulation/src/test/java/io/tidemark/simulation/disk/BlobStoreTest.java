@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tidemark.core.log.CapturedCheckpoint;
+import io.tidemark.core.log.CapturedRaftSnapshot;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogTail;
-import io.tidemark.storage.BlobStore;
-import io.tidemark.storage.BlobStore.CommitResult;
+import io.tidemark.storage.blob.BlobStore;
+import io.tidemark.storage.blob.BlobStore.CommitResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -110,7 +110,7 @@ class BlobStoreTest {
       appendContent("streamed").commit(digest, _ -> reported.add("streamed"));
       getBlobs().putBlob("archive", new byte[]{1}, () -> reported.add("archive"));
       fixture.store
-          .saveCheckpoint(CapturedCheckpoint.of(StorageFixture.createCheckpoint(first.header().getTailAfter())));
+          .saveCheckpoint(CapturedRaftSnapshot.of(StorageFixture.createCheckpoint(first.header().getTailAfter())));
       fixture.runAllTasks();
 
       if (fixture.restartHost().checkpoint().tail().getIndex() > 0) {

@@ -3,10 +3,10 @@ package io.tidemark.simulation.disk;
 import static io.tidemark.simulation.disk.StorageFixture.describeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.log.CapturedCheckpoint;
+import io.tidemark.core.log.CapturedRaftSnapshot;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogTail;
-import io.tidemark.core.log.StateCheckpoint;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.fs.FileSystem;
@@ -153,7 +153,7 @@ class FullStorageTest {
   }
 
   private static void saveCheckpoint(StorageFixture fixture, LogTail tail) {
-    fixture.store.saveCheckpoint(CapturedCheckpoint.of(new StateCheckpoint(tail, new byte[STATE_BYTES])));
+    fixture.store.saveCheckpoint(CapturedRaftSnapshot.of(new RaftSnapshot(tail, new byte[STATE_BYTES])));
     fixture.runAllTasks();
   }
 }

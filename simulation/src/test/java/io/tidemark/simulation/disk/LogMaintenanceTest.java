@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.protocol.Checksums;
-import io.tidemark.storage.BlobStore;
+import io.tidemark.storage.blob.BlobStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -9,9 +9,9 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.RecoveredLog;
-import io.tidemark.core.log.StateCheckpoint;
-import io.tidemark.storage.BlobStore;
+import io.tidemark.storage.blob.BlobStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -283,7 +283,7 @@ class StorageDamageTest {
         fixture.awaitCompletion(onDone -> fixture.store.repairEntries(List.of(entries.get((int) index - 1)), onDone));
       }
       for (long index : fixture.damagedCheckpoints) {
-        StateCheckpoint checkpoint = createCheckpoint(entries.get((int) index).header().getTailBefore());
+        RaftSnapshot checkpoint = createCheckpoint(entries.get((int) index).header().getTailBefore());
         fixture.awaitCompletion(onDone -> fixture.store.repairCheckpoint(checkpoint, onDone));
       }
       repairCount += fixture.damagedEntries.size() + fixture.damagedCheckpoints.size();

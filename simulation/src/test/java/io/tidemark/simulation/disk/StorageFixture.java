@@ -5,23 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
-import io.tidemark.core.log.CapturedCheckpoint;
+import io.tidemark.core.log.CapturedRaftSnapshot;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.log.RecoveredLog;
-import io.tidemark.core.log.StateCheckpoint;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.storage.DataDirectory;
 import io.tidemark.storage.ReplicaStore;
-import io.tidemark.storage.StorageContext;
-import io.tidemark.storage.StorageListener;
-import io.tidemark.storage.WalOptions;
+import io.tidemark.storage.io.StorageContext;
+import io.tidemark.storage.io.StorageListener;
+import io.tidemark.storage.wal.WalOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -81,8 +81,8 @@ final class StorageFixture implements StorageListener {
         tail.getEndOffset(), 2, tail.bytePosition(), index * 10, payloadBytes), Unpooled.wrappedBuffer(frame));
   }
 
-  static StateCheckpoint createCheckpoint(LogTail tail) {
-    return new StateCheckpoint(tail, tail.position().toString().getBytes(StandardCharsets.UTF_8));
+  static RaftSnapshot createCheckpoint(LogTail tail) {
+    return new RaftSnapshot(tail, tail.position().toString().getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns a comparable form of the entries that covers all their bytes. */
@@ -189,7 +189,7 @@ final class StorageFixture implements StorageListener {
       store.appendEntry(entry);
       awaitCompletion(store::flush);
       if (entry.header().startsSegment()) {
-        store.saveCheckpoint(CapturedCheckpoint.of(createCheckpoint(entry.header().getTailBefore())));
+        store.saveCheckpoint(CapturedRaftSnapshot.of(createCheckpoint(entry.header().getTailBefore())));
       }
       tail = entry.header().getTailAfter();
     }
@@ -212,7 +212,7 @@ final class StorageFixture implements StorageListener {
     return entries;
   }
 
-  Optional<StateCheckpoint> readCheckpoint(long index) {
+  Optional<RaftSnapshot> readCheckpoint(long index) {
     return awaitResult(onResult -> store.readCheckpoint(index, onResult));
   }
 

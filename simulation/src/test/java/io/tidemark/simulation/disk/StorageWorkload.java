@@ -4,7 +4,7 @@ import static io.tidemark.simulation.disk.StorageFixture.createCheckpoint;
 import static io.tidemark.simulation.disk.StorageFixture.describeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.log.CapturedCheckpoint;
+import io.tidemark.core.log.CapturedRaftSnapshot;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogTail;
@@ -140,7 +140,7 @@ final class StorageWorkload {
       LogTail start = entry.header().getTailBefore();
       if (entry.header().startsSegment() && start.getIndex() > savedStarts.getLast().getIndex()) {
         savedStarts.add(start);
-        fixture.store.saveCheckpoint(CapturedCheckpoint.of(createCheckpoint(start)));
+        fixture.store.saveCheckpoint(CapturedRaftSnapshot.of(createCheckpoint(start)));
       }
     }
   }

@@ -8,7 +8,10 @@ import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.simulation.cluster.CheckedSession;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
@@ -52,7 +55,7 @@ class DiskCapacityTest {
 
     assertThat(appendUntilRefused(log, RECORD_BYTES)).isGreaterThan(CAPACITY_BYTES * 2 / 3);
 
-    commitCommand(log, new Command.EvictConsumer("audit", "the log is full"));
+    commitCommand(log, new ConsumerCommand.EvictConsumer("audit", "the log is full"));
     appendBytes(log, 4 << 20);
   }
 
@@ -68,8 +71,8 @@ class DiskCapacityTest {
   void idleLogReleasesPreallocatedSpaceOfEarlierBudget() {
     Response.LogLocation log = cluster.createLog("orders", Map.of("snapshot-policy", "position", "max-bytes", "26MiB"));
     appendBytes(log, 6 << 20);
-    commitCommand(log, new Command.Trim(Long.MAX_VALUE));
-    commitCommand(log, new Command.UpdateSettings(Map.of("max-bytes", "1MiB")));
+    commitCommand(log, new PolicyCommand.Trim(Long.MAX_VALUE));
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "1MiB")));
 
     runFor(Duration.ofSeconds(1));
 
@@ -86,8 +89,8 @@ class DiskCapacityTest {
     long cutOffset = cluster.getCommittedLog(orders.logId()).getCommitOffset() - 20;
     SimulatedNode absent = removeFollower(orders, wasPartitioned);
     appendBytes(orders, 1 << 20);
-    commitCommand(orders, new Command.Checkpoint("audit", Command.Checkpoint.ANY_EPOCH, cutOffset));
-    commitCommand(orders, new Command.Trim(cutOffset));
+    commitCommand(orders, new ConsumerCommand.Checkpoint("audit", ConsumerCommand.Checkpoint.ANY_EPOCH, cutOffset));
+    commitCommand(orders, new PolicyCommand.Trim(cutOffset));
     moveSpace(orders, 5, payments);
 
     absent.start();
@@ -105,7 +108,8 @@ class DiskCapacityTest {
     kinds.forEach(kind -> cluster.awaitResult(cluster.getClient().uploadSnapshot(orders, 1, kind, new byte[9 << 18])));
     runFor(Duration.ofSeconds(1));
     SimulatedNode absent = removeFollower(orders, false);
-    kinds.forEach(kind -> commitCommand(orders, new Command.PublishExternalSnapshot(2, kind, "file:/state", 1, "")));
+    kinds.forEach(
+        kind -> commitCommand(orders, new SnapshotCommand.PublishExternalSnapshot(2, kind, "file:/state", 1, "")));
     moveSpace(orders, 1, payments);
 
     absent.start();
@@ -116,8 +120,8 @@ class DiskCapacityTest {
   /** Lowers the budget of {@code shrinking} to {@code mebibytes}, and fills the rest with {@code growing}. */
   private void moveSpace(Response.LogLocation shrinking, int mebibytes, Response.LogLocation growing) {
     int grownBytes = (25 - mebibytes) << 20;
-    commitCommand(shrinking, new Command.UpdateSettings(Map.of("max-bytes", mebibytes + "MiB")));
-    commitCommand(growing, new Command.UpdateSettings(Map.of("max-bytes", Integer.toString(grownBytes))));
+    commitCommand(shrinking, new PolicyCommand.UpdateSettings(Map.of("max-bytes", mebibytes + "MiB")));
+    commitCommand(growing, new PolicyCommand.UpdateSettings(Map.of("max-bytes", Integer.toString(grownBytes))));
     runUntil("the budget has grown", () -> cluster.getNodes().stream()
         .flatMap(node -> node.findReplica(growing.logId()).stream())
         .anyMatch(replica -> replica.getRetention().getBudgetBytes() == grownBytes));
@@ -151,7 +155,7 @@ class DiskCapacityTest {
 
   private Response.LogLocation createPinnedLog(String name, Map<String, String> settings) {
     Response.LogLocation log = cluster.createLog(name, settings);
-    commitCommand(log, new Command.RegisterConsumer("audit", 0, false, "", ""));
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
     return log;
   }
 

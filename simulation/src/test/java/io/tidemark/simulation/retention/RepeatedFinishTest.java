@@ -3,10 +3,11 @@ package io.tidemark.simulation.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotRequest;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -29,7 +30,7 @@ class RepeatedFinishTest {
   @Test
   void abortedUploadIsReportedAsUnpublished() {
     long snapshotId = beginUpload();
-    cluster.awaitResult(cluster.getClient().commitCommand(log, new Command.AbortSnapshot(snapshotId)));
+    cluster.awaitResult(cluster.getClient().commitCommand(log, new SnapshotCommand.AbortSnapshot(snapshotId)));
 
     assertThat(repeatFinish(snapshotId)).isEqualTo(ErrorCode.UNKNOWN_SNAPSHOT);
   }
@@ -56,8 +57,9 @@ class RepeatedFinishTest {
   }
 
   private long beginUpload() {
-    return ((Response.UploadOpened) cluster
-        .awaitResult(cluster.getClient().commitCommand(log, new Command.BeginSnapshot(0, "state", 100)))).snapshotId();
+    return ((SnapshotResponse.UploadOpened) cluster
+        .awaitResult(cluster.getClient().commitCommand(log, new SnapshotCommand.BeginSnapshot(0, "state", 100))))
+        .snapshotId();
   }
 
   private SnapshotInfo uploadSnapshot() {
@@ -67,6 +69,6 @@ class RepeatedFinishTest {
   private ErrorCode repeatFinish(long snapshotId) {
     return ((Failure) cluster.awaitResult(cluster.getClient().getAsyncClient().callNode(
         cluster.awaitLeader(log.logId()).getInfo(),
-        new LogRequest.FinishSnapshot(log.logId(), snapshotId, "0".repeat(64)), Duration.ofSeconds(5)))).code();
+        new SnapshotRequest.FinishSnapshot(log.logId(), snapshotId, "0".repeat(64)), Duration.ofSeconds(5)))).code();
   }
 }

@@ -3,8 +3,9 @@ package io.tidemark.simulation.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.log.LogDescriptor;
-import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.core.space.SpaceDivision;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.cluster.CheckedSession;
@@ -35,12 +36,12 @@ class SmallDiskTest {
   @Test
   void replicaThatReturnsWithFullDiskDeletesBeforeItWrites() {
     Response.LogLocation log = cluster.createLog("orders", POSITION_POLICY);
-    commitCommand(log, new Command.RegisterConsumer("audit", 0, false, "", ""));
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
     appendBytes(log, 39 << 20);
     cluster.awaitConvergence(log.logId());
     SimulatedNode absent = cluster.getNode(cluster.awaitLeader(log.logId()).getNodeId() % 3 + 1);
     absent.kill();
-    commitCommand(log, new Command.EvictConsumer("audit", "retired"));
+    commitCommand(log, new ConsumerCommand.EvictConsumer("audit", "retired"));
     appendBytes(log, 16 << 20);
 
     absent.start();

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotRequest;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
@@ -29,7 +30,7 @@ class SnapshotContentionTest {
     SimulatedNode emptied = eraseFollower();
     AsyncClient client = cluster.getClient().getAsyncClient();
     // The transfer rate is charged for the requested length, although the end of the snapshot has no bytes to send.
-    var request = new LogRequest.ReadSnapshotChunk(log.logId(), snapshot.snapshotId(), snapshot.sizeBytes(),
+    var request = new SnapshotRequest.ReadSnapshotChunk(log.logId(), snapshot.snapshotId(), snapshot.sizeBytes(),
         Limits.MAX_SNAPSHOT_CHUNK_BYTES);
     for (int round = 0; round < 100; round++) {
       int requestCount = round == 0 ? 600 : 10;
@@ -49,7 +50,8 @@ class SnapshotContentionTest {
     int leaderId = cluster.awaitLeader(log.logId()).getNodeId();
     MessageRule unanswered = cluster.getNetwork()
         .addRule(
-            envelope -> envelope.message() instanceof LogRequest.ReadBlobChunk && envelope.receiverId() != leaderId);
+            envelope -> envelope.message() instanceof SnapshotRequest.ReadBlobChunk
+                && envelope.receiverId() != leaderId);
 
     emptied.start();
 
@@ -62,7 +64,8 @@ class SnapshotContentionTest {
   void abandonedUploadsNeitherAccumulateNorRefuseTheNextOfTheirKind() {
     Response.LogLocation small = cluster.createLog("payments", Map.of("max-bytes", "4MiB"));
     for (int count = 0; count < 2; count++) {
-      cluster.awaitResult(cluster.getClient().commitCommand(small, new Command.BeginSnapshot(0, "state", 1 << 20)));
+      cluster.awaitResult(
+          cluster.getClient().commitCommand(small, new SnapshotCommand.BeginSnapshot(0, "state", 1 << 20)));
     }
 
     assertThat(
@@ -74,9 +77,10 @@ class SnapshotContentionTest {
   void uploadKeepsItsTimeoutOnceNoOtherWaitsForIt() {
     Response.LogLocation small = cluster.createLog("payments", Map.of("max-bytes", "4MiB"));
     AsyncClient client = cluster.getClient().getAsyncClient();
-    var begin = new Command.BeginSnapshot(0, "state", 1 << 20);
+    var begin = new SnapshotCommand.BeginSnapshot(0, "state", 1 << 20);
     long snapshotId =
-        ((Response.UploadOpened) cluster.awaitResult(cluster.getClient().commitCommand(small, begin))).snapshotId();
+        ((SnapshotResponse.UploadOpened) cluster.awaitResult(cluster.getClient().commitCommand(small, begin)))
+            .snapshotId();
     var competitor = client.commitCommand(small, begin, Duration.ofSeconds(1));
 
     cluster.runFor(Duration.ofSeconds(10));
@@ -84,7 +88,7 @@ class SnapshotContentionTest {
     assertThat(competitor).isCompletedExceptionally();
     // An open upload refuses the finish for its missing chunks.
     assertThat(cluster.awaitResult(client.callNode(cluster.awaitLeader(small.logId()).getInfo(),
-        new LogRequest.FinishSnapshot(small.logId(), snapshotId, ""), Duration.ofSeconds(1))))
+        new SnapshotRequest.FinishSnapshot(small.logId(), snapshotId, ""), Duration.ofSeconds(1))))
         .isInstanceOfSatisfying(Failure.class,
             failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID_ARGUMENT));
   }

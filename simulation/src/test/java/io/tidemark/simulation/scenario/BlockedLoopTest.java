@@ -1,7 +1,7 @@
 package io.tidemark.simulation.scenario;
 
 import io.tidemark.protocol.message.Response;
-import io.tidemark.server.shard.LoopLayout;
+import io.tidemark.server.runtime.LoopLayout;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import java.time.Duration;

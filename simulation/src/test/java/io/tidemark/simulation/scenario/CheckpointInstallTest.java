@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.message.ConsensusMessage;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.network.MessageRule;
@@ -80,8 +80,9 @@ class CheckpointInstallTest extends Scenario {
 
     transferLeadership(nodeE);
 
-    assertThat(cluster.awaitResult(sendBatch(nodeE, sessionId, 0, 100))).isEqualTo(new Response.Appended(0));
-    assertThat(cluster.awaitResult(sendBatch(nodeE, sessionId, 1, 100))).isEqualTo(new Response.Appended(endOffset));
+    assertThat(cluster.awaitResult(sendBatch(nodeE, sessionId, 0, 100))).isEqualTo(new SessionResponse.Appended(0));
+    assertThat(cluster.awaitResult(sendBatch(nodeE, sessionId, 1, 100)))
+        .isEqualTo(new SessionResponse.Appended(endOffset));
   }
 
   @ParameterizedTest

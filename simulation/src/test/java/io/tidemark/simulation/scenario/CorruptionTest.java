@@ -33,7 +33,8 @@ class CorruptionTest extends Scenario {
   @Test
   void losesNothingWhenReplicaWithDamagedFilesIsElected() {
     List.of(nodeA, nodeB, nodeC).forEach(SimulatedNode::kill);
-    // With its newest segment intact, nodeB matches its witness and can win at once. nodeC loses its whole log.
+    // With its newest segment intact, nodeB matches its durability marker and can win at once. nodeC loses its whole
+    // log.
     Path newestSegment = listFiles(nodeB, ".segment").getLast();
     Path newestCheckpoint = listFiles(nodeB, ".checkpoint").getLast();
     listFiles(nodeB, "").stream().filter(file -> !file.equals(newestSegment) && !file.equals(newestCheckpoint))

@@ -8,9 +8,10 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.tidemark.client.AppendException;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.protocol.Limits;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.network.MessageRule;
@@ -54,7 +55,7 @@ class DeduplicationTest extends Scenario {
 
     assertThat(List.of(first, retry)).noneMatch(CompletableFuture::isDone);
     stalled.forEach(SimulatedNode::resumeDisk);
-    assertThat(cluster.awaitResult(retry)).isEqualTo(new Response.Appended(0));
+    assertThat(cluster.awaitResult(retry)).isEqualTo(new SessionResponse.Appended(0));
     assertThat(producer.appendRecord()).isEqualTo(1);
   }
 
@@ -62,11 +63,11 @@ class DeduplicationTest extends Scenario {
   void answersRepeatedOpeningWithTheNumbersOfItsName() {
     var session = cluster.awaitResult(cluster.getClient().getAsyncClient().openSession(log, "import", ofSeconds(5)));
     cluster.awaitResult(session.append(0, 0, null, new byte[1], List.of()));
-    var opening = new LogRequest.Control(logId, 77, "tester", new Command.OpenSession("import"), 1);
+    var opening = new LogRequest.Control(logId, 77, "tester", new SessionCommand.OpenSession("import"), 1);
 
     Response first = callNode(nodeA, opening);
 
-    assertThat(((Response.SessionOpened) first).numbers().findRun(0)).isPresent();
+    assertThat(((SessionResponse.SessionOpened) first).numbers().findRun(0)).isPresent();
     assertThat(callNode(nodeA, opening)).isEqualTo(first);
   }
 
@@ -81,7 +82,7 @@ class DeduplicationTest extends Scenario {
 
     Response retry = cluster.awaitResult(sendBatch(cluster.awaitLeader(logId), sessionId, 0, 100));
 
-    assertThat(retry).isEqualTo(new Response.Appended(1));
+    assertThat(retry).isEqualTo(new SessionResponse.Appended(1));
     assertThat(producer.appendRecord()).isEqualTo(lastOffset + 1);
   }
 
@@ -92,7 +93,8 @@ class DeduplicationTest extends Scenario {
     CompletableFuture<Long> append = producer.startAppend();
     runUntil("the commit of the record", () -> responses.getMatchCount() == 1);
     SimulatedClient other = cluster.createClient(ClientOptions.builder());
-    Stream.generate(() -> other.commitCommand(log, new Command.OpenSession(""))).limit(MAX_ANONYMOUS_SESSIONS).toList()
+    Stream.generate(() -> other.commitCommand(log, new SessionCommand.OpenSession(""))).limit(MAX_ANONYMOUS_SESSIONS)
+        .toList()
         .forEach(cluster::awaitResult);
 
     responses.remove();
@@ -105,6 +107,6 @@ class DeduplicationTest extends Scenario {
   }
 
   private MessageRule dropAcknowledgements() {
-    return cluster.getNetwork().addRule(frame -> frame.message() instanceof Response.Appended);
+    return cluster.getNetwork().addRule(frame -> frame.message() instanceof SessionResponse.Appended);
   }
 }

@@ -5,7 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.message.NodeRequest;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -132,7 +132,7 @@ class DiskStallTest extends Scenario {
     assertThat(probe).isNotDone();
 
     nodeC.resumeDisk();
-    assertThat(cluster.awaitResult(probe)).isInstanceOf(Response.NodeDescription.class);
+    assertThat(cluster.awaitResult(probe)).isInstanceOf(StatusResponse.NodeDescription.class);
   }
 
   private int countHealthyVoters() {

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
-import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import java.util.List;
@@ -54,7 +55,7 @@ class FormatUpgradeTest extends Scenario {
     newCluster.getNode(5).kill();
     Response.LogLocation newLog =
         newCluster.awaitResult(newCluster.getClient().getAsyncClient().createLog("orders", Map.of(), TIMEOUT));
-    newCluster.awaitResult(newCluster.getClient().commitCommand(newLog, new Command.OpenSession("")));
+    newCluster.awaitResult(newCluster.getClient().commitCommand(newLog, new SessionCommand.OpenSession("")));
 
     assertThat(newCluster.awaitLeader(newLog.logId()).findReplica(newLog.logId()).orElseThrow().getRetention()
         .getFormatVersion()).isEqualTo(FormatVersion.CURRENT);
@@ -68,7 +69,8 @@ class FormatUpgradeTest extends Scenario {
     assertLogFormat(FormatVersion.V1);
 
     Response response =
-        cluster.awaitResult(sendCommand(cluster.awaitLeader(logId), new Command.ReopenConsumer("audit", 1, 0, false)));
+        cluster.awaitResult(
+            sendCommand(cluster.awaitLeader(logId), new ConsumerCommand.ReopenConsumer("audit", 1, 0, false)));
 
     assertThat(((Failure) response).code()).isEqualTo(ErrorCode.UNKNOWN_CONSUMER);
   }

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.client.AppendException;
-import io.tidemark.core.retention.SpaceDivision;
+import io.tidemark.core.space.SpaceDivision;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import java.time.Duration;
@@ -50,16 +50,16 @@ class FullDiskTest extends Scenario {
     long budgetBytes = SpaceDivision.computeUsableBytes(diskBytes);
     updateSettings(Map.of("max-bytes", Long.toString(budgetBytes), "segment-bytes", "auto"));
     cluster.getNodes().forEach(node -> node.getFileSystem().setCapacityBytes(diskBytes));
-    commitCommand(new Command.RegisterConsumer("indexer", 0, false, "", ""));
+    commitCommand(new ConsumerCommand.RegisterConsumer("indexer", 0, false, "", ""));
     AppendException refusal = catchThrowableOfType(AppendException.class,
         () -> Stream.generate(() -> producer.startAppend(64 << 10)).forEach(cluster::awaitResult));
     assertThat(refusal.getCode()).isEqualTo(ErrorCode.DISK_FULL);
 
     nodeA.kill();
     cluster.awaitLeader(logId);
-    commitCommand(new Command.Checkpoint("indexer", Command.Checkpoint.ANY_EPOCH, 1));
+    commitCommand(new ConsumerCommand.Checkpoint("indexer", ConsumerCommand.Checkpoint.ANY_EPOCH, 1));
     long snapshotOffset = publishSnapshot();
-    commitCommand(new Command.EvictConsumer("indexer", "the disks are full"));
+    commitCommand(new ConsumerCommand.EvictConsumer("indexer", "the disks are full"));
 
     assertThat(trimLog()).isEqualTo(snapshotOffset);
     assertThat(new Producer(cluster, client, log).appendRecord()).isEqualTo(snapshotOffset);

@@ -38,8 +38,8 @@ class HealthyDiskTest extends Scenario {
   }
 
   @Test
-  void electsLeaderDespiteUncommittedHistoryStarts() {
-    leaveUncommittedHistoryStarts();
+  void electsLeaderDespiteUncommittedTimelineStarts() {
+    leaveUncommittedTimelineStarts();
 
     losePowerAndRestartAll();
 
@@ -48,7 +48,7 @@ class HealthyDiskTest extends Scenario {
 
   @Test
   void blamesNoRestoreWhileVoterIsDown() {
-    leaveUncommittedHistoryStarts();
+    leaveUncommittedTimelineStarts();
     List<SimulatedNode> started = List.of(nodeA, nodeB, nodeC, nodeD);
 
     cluster.getNodes().forEach(SimulatedNode::losePower);
@@ -61,7 +61,7 @@ class HealthyDiskTest extends Scenario {
   }
 
   /** Only node A stores the first entry of a range of terms, and only node B that of the next term. */
-  private void leaveUncommittedHistoryStarts() {
+  private void leaveUncommittedTimelineStarts() {
     electAfterPowerLoss(nodeA);
     long firstTerm = getRaft(nodeA).getTerm();
     List<SimulatedNode> stalled = List.of(nodeC, nodeD, nodeE);

@@ -5,7 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.message.ConsensusMessage;
-import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.network.MessageRule;
 import java.util.HashSet;
@@ -84,7 +84,7 @@ class LeadershipTest extends Scenario {
   void failsNoAppendDuringLeadershipTransfers() {
     for (SimulatedNode target : List.of(nodeB, nodeC, nodeD, nodeE, nodeA)) {
       producer.appendFor(ofMillis(100));
-      sendRequest(cluster.awaitLeader(logId), new LogRequest.TransferLeadership(logId, target.getNodeId()));
+      sendRequest(cluster.awaitLeader(logId), new ReplicaRequest.TransferLeadership(logId, target.getNodeId()));
       producer.appendFor(ofMillis(100));
       assertThat(isLeader(target)).isTrue();
     }
@@ -98,12 +98,12 @@ class LeadershipTest extends Scenario {
     producer.appendFor(ofMillis(300));
     Set<Integer> probedNodeIds = new HashSet<>();
     cluster.getNetwork().addObserver(frame -> {
-      if (frame.message() instanceof LogRequest.DescribeReplica) {
+      if (frame.message() instanceof ReplicaRequest.DescribeReplica) {
         probedNodeIds.add(frame.receiverId());
       }
     });
 
-    sendRequest(nodeA, new LogRequest.TransferLeadership(logId, nodeC.getNodeId()));
+    sendRequest(nodeA, new ReplicaRequest.TransferLeadership(logId, nodeC.getNodeId()));
     producer.appendFor(ofMillis(200));
 
     assertThat(producer.awaitAcknowledgements()).isLessThan(NORMAL_LATENCY);
@@ -131,7 +131,7 @@ class LeadershipTest extends Scenario {
   @Test
   void resumesAppendsWhenTargetOfTransferDies() {
     filter.holdMessagesTo(nodeB, ConsensusMessage.TimeoutNow.class);
-    callNode(nodeA, new LogRequest.TransferLeadership(logId, nodeB.getNodeId()));
+    callNode(nodeA, new ReplicaRequest.TransferLeadership(logId, nodeB.getNodeId()));
     nodeB.kill();
 
     producer.appendFor(ofSeconds(1));

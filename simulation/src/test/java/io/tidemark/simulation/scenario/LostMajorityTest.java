@@ -3,11 +3,13 @@ package io.tidemark.simulation.scenario;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.simulation.cluster.SimulatedNode;
@@ -28,7 +30,7 @@ class LostMajorityTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(strings = {"nothing", "restore", "reboot"})
-  void electsNoLeaderWhenWitnessesShowThatMajorityWasRolledBack(String laterFault) {
+  void electsNoLeaderWhenDurabilityMarkersShowThatMajorityWasRolledBack(String laterFault) {
     Map<SimulatedNode, SimulatedFileSystem.Image> oldDisks = copyDisks();
     filter.isolateNodes(nodeD, nodeE);
     producer.appendRecord();
@@ -73,10 +75,11 @@ class LostMajorityTest extends Scenario {
     startNode(nodeC);
     cluster.getNetwork().resetConnections(client.getHostId(), nodeC.getNodeId());
     cluster.runFor(OBSERVATION_TIME);
-    var report = (Response.ReplicaReport) callNode(nodeC, new LogRequest.DescribeReplica(logId));
+    var report = (StatusResponse.ReplicaReport) callNode(nodeC, new ReplicaRequest.DescribeReplica(logId));
     nodeC.pause();
     var _ = sendRequest(nodeC,
-        new LogRequest.TrustDisk(logId, "alice", "the host lost power").withDeadline(report, Duration.ofSeconds(5)));
+        new ReplicaRequest.TrustDisk(logId, "alice", "the host lost power").withDeadline(report,
+            Duration.ofSeconds(5)));
     cluster.runFor(Duration.ofSeconds(pauseSeconds));
 
     nodeC.resume();
@@ -135,7 +138,7 @@ class LostMajorityTest extends Scenario {
     majority.forEach(this::startNode);
     cluster.runFor(OBSERVATION_TIME);
     MessageRule decisions = cluster.getNetwork().addRule(frame -> frame.message() instanceof LogRequest.Control control
-        && control.command() instanceof Command.RecordTrustedDisk);
+        && control.command() instanceof PolicyCommand.RecordTrustedDisk);
 
     List.of(nodeA, nodeB).forEach(this::trustDisk);
     producer.appendRecord();
@@ -161,7 +164,7 @@ class LostMajorityTest extends Scenario {
     // A connection from before a power loss would lose the request.
     cluster.getNetwork().resetConnections(client.getHostId(), node.getNodeId());
     cluster.runFor(ofSeconds(1));
-    return callNode(node, new LogRequest.TrustDisk(logId, "alice", "three disks failed"));
+    return callNode(node, new ReplicaRequest.TrustDisk(logId, "alice", "three disks failed"));
   }
 
   private Map<SimulatedNode, SimulatedFileSystem.Image> copyDisks() {

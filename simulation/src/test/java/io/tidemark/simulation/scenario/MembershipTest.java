@@ -8,9 +8,11 @@ import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotRequest;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.ReplicaStatus;
@@ -153,8 +155,10 @@ class MembershipTest extends MoveScenario {
     MessageRule heldReports = filter.holdMessages(ConsensusMessage.ChangeProgress.class, _ -> true);
     startMove(distantVoters);
     runUntil("active learners", () -> spares.stream().allMatch(node -> node.isActive(logId)));
-    MessageRule heldChunks = cluster.getNetwork().addRule(frame -> frame.message() instanceof LogRequest.ReadBlobChunk
-        || frame.message() instanceof LogRequest.CopySnapshotChunk && listIds(spares).contains(frame.receiverId()));
+    MessageRule heldChunks = cluster.getNetwork()
+        .addRule(frame -> frame.message() instanceof SnapshotRequest.ReadBlobChunk
+            || frame.message() instanceof SnapshotRequest.CopySnapshotChunk
+                && listIds(spares).contains(frame.receiverId()));
     cluster.awaitResult(client.uploadSnapshot(log, 0, "ledger", new byte[1000]));
     cluster.awaitConvergence(LogDescriptor.METADATA_LOG_ID);
     cluster.runFor(ofMillis(200));
@@ -258,19 +262,19 @@ class MembershipTest extends MoveScenario {
   @Test
   void refusesTargetThatOneRackCanStopAndIgnoresEarlierEpoch() {
     List<Integer> unsafeVoters = List.of(1, 2, 3, 4, 7);
-    assertThat(callNode(nodeA, new LogRequest.ChangeMembership(logId, 1000, unsafeVoters, List.of())))
+    assertThat(callNode(nodeA, new ReplicaRequest.ChangeMembership(logId, 1000, unsafeVoters, List.of())))
         .isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.message()).contains("rack-1"));
 
     startMove(replaceVoters(nodeB));
     cluster.awaitMoves(client);
     Membership expected = getCommittedLog().getMembership();
     Response late = callNode(nodeA,
-        new LogRequest.ChangeMembership(logId, expected.epoch() - 1, listIds(founders), List.of()));
+        new ReplicaRequest.ChangeMembership(logId, expected.epoch() - 1, listIds(founders), List.of()));
     Response conflicting = callNode(nodeA,
-        new LogRequest.ChangeMembership(logId, expected.epoch(), listIds(founders), List.of()));
+        new ReplicaRequest.ChangeMembership(logId, expected.epoch(), listIds(founders), List.of()));
     cluster.runFor(ofMillis(500));
 
-    assertThat(late).isEqualTo(new Response.MembershipReport(MembershipStatus.of(expected)));
+    assertThat(late).isEqualTo(new StatusResponse.MembershipReport(MembershipStatus.of(expected)));
     assertThat(conflicting).isInstanceOf(Failure.class);
     assertThat(getRaft(nodeA).getMembership()).isEqualTo(expected);
   }

@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
-import io.tidemark.server.ResourceLimits;
+import io.tidemark.protocol.message.ReplicaRequest;
+import io.tidemark.protocol.message.SnapshotRequest;
+import io.tidemark.server.runtime.ResourceLimits;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.transport.MemoryQuota;
 import io.tidemark.transport.MemoryQuota.Reservation;
@@ -50,7 +51,7 @@ class NodeMemoryTest extends Scenario {
     producer.appendSegments(2);
     cluster.runFor(OBSERVATION_TIME);
     assertThat(reader.nextOffset).isZero();
-    assertThat(callNode(nodeB, new LogRequest.ReadSnapshotChunk(logId, 1, 0, 100)))
+    assertThat(callNode(nodeB, new SnapshotRequest.ReadSnapshotChunk(logId, 1, 0, 100)))
         .isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED));
 
     reservations.forEach(Reservation::close);
@@ -76,7 +77,7 @@ class NodeMemoryTest extends Scenario {
     nodeE.setResourceLimits(new ResourceLimits(320 << 10, Long.MAX_VALUE, Long.MAX_VALUE));
     restartNode(nodeE);
     cluster.awaitConvergence(logId);
-    var longPoll = new LogRequest.DescribeReplica(logId, getStatus(nodeE).term(), 1_000, 0);
+    var longPoll = new ReplicaRequest.DescribeReplica(logId, getStatus(nodeE).term(), 1_000, 0);
 
     for (int round = 0; round < 2; round++) {
       var responses = Stream.generate(() -> sendRequest(nodeE, longPoll)).limit(50).toList();

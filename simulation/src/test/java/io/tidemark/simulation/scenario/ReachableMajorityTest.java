@@ -8,8 +8,8 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.simulation.cluster.SimulatedClient;
@@ -101,10 +101,10 @@ class ReachableMajorityTest extends Scenario {
 
     assertThat(isLeader(nodeA)).isFalse();
     SimulatedNode leader = cluster.awaitLeader(logId);
-    assertThat(callNode(leader, new LogRequest.TransferLeadership(logId, nodeA.getNodeId(), 0, true)))
+    assertThat(callNode(leader, new ReplicaRequest.TransferLeadership(logId, nodeA.getNodeId(), 0, true)))
         .isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.message()).contains("much later"));
     SimulatedNode fast = leader == nodeB ? nodeC : nodeB;
-    assertThat(callNode(leader, new LogRequest.TransferLeadership(logId, fast.getNodeId(), 0, true)))
+    assertThat(callNode(leader, new ReplicaRequest.TransferLeadership(logId, fast.getNodeId(), 0, true)))
         .isEqualTo(Response.DONE);
   }
 
@@ -128,13 +128,13 @@ class ReachableMajorityTest extends Scenario {
     cluster.awaitConvergence(LogDescriptor.METADATA_LOG_ID);
     List<Integer> requesterIds = new ArrayList<>();
     cluster.getNetwork().addObserver(frame -> {
-      if (frame.message() instanceof LogRequest.TransferLeadership transfer && transfer.logId() == logId) {
+      if (frame.message() instanceof ReplicaRequest.TransferLeadership transfer && transfer.logId() == logId) {
         requesterIds.add(transfer.nodeId());
       }
     });
 
     for (int round = 0; round < 12 && isLeader(nodeA); round++) {
-      followers.forEach(node -> sendRequest(node, new LogRequest.DescribeReplica(logId, 0, 0, nodeA.getNodeId())));
+      followers.forEach(node -> sendRequest(node, new ReplicaRequest.DescribeReplica(logId, 0, 0, nodeA.getNodeId())));
       cluster.runFor(ofMillis(500));
     }
 

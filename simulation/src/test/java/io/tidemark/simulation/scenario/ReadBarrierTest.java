@@ -8,7 +8,9 @@ import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.network.MessageRule;
 import java.util.List;
@@ -44,7 +46,7 @@ class ReadBarrierTest extends Scenario {
     cluster.awaitConvergence(logId);
     // A late handover starts the election before the old leader's quorum check expires.
     MessageRule handover = filter.holdMessagesTo(nodeB, ConsensusMessage.TimeoutNow.class);
-    callNode(nodeA, new LogRequest.TransferLeadership(logId, nodeB.getNodeId()));
+    callNode(nodeA, new ReplicaRequest.TransferLeadership(logId, nodeB.getNodeId()));
     runUntil("the handover", () -> handover.getMatchCount() == 1);
     MessageRule replies = filter.holdMessagesTo(nodeA, ConsensusMessage.Progress.class);
     queryOffsets(nodeA);
@@ -54,7 +56,7 @@ class ReadBarrierTest extends Scenario {
     nodeA.pause();
     handover.deliverMessages();
     electLeader(nodeB);
-    assertThat(cluster.awaitResult(sendBatch(nodeB, sessionId, 0, 100))).isEqualTo(new Response.Appended(0));
+    assertThat(cluster.awaitResult(sendBatch(nodeB, sessionId, 0, 100))).isEqualTo(new SessionResponse.Appended(0));
     nodeA.resume();
 
     CompletableFuture<Response> retry = queryOffsets(nodeA);

@@ -8,8 +8,8 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.protocol.Limits;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
@@ -50,8 +50,8 @@ class ReadReplicaTest extends MoveScenario {
   void installsCheckpointThatExceedsTheRequestLimit() {
     String owner = "o".repeat(250);
     for (int index = 0; index * owner.length() <= Limits.MAX_REQUEST_MESSAGE_BYTES; index++) {
-      commitCommand(new Command.RegisterConsumer("reader-" + index, LogRequest.FROM_END, true, "", owner));
-      commitCommand(new Command.EvictConsumer("reader-" + index, "retired"));
+      commitCommand(new ConsumerCommand.RegisterConsumer("reader-" + index, LogRequest.FROM_END, true, "", owner));
+      commitCommand(new ConsumerCommand.EvictConsumer("reader-" + index, "retired"));
     }
     // Segments grow with their checkpoints.
     for (int index = 0; index < 12; index++) {
@@ -143,7 +143,7 @@ class ReadReplicaTest extends MoveScenario {
 
   @Test
   void fallsBackToLeaderOnlyWhileNoFollowerDelivers() {
-    MessageRule heldEntries = filter.holdMessages(ConsensusMessage.FeedEntries.class,
+    MessageRule heldEntries = filter.holdMessages(ConsensusMessage.StreamEntries.class,
         frame -> frame.senderId() != nodeA.getNodeId());
     long offset = producer.appendRecord();
     runUntil("the record on the read replica", () -> getStatus(readReplica).visibleOffset() > offset);
@@ -159,7 +159,7 @@ class ReadReplicaTest extends MoveScenario {
 
   @Test
   void reportsNoShorterLogWhileItIsBehind() {
-    MessageRule heldEntries = filter.holdMessagesTo(readReplica, ConsensusMessage.FeedEntries.class);
+    MessageRule heldEntries = filter.holdMessagesTo(readReplica, ConsensusMessage.StreamEntries.class);
     long offset = producer.appendRecord();
     LogRequest query = new LogRequest.Inspect(logId, new Query.GetOffsets());
 

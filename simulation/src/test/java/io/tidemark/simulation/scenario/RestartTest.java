@@ -5,10 +5,13 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.log.LogDescriptor;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotRequest;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.simulation.cluster.SimulatedNode;
@@ -38,7 +41,10 @@ class RestartTest extends Scenario {
     assertThat(getStatus(nodeC).state()).isEqualTo(ReplicaStatus.State.LOST);
   }
 
-  /** The first execution in journal/03-restart-rules.md: only the unreachable nodes know that a record is missing. */
+  /**
+   * The first execution in journal/decisions/03-restart-rules.md: only the unreachable nodes know that a record is
+   * missing.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void electsNoStaleCandidateWithVoteOfRolledBackReplica(boolean rebooted) {
@@ -56,7 +62,9 @@ class RestartTest extends Scenario {
     assertThat(getStatus(nodeC).state()).isEqualTo(ReplicaStatus.State.RECOVERING);
   }
 
-  /** The second execution in journal/03-restart-rules.md: all logs are equal, and only a vote is forgotten. */
+  /**
+   * The second execution in journal/decisions/03-restart-rules.md: all logs are equal, and only a vote is forgotten.
+   */
   @Test
   void electsNoSecondLeaderOfTermWithForgottenVote() {
     SimulatedFileSystem.Image diskBeforeVote = nodeA.getFileSystem().copyImage();
@@ -106,7 +114,7 @@ class RestartTest extends Scenario {
     assertThat(getStatus(nodeC).state()).isEqualTo(ReplicaStatus.State.RECOVERING);
   }
 
-  /** Finding 1 in journal/06-spin-model.md. */
+  /** Finding 1 in journal/decisions/06-spin-model.md. */
   @Test
   void forgetsCommitPointWhoseTermWasNotDurableAtCrash() {
     long sessionId = openSession();
@@ -142,7 +150,7 @@ class RestartTest extends Scenario {
     runUntil("the older leader's truncation", () -> getStatus(nodeB).durableOffset() == 0);
   }
 
-  /** Finding 2 in journal/06-spin-model.md. */
+  /** Finding 2 in journal/decisions/06-spin-model.md. */
   @Test
   void dropsVoteThatWaitedForDiskUntilReplicaBecameActive() {
     long firstTerm = getStatus(nodeA).term();
@@ -225,7 +233,7 @@ class RestartTest extends Scenario {
         .contains("nodes [" + nodeD.getNodeId() + "] do not answer", "tidemark log trust-disks orders"));
 
     List<SimulatedNode> trusted = List.of(nodeA, nodeB);
-    trusted.forEach(node -> callNode(node, new LogRequest.TrustDisk(logId, "alice", "the rack lost power")));
+    trusted.forEach(node -> callNode(node, new ReplicaRequest.TrustDisk(logId, "alice", "the rack lost power")));
 
     assertThat(cluster.awaitResult(append)).isEqualTo(1);
     runUntil("the decision records", () -> getCommittedLog().getDecisions().size() == trusted.size());
@@ -238,7 +246,7 @@ class RestartTest extends Scenario {
 
   @Test
   void keepsTrustThroughRestartOnlyOnceItIsRecorded() {
-    LogRequest trust = new LogRequest.TrustDisk(logId, "alice", "the host lost power");
+    LogRequest trust = new ReplicaRequest.TrustDisk(logId, "alice", "the host lost power");
     filter.isolateNodes(nodeC);
     nodeC.losePower();
     startNode(nodeC);
@@ -246,7 +254,7 @@ class RestartTest extends Scenario {
     cluster.runFor(RECONNECT_TIME);
     MessageRule decisionRecord = cluster.getNetwork()
         .addRule(frame -> frame.message() instanceof LogRequest.Control control
-            && control.command() instanceof Command.RecordTrustedDisk);
+            && control.command() instanceof PolicyCommand.RecordTrustedDisk);
     callNode(nodeC, trust);
     runUntil("the attempt to record the decision", () -> decisionRecord.getMatchCount() > 0);
 
@@ -271,9 +279,9 @@ class RestartTest extends Scenario {
     cluster.runFor(RECONNECT_TIME);
     runUntil("contact with the leader", () -> getStatus(nodeC).leaderId() != 0);
 
-    Response response = callNode(nodeC, new LogRequest.TrustDisk(logId, "alice", "the replica is slow"));
+    Response response = callNode(nodeC, new ReplicaRequest.TrustDisk(logId, "alice", "the replica is slow"));
 
-    assertThat(response).isInstanceOfSatisfying(Response.ReplicaReport.class,
+    assertThat(response).isInstanceOfSatisfying(StatusResponse.ReplicaReport.class,
         report -> assertThat(report.status().state()).isEqualTo(ReplicaStatus.State.RECOVERING));
   }
 
@@ -281,7 +289,7 @@ class RestartTest extends Scenario {
   void reportsReplicaAsRecoveringUntilItHoldsSnapshotsAfterUnanimousElection() {
     cluster.awaitResult(client.uploadSnapshot(log, 0, "ledger", new byte[1000]));
     MessageRule chunkReads =
-        cluster.getNetwork().addRule(frame -> frame.message() instanceof LogRequest.ReadBlobChunk);
+        cluster.getNetwork().addRule(frame -> frame.message() instanceof SnapshotRequest.ReadBlobChunk);
     cluster.getNodes().forEach(SimulatedNode::losePower);
     nodeC.eraseDisk();
     cluster.getNodes().forEach(SimulatedNode::start);

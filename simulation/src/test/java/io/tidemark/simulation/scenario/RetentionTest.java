@@ -9,7 +9,10 @@ import io.tidemark.client.BelowFloorException;
 import io.tidemark.client.ConsumerEvictedException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
@@ -34,8 +37,8 @@ class RetentionTest extends Scenario {
       long oldFloorOffset = trimLog();
       producer.appendSegments(2);
       long snapshotOffset = publishSnapshot();
-      Command register = new Command.RegisterConsumer(CONSUMER, oldFloorOffset, false, "", "");
-      Command trim = new Command.Trim(snapshotOffset - 1);
+      Command register = new ConsumerCommand.RegisterConsumer(CONSUMER, oldFloorOffset, false, "", "");
+      Command trim = new PolicyCommand.Trim(snapshotOffset - 1);
 
       CompletableFuture<Response> first = sendCommand(nodeA, leadMicros >= 0 ? register : trim);
       cluster.runFor(Duration.ofNanos(1_000L * Math.abs(leadMicros)));
@@ -48,7 +51,7 @@ class RetentionTest extends Scenario {
         assertThat(failure.code()).isEqualTo(ErrorCode.BELOW_FLOOR);
       } else {
         assertThat(readRecords(nodeA, oldFloorOffset)).hasSize(4);
-        commitCommand(new Command.UnregisterConsumer(CONSUMER));
+        commitCommand(new ConsumerCommand.UnregisterConsumer(CONSUMER));
       }
     }
     assertThat(outcomes).containsExactly(false, true);
@@ -64,7 +67,7 @@ class RetentionTest extends Scenario {
     assertThat(trimLog()).isEqualTo(6);
     nodeC.stallDisk();
     sendCommand(nodeA, createCheckpoint(CONSUMER, 12));
-    sendCommand(nodeA, new Command.Trim(12));
+    sendCommand(nodeA, new PolicyCommand.Trim(12));
     cluster.runFor(ofMillis(200));
     assertThat(getStatus(nodeE).firstStoredOffset()).isBetween(1L, 6L);
 
@@ -87,7 +90,7 @@ class RetentionTest extends Scenario {
     losePowerAndRestartAll();
 
     ConsumerEvictedException failure = catchThrowableOfType(ConsumerEvictedException.class,
-        () -> commitCommand(new Command.OpenConsumer(CONSUMER)));
+        () -> commitCommand(new ConsumerCommand.OpenConsumer(CONSUMER)));
     MissingRange missing = failure.getFailure().missingRange().orElseThrow();
     assertThat(missing.decisionId()).isEqualTo(evicted.evictionDecisionId()).isPositive();
     assertThat(missing.snapshot().orElseThrow().offset()).isGreaterThanOrEqualTo(missing.floorOffset());
@@ -156,7 +159,7 @@ class RetentionTest extends Scenario {
     cluster.awaitConvergence(logId);
     filter.isolateNodes(nodeA, nodeB);
 
-    CompletableFuture<Response> trim = sendCommand(nodeA, new Command.Trim(snapshotOffset));
+    CompletableFuture<Response> trim = sendCommand(nodeA, new PolicyCommand.Trim(snapshotOffset));
     cluster.runFor(OBSERVATION_TIME);
 
     assertThat(cluster.awaitResult(trim)).isInstanceOf(Failure.class);
@@ -164,15 +167,15 @@ class RetentionTest extends Scenario {
   }
 
   private void registerConsumer(String name, boolean evictable) {
-    commitCommand(new Command.RegisterConsumer(name, 0, evictable, "", ""));
+    commitCommand(new ConsumerCommand.RegisterConsumer(name, 0, evictable, "", ""));
   }
 
   private ConsumerInfo getConsumer() {
-    var list = (Response.ConsumerList) cluster.awaitResult(client.queryLog(log, new Query.ListConsumers()));
+    var list = (ConsumerResponse.ConsumerList) cluster.awaitResult(client.queryLog(log, new Query.ListConsumers()));
     return list.consumers().getFirst();
   }
 
   private static Command createCheckpoint(String name, long offset) {
-    return new Command.Checkpoint(name, Command.Checkpoint.ANY_EPOCH, offset);
+    return new ConsumerCommand.Checkpoint(name, ConsumerCommand.Checkpoint.ANY_EPOCH, offset);
   }
 }

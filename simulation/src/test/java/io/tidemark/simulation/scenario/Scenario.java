@@ -11,7 +11,12 @@ import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.record.RecordBatchBuilder;
 import io.tidemark.simulation.cluster.ClusterBuilder;
@@ -135,7 +140,8 @@ abstract class Scenario {
 
   final void transferLeadership(SimulatedNode target) {
     SimulatedNode leader = cluster.awaitLeader(logId);
-    assertThat(callNode(leader, new LogRequest.TransferLeadership(logId, target.getNodeId()))).isEqualTo(Response.DONE);
+    assertThat(callNode(leader, new ReplicaRequest.TransferLeadership(logId, target.getNodeId())))
+        .isEqualTo(Response.DONE);
     runUntil("the transfer to node " + target.getNodeId(), () -> isLeader(target));
     cluster.awaitLeader(logId);
   }
@@ -187,12 +193,12 @@ abstract class Scenario {
   }
 
   final void updateSettings(Map<String, String> changes) {
-    commitCommand(new Command.UpdateSettings(changes));
+    commitCommand(new PolicyCommand.UpdateSettings(changes));
   }
 
   /** Opens a session for {@link #sendBatch}. */
   final long openSession() {
-    var opened = (Response.SessionOpened) commitCommand(new Command.OpenSession(""));
+    var opened = (SessionResponse.SessionOpened) commitCommand(new SessionCommand.OpenSession(""));
     tokensBySessionId.put(opened.sessionId(), opened.sessionToken());
     return opened.sessionId();
   }
@@ -218,13 +224,13 @@ abstract class Scenario {
   /** Publishes a snapshot at the end of the log, and returns its offset. */
   final long publishSnapshot() {
     long offset = getCommittedLog().getCommitOffset();
-    commitCommand(new Command.PublishExternalSnapshot(offset, "ledger", "file:/snapshots/" + offset, 1, ""));
+    commitCommand(new SnapshotCommand.PublishExternalSnapshot(offset, "ledger", "file:/snapshots/" + offset, 1, ""));
     return offset;
   }
 
   /** Asks for the highest possible floor, and returns the floor. */
   final long trimLog() {
-    return ((Response.Trimmed) commitCommand(new Command.Trim(Long.MAX_VALUE))).floorOffset();
+    return ((Response.Trimmed) commitCommand(new PolicyCommand.Trim(Long.MAX_VALUE))).floorOffset();
   }
 
   /** Appends more than 64 KiB, and runs until the leader has deleted all that preceded them. */

@@ -2,7 +2,7 @@ package io.tidemark.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.log.WitnessStore;
+import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.simulation.cluster.SimulatedNode;
@@ -15,14 +15,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Node C has run on a second host, and returns to the first, whose disk and witness match each other. */
+/** Node C has run on a second host, and returns to the first, whose disk and durability marker match each other. */
 class SupersededRunTest extends Scenario {
   private SimulatedFileSystem.Image firstDisk;
-  private Map<Long, WitnessStore> firstWitnesses;
+  private Map<Long, DurabilityMarkerStore> firstDurabilityMarkers;
 
   @BeforeEach
   void rejoinOnSecondHost() {
-    firstWitnesses = nodeC.replaceWitnesses(Map.of());
+    firstDurabilityMarkers = nodeC.replaceDurabilityMarkers(Map.of());
     firstDisk = nodeC.getFileSystem().copyImage();
     nodeC.eraseDisk();
     startNode(nodeC);
@@ -46,7 +46,7 @@ class SupersededRunTest extends Scenario {
   @ValueSource(booleans = {false, true})
   void electsNoStaleCandidateAfterUnanimousElectionActivatedReplacement(boolean isSupersededRunCandidate) {
     nodeC.kill();
-    firstWitnesses = nodeC.replaceWitnesses(Map.of());
+    firstDurabilityMarkers = nodeC.replaceDurabilityMarkers(Map.of());
     firstDisk = nodeC.getFileSystem().copyImage();
     nodeC.eraseDisk();
     List.of(nodeA, nodeB).forEach(SimulatedNode::losePower);
@@ -77,17 +77,17 @@ class SupersededRunTest extends Scenario {
   }
 
   @Test
-  void rejectsWitnessOfAnotherActivationWhosePositionDiskHolds() {
+  void rejectsDurabilityMarkerOfAnotherActivationWhosePositionDiskHolds() {
     filter.holdMessagesTo(nodeC, ConsensusMessage.FromLeader.class);
 
-    nodeC.replaceWitnesses(firstWitnesses);
+    nodeC.replaceDurabilityMarkers(firstDurabilityMarkers);
     startNode(nodeC);
 
     assertThat(getStatus(nodeC).state()).isEqualTo(ReplicaStatus.State.RECOVERING);
   }
 
   private void returnToFirstHost() {
-    nodeC.replaceWitnesses(firstWitnesses);
+    nodeC.replaceDurabilityMarkers(firstDurabilityMarkers);
     nodeC.restoreDisk(firstDisk);
     startNode(nodeC);
   }

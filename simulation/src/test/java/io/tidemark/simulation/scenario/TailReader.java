@@ -9,7 +9,7 @@ import io.tidemark.client.internal.AsyncSubscription;
 import io.tidemark.client.internal.SubscriptionListener;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedNode;
 
@@ -26,7 +26,7 @@ final class TailReader implements SubscriptionListener {
     nextOffset = fromOffset;
     SimulatedClient host = scenario.cluster.createClient(ClientOptions.builder());
     scenario.cluster.getNetwork().addObserver(frame -> {
-      if (frame.receiverId() == host.getHostId() && frame.message() instanceof Response.Subscribed) {
+      if (frame.receiverId() == host.getHostId() && frame.message() instanceof ReadResponse.Subscribed) {
         servingNodeId = frame.senderId();
         subscribeCount++;
       }

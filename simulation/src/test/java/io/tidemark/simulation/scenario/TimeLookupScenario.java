@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.record.RecordBatchBuilder;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
@@ -21,7 +24,8 @@ abstract class TimeLookupScenario extends Scenario {
   static final long NO_RECORD = -1;
   static final long BELOW_FLOOR = -2;
 
-  private final Response.SessionOpened session = (Response.SessionOpened) commitCommand(new Command.OpenSession(""));
+  private final SessionResponse.SessionOpened session =
+      (SessionResponse.SessionOpened) commitCommand(new SessionCommand.OpenSession(""));
   private long nextSequence;
 
   TimeLookupScenario(int formatVersion) {
@@ -37,7 +41,7 @@ abstract class TimeLookupScenario extends Scenario {
         new LogRequest.Append(logId, session.sessionId(), nextSequence++, LogRequest.NO_NUMBER, LogRequest.NO_NUMBER,
             session.sessionToken(), 0, List.of(), false),
         List.of(builder.finishBatch()), TIMEOUT, (response, _) -> result.complete(response));
-    return ((Response.Appended) cluster.awaitResult(result)).baseOffset();
+    return ((SessionResponse.Appended) cluster.awaitResult(result)).baseOffset();
   }
 
   /** Returns the offset on which two replicas agree, {@link #NO_RECORD} or {@link #BELOW_FLOOR}. */
@@ -49,7 +53,7 @@ abstract class TimeLookupScenario extends Scenario {
 
   final void trimTo(long offset) {
     publishSnapshot();
-    assertThat(((Response.Trimmed) commitCommand(new Command.Trim(offset))).floorOffset()).isEqualTo(offset);
+    assertThat(((Response.Trimmed) commitCommand(new PolicyCommand.Trim(offset))).floorOffset()).isEqualTo(offset);
     cluster.runFor(OBSERVATION_TIME);
   }
 
@@ -66,8 +70,8 @@ abstract class TimeLookupScenario extends Scenario {
 
   private long findOffsetOnNode(SimulatedNode node, Query query) {
     return switch (callNode(node, new LogRequest.Inspect(logId, query))) {
-      case Response.OffsetFound found -> found.offset();
-      case Response.TimestampFound found -> found.offset();
+      case ReadResponse.OffsetFound found -> found.offset();
+      case ReadResponse.TimestampFound found -> found.offset();
       case Failure failure when failure.code() == ErrorCode.BELOW_FLOOR -> BELOW_FLOOR;
       case Response other -> throw new AssertionError("unexpected response " + other + " to " + query);
     };

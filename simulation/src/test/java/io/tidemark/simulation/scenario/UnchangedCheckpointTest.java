@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.cluster.SimulatedNode;
@@ -19,8 +21,9 @@ class UnchangedCheckpointTest extends Scenario {
 
   UnchangedCheckpointTest() {
     producer.appendSegments(2);
-    commitCommand(new Command.RegisterConsumer(CONSUMER, 0, false, "", ""));
-    epoch = ((Response.ConsumerResult) commitCommand(new Command.OpenConsumer(CONSUMER))).consumer().epoch();
+    commitCommand(new ConsumerCommand.RegisterConsumer(CONSUMER, 0, false, "", ""));
+    epoch = ((ConsumerResponse.ConsumerResult) commitCommand(new ConsumerCommand.OpenConsumer(CONSUMER))).consumer()
+        .epoch();
     commitCommand(createCheckpoint(2));
   }
 
@@ -54,13 +57,13 @@ class UnchangedCheckpointTest extends Scenario {
 
   @Test
   void isFencedAfterAnotherInstanceHasOpenedTheConsumer() {
-    commitCommand(new Command.OpenConsumer(CONSUMER));
+    commitCommand(new ConsumerCommand.OpenConsumer(CONSUMER));
 
     assertThat(cluster.awaitResult(sendCommand(nodeA, createCheckpoint(2)))).isInstanceOfSatisfying(Failure.class,
         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.CONSUMER_FENCED));
   }
 
   private Command createCheckpoint(long offset) {
-    return new Command.Checkpoint(CONSUMER, epoch, offset);
+    return new ConsumerCommand.Checkpoint(CONSUMER, epoch, offset);
   }
 }

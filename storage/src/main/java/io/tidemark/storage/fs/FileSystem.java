@@ -78,7 +78,7 @@ public interface FileSystem {
   long getFreeBytes(Path directory) throws IOException;
 
   /** Returns whether {@code sizeBytes} more can be stored in {@code directory}. */
-  default boolean hasRoom(Path directory, long sizeBytes) throws IOException {
+  default boolean hasCapacity(Path directory, long sizeBytes) throws IOException {
     return getFreeBytes(directory) >= sizeBytes;
   }
 }

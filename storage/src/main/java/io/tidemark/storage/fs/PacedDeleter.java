@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Frees the space of large files in small steps. On a file system mounted with {@code discard}, freeing a whole segment
- * at once stalls every write to the device for tens of milliseconds; see journal/36.
+ * at once stalls every write to the device for tens of milliseconds; see journal/decisions/36-paced-deletion.md.
  *
  * <p>
  * A deleted file is moved to a directory of its own, where one thread shortens it. Budgets count its space as free, so

@@ -157,7 +157,7 @@ public final class RealFileSystem implements FileSystem {
    * writes, and therefore runs only once a quota is known to exist.
    */
   @Override
-  public boolean hasRoom(Path directory, long sizeBytes) throws IOException {
+  public boolean hasCapacity(Path directory, long sizeBytes) throws IOException {
     return getFreeBytes(directory) >= sizeBytes && !(Libc.hasExceededQuota() && exceedsQuota(directory, sizeBytes));
   }
 

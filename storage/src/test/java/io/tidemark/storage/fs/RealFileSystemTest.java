@@ -91,7 +91,7 @@ class RealFileSystemTest {
     assertThatIOException().isThrownBy(() -> Libc.PWRITE.checkResult(-Libc.EDQUOT, directory))
         .isInstanceOf(DiskFullException.class);
 
-    assertThat(fileSystem.hasRoom(directory, 1 << 20)).isTrue();
+    assertThat(fileSystem.hasCapacity(directory, 1 << 20)).isTrue();
     assertThat(directory).isEmptyDirectory();
   }
 

@@ -9,7 +9,7 @@ import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.codec.FrameCodec;
 import io.tidemark.protocol.codec.FrameCodec.Frame;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ReplicaRequest;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -50,7 +50,7 @@ class MalformedInputTest extends LoopbackTest {
   void refusesAMessageOfManySmallElementsAndKeepsTheConnection() throws Exception {
     ByteBuf oversized = Unpooled.buffer();
     FrameCodec.writeFrameStart(oversized, 9,
-        new LogRequest.ChangeMembership(1, 1, Collections.nCopies(1_000_000, 1), List.of()), 0);
+        new ReplicaRequest.ChangeMembership(1, 1, Collections.nCopies(1_000_000, 1), List.of()), 0);
     try (Socket socket = fixture.connectSocket()) {
       oversized.readBytes(socket.getOutputStream(), oversized.readableBytes());
       socket.getOutputStream().write(TestFrames.encodeFrame(1, 10));

@@ -1,0 +1,62 @@
+package io.tidemark.core.space;
+
+import io.tidemark.protocol.model.LogSettings;
+
+/** A log's byte budget, and the sizes that derive from it and from the log's settings. */
+public record Budget(long totalBytes, LogSettings settings) {
+  public static final long MIN_BYTES = 1 << 20;
+  public static final long MAX_BYTES = Long.MAX_VALUE / 128;
+
+  private static final long MIN_SEGMENT_BYTES = 64 << 10;
+  /** Each segment costs several flushes whatever its size, so a small budget is divided into fewer of them. */
+  private static final long EFFICIENT_SEGMENT_BYTES = 1 << 20;
+  private static final long MAX_SEGMENT_BYTES = 128 << 20;
+
+  /** Returns the size of the entries above which the log is cut. It leaves room for {@code blobBytes}. */
+  public long getRetainBytes(long blobBytes) {
+    long configuredBytes = settings.retainBytes() > 0 ? settings.retainBytes() : getPercentage(60);
+    return Math.min(configuredBytes, getMaxRetainBytes(blobBytes));
+  }
+
+  /** Returns the use by segments, with their overhead, above which the log is cut whatever retain-bytes is. */
+  public long getMaxRetainBytes(long blobBytes) {
+    return Math.max(0, getPercentage(85) - blobBytes);
+  }
+
+  /** Returns the use at which evictable consumers are evicted. */
+  public long getEvictionBytes() {
+    return getPercentage(90);
+  }
+
+  /** Returns the use above which appends are refused. The rest is the reserve for control entries and uploads. */
+  public long getRefusalBytes() {
+    return getPercentage(95);
+  }
+
+  /** Returns the size of new segments. The cap keeps one partly filled segment well within the reserve. */
+  public long getSegmentBytes() {
+    long derivedBytes = Math.clamp(Math.min(Math.max(totalBytes / 64, EFFICIENT_SEGMENT_BYTES), getRetainBytes(0) / 8),
+        MIN_SEGMENT_BYTES,
+        MAX_SEGMENT_BYTES);
+    return Math.max(1, Math.min(settings.segmentBytes() > 0 ? settings.segmentBytes() : derivedBytes, totalBytes / 32));
+  }
+
+  /** Returns the limit on one stored snapshot, and on all of them beyond which older ones are removed. */
+  public long getSnapshotBytes() {
+    return getPercentage(25);
+  }
+
+  /** Returns the part of the budget that decision archives may take. */
+  public long getArchiveBytes() {
+    return totalBytes / 16;
+  }
+
+  /** Returns a budget of which {@code percent} percent are at least {@code bytes}. */
+  public static long computeTotalBytes(long bytes, int percent) {
+    return (bytes / percent + 1) * 100;
+  }
+
+  public long getPercentage(int percent) {
+    return Math.min(totalBytes, MAX_BYTES) * percent / 100;
+  }
+}

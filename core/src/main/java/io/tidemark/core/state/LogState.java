@@ -1,0 +1,263 @@
+package io.tidemark.core.state;
+
+import io.tidemark.core.consensus.ActivationPayload;
+import io.tidemark.core.consensus.RecoveryTerms;
+import io.tidemark.core.consensus.StateMachine;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.SegmentTable;
+import io.tidemark.core.retention.Preconditions;
+import io.tidemark.core.retention.RetentionState;
+import io.tidemark.core.session.SessionTable;
+import io.tidemark.core.watermark.Floor;
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.codec.Codec;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.model.LogVersion;
+import io.tidemark.protocol.model.SequenceRanges;
+import io.tidemark.protocol.model.TimelineStart;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of a log: its sessions, its retention state, and the responses to recent commands. */
+public final class LogState implements StateMachine {
+  static final Codec<LogRequest.Control> CONTROL_CODEC = Codec.of(LogRequest.Control.class);
+
+  private static final int REMEMBERED_RESPONSE_COUNT = 512;
+  private static final Codec<Image> IMAGE_CODEC = Codec.of(Image.class);
+
+  private record Image(int formatVersion, byte[] sessions, byte[] retention,
+      List<CommandDeduplicationTable.Answer> answers,
+      List<LeaderEpochIndex.Term> terms, long forgottenIndex, CommandDeduplicationTable.Image trimsAndSessions,
+      List<TimelineStart> timelineStarts, Optional<Long> restoredEndOffset, Preconditions.Image preconditions,
+      Optional<LogTimes.Image> times) {}
+
+  private final LogDescriptor descriptor;
+  private final BiConsumer<EntryHeader, Response> onApplied;
+  /** Also consulted when an entry is applied, so it holds exactly the tokens that release 0.1.0 would. */
+  private final CommandDeduplicationTable commands = new CommandDeduplicationTable(REMEMBERED_RESPONSE_COUNT);
+  /** Consulted only by the leader. */
+  private final CommandDeduplicationTable trimsAndSessions = new CommandDeduplicationTable(REMEMBERED_RESPONSE_COUNT);
+  private final List<TimelineStart> timelineStarts = new ArrayList<>();
+  private SessionTable sessions = new SessionTable();
+  private RetentionState retention;
+  private LeaderEpochIndex history = new LeaderEpochIndex(List.of());
+  private Preconditions preconditions = new Preconditions(Preconditions.Image.EMPTY);
+  private @Nullable LogTimes times;
+
+  public LogState(LogDescriptor descriptor, BiConsumer<EntryHeader, Response> onApplied) {
+    this.descriptor = descriptor;
+    this.onApplied = onApplied;
+    retention = RetentionState.create(descriptor);
+  }
+
+  public SessionTable getSessions() {
+    return sessions;
+  }
+
+  public RetentionState getRetention() {
+    return retention;
+  }
+
+  public LeaderEpochIndex getHistory() {
+    return history;
+  }
+
+  public LogVersion getVersion(long endOffset) {
+    return new LogVersion(history.findLeaderEpochId(endOffset), preconditions.getSettingsEpoch(),
+        history.findRestoredEndOffset());
+  }
+
+  public Optional<LogTimes> getTimes() {
+    return Optional.ofNullable(times);
+  }
+
+  static Optional<LogTimes> decodeTimes(byte[] encoded) {
+    return encoded.length == 0 ? Optional.empty() : IMAGE_CODEC.decode(encoded).times().map(LogTimes::restoreImage);
+  }
+
+  public boolean remembersToken(long token) {
+    return commands.containsToken(token) || trimsAndSessions.containsToken(token);
+  }
+
+  /** Returns the answer to a request that must not be appended, because it has been or may have been. */
+  public Optional<Response> findCachedResponse(LogRequest.Control request) {
+    return findStoredResponse(request)
+        .map(answer -> answer instanceof SessionResponse.SessionOpened opened
+            && request.command() instanceof SessionCommand.OpenSession(String name)
+                ? repeatOpening(name, opened)
+                : answer);
+  }
+
+  private Response repeatOpening(String name, SessionResponse.SessionOpened opened) {
+    return opened.lastNumber() == LogRequest.NO_NUMBER || sessions.remembersNumber(name, opened.lastNumber())
+        ? opened.withNumbers(sessions.getNumbers(name))
+        : CommandDeduplicationTable.createExpiry("session '" + name + "' was deleted after this command had opened it");
+  }
+
+  private Optional<Response> findStoredResponse(LogRequest.Control request) {
+    long token = request.token();
+    if (remembersToken(token)) {
+      return (commands.containsToken(token) ? commands : trimsAndSessions).findCachedResponse(token, 0);
+    }
+    return switch (request.command()) {
+      case SessionCommand _ -> trimsAndSessions.findCachedResponse(token, request.firstIndex());
+      // A trim is stored as a client's command if the leader could not add its facts.
+      case PolicyCommand.Trim _ -> trimsAndSessions.findCachedResponse(token, request.firstIndex())
+          .or(() -> commands.findCachedResponse(token, request.firstIndex()));
+      case Command.RetentionCommand _ -> commands.findCachedResponse(token, request.firstIndex());
+    };
+  }
+
+  @Override
+  public Floor getFloor() {
+    return retention.getFloor();
+  }
+
+  @Override
+  public List<TimelineStart> getTimelineStarts() {
+    return List.copyOf(timelineStarts);
+  }
+
+  @Override
+  public boolean exceedsBudget(SegmentTable segments, long entryBytes) {
+    return retention.exceedsBudget(segments, entryBytes);
+  }
+
+  @Override
+  public boolean allowsClockStep(long fromMillis, long toMillis) {
+    return times != null && times.clockSteps().allowsStep(fromMillis, toMillis);
+  }
+
+  @Override
+  public void applyEntry(Entry entry) {
+    long maxTimestamp = Long.MIN_VALUE;
+    Response response = switch (entry.header().type()) {
+      case DATA -> {
+        maxTimestamp = DataEntries.recordBatches(entry, sessions, retention.getFormatVersion());
+        retention.applyData(entry.header());
+        yield Response.DONE;
+      }
+      case CLIENT_COMMAND -> applyClientCommand(entry.header(), CONTROL_CODEC.decode(entry.slicePayload()));
+      case LEADER_COMMAND -> {
+        Response result = retention.applyLeaderCommand(entry.header(), entry.slicePayload());
+        trimsAndSessions.cacheResponse(RetentionState.findRequestToken(entry.slicePayload()), result,
+            entry.header().index());
+        yield result;
+      }
+      case TERM_START -> {
+        recordTimelineStart(entry.header());
+        long leaderEpochId = history.applyTermStart(entry, times == null ? 0 : times.clockSteps().getMaxFromMillis());
+        if (ActivationPayload.decode(entry).mayFollowRestore()) {
+          retention.applyPossibleRestore(entry.header(), leaderEpochId);
+        }
+        yield Response.DONE;
+      }
+      case REJOIN, MEMBERSHIP -> Response.DONE;
+    };
+    recordTimes(entry.header(), maxTimestamp);
+    onApplied.accept(entry.header(), response);
+  }
+
+  @Override
+  public Supplier<byte[]> captureState() {
+    Supplier<byte[]> sessionEncoder = sessions.captureState();
+    Supplier<byte[]> retentionEncoder = retention.captureState();
+    List<LeaderEpochIndex.Term> terms = history.listTerms();
+    CommandDeduplicationTable.Image commandImage = commands.createImage();
+    CommandDeduplicationTable.Image otherImage = trimsAndSessions.createImage();
+    List<TimelineStart> starts = getTimelineStarts();
+    Optional<Long> restoredEndOffset = history.findRestoredEndOffset();
+    Preconditions.Image preconditionImage = preconditions.createImage();
+    int formatVersion = retention.getFormatVersion();
+    Optional<LogTimes.Image> timesImage = getTimes().map(LogTimes::createImage);
+    return () -> IMAGE_CODEC.encode(new Image(formatVersion, sessionEncoder.get(), retentionEncoder.get(),
+        commandImage.answers(), terms, commandImage.forgottenIndex(), otherImage, starts, restoredEndOffset,
+        preconditionImage, timesImage));
+  }
+
+  @Override
+  public void restoreState(byte[] encoded) {
+    if (encoded.length == 0) {
+      return;
+    }
+    Image image = IMAGE_CODEC.decode(encoded);
+    if (image.formatVersion() > FormatVersion.CURRENT) {
+      throw new MalformedDataException("a state checkpoint of log " + descriptor.name() + " has format version "
+          + image.formatVersion() + ", expected at most " + FormatVersion.CURRENT
+          + "; run the release that wrote it");
+    }
+    sessions = SessionTable.decode(image.sessions());
+    retention = RetentionState.decode(descriptor, image.retention());
+    history = new LeaderEpochIndex(image.terms(), image.restoredEndOffset());
+    preconditions = new Preconditions(image.preconditions());
+    commands.restoreImage(new CommandDeduplicationTable.Image(image.answers(), image.forgottenIndex()));
+    trimsAndSessions.restoreImage(image.trimsAndSessions());
+    times = image.times().map(LogTimes::restoreImage).orElse(null);
+    timelineStarts.clear();
+    timelineStarts.addAll(image.timelineStarts());
+  }
+
+  private void recordTimes(EntryHeader header, long maxTimestamp) {
+    if (times != null) {
+      times.clockSteps().addEntry(header, times.timestamps().getMaxTimestamp());
+      times.timestamps().addEntry(header, maxTimestamp);
+      if (header.recordCount() == 0) {
+        times.clockSteps().mergeStepsBelow(getFloor().offset());
+      }
+    } else if (retention.getFormatVersion() >= FormatVersion.V3) {
+      times = LogTimes.createAfter(header);
+    }
+  }
+
+  private void recordTimelineStart(EntryHeader header) {
+    long previousTerm = header.getTailBefore().position().term();
+    if (RecoveryTerms.isOfLaterHistory(header.term(), previousTerm)) {
+      timelineStarts.add(new TimelineStart(previousTerm, header.term()));
+      if (timelineStarts.size() > RecoveryTerms.MAX_HISTORY_COUNT) {
+        timelineStarts.removeFirst();
+      }
+    }
+  }
+
+  private Response applyClientCommand(EntryHeader header, LogRequest.Control request) {
+    return switch (request.command()) {
+      case SessionCommand command -> {
+        Response response =
+            sessions.applyCommand(header, request.token(), request.actor(), command,
+                retention.getSettings().maxRecordBytes(), retention.getFormatVersion());
+        if (command instanceof SessionCommand.DeleteSession delete
+            && response instanceof Response.SessionDeleted deleted) {
+          response = new Response.SessionDeleted(deleted.session(),
+              retention.recordSessionDeletion(header, request.actor(), deleted.session(), delete.reason()));
+        }
+        if (command instanceof SessionCommand.DeleteSession
+            || command instanceof SessionCommand.OpenSession open && !open.name().isEmpty()) {
+          // A copy of the numbers in every answer would multiply the size of a state checkpoint.
+          trimsAndSessions.cacheResponse(request.token(),
+              response instanceof SessionResponse.SessionOpened opened ? opened.withNumbers(SequenceRanges.EMPTY)
+                  : response,
+              header.index());
+        }
+        yield response;
+      }
+      case Command.RetentionCommand _ -> commands.findCachedResponse(request.token(), 0)
+          .or(() -> retention.checkDeclarers(request)).orElseGet(() -> {
+            Response response = preconditions.applyCommand(retention, header, request);
+            commands.cacheResponse(request.token(), response, header.index());
+            return response;
+          });
+    };
+  }
+}

@@ -1,0 +1,12 @@
+# A cluster's only founder can answer for a second cluster
+
+Found by reading the founding rules. The only founder is formatted again, or restored from before the cluster grew while
+it is cut off. It then leads a metadata log of its own, and denies that logs exist. [The marker](restore-hidden-by-reboot.md) has since fixed this, except on a new host.
+
+**Why no rule prevents it.** Its configuration and disk name no other node. After a reboot, it has exactly the state of a
+new or restarted cluster of one node, which must start by itself. Its peers tell it otherwise only once they reach it.
+
+Considered: without a reboot, the witness could record that the log had gained voters. A restore of all nodes to that
+copy looks the same to the founder, so it would then wait for `log trust-disks`.
+
+**Test.** `IdentityTest.isolatedRestoredFounderDeniesNoExistingLog`.

@@ -1,0 +1,55 @@
+# Decisions
+
+| Entry | Contents |
+| --- | --- |
+| [01 Main job and target](01-main-job-and-target.md) | Why the metric is append p99 while flushes stall |
+| [02 Protocols](02-protocols.md) | Why the native protocol defines the contract, and batches use Kafka's layout |
+| [03 Restart rules](03-restart-rules.md) | When a replica whose disk may have been rolled back counts in a quorum |
+| [04 Per-log budgets](04-per-log-budgets.md) | Why retention thresholds use replicated budgets, not reported disk usage |
+| [05 Watermarks in other systems](05-watermarks-in-other-systems.md) | How ten systems separate received, durable, committed and visible |
+| [06 Spin model](06-spin-model.md) | Three findings about the restart rules, and how the search was bounded |
+| [07 Node and core structure](07-node-and-core-structure.md) | Why the whole node is deterministic; encoding, segments and sessions |
+| [08 Witness](08-witness.md) | Why the witness records content, not a flush counter |
+| [10 Build and launcher](10-build-and-launcher.md) | Quick and full builds, and JVM options |
+| [11 Transport](11-transport.md) | Copies and system calls per frame on Netty |
+| [12 Flush path](12-flush-path.md) | Direct I/O, segment reuse and calls to the C library |
+| [13 Recovery](13-recovery.md) | Opening a replica without reading all its segments |
+| [14 Testing storage](14-testing-storage.md) | Simulated power loss, planted faults and fuzzing |
+| [15 Client failover](15-client-failover.md) | Finding the leader, and when a failed append is definitely absent |
+| [16 Cut, evict, refuse](16-cut-evict-refuse.md) | How a log answers appends at 95% of its budget; decision archives |
+| [17 Snapshot transfer](17-snapshot-transfer.md) | Replicating stored snapshots, and the cost in append latency |
+| [18 Shared space](18-shared-space.md) | Dividing a node's disk among logs |
+| [19 Command line](19-command-line.md) | Start-up time, binary values, the local cluster and configuration |
+| [20 Benchmark and demo](20-benchmark-and-demo.md) | Load generation, verification and fault injection |
+| [22 Simulator design](22-simulator-design.md) | The design of the seeded simulator |
+| [23 History checker](23-history-checker.md) | Checking the guarantees from a client's history of real processes |
+| [24 Scenarios and mutants](24-scenarios-and-mutants.md) | Scripted fault scenarios, and the planted defects that they must detect |
+| [25 Append path](25-append-path.md) | Latency by stage, the CPU roofline, client pipelining and rounds |
+| [26 Replication topology](26-replication-topology.md) | Direct sends against relays; one connection against several |
+| [27 Runtime choices](27-runtime-choices.md) | G1 and ZGC, polling, io_uring, the page cache |
+| [28 Failover time](28-failover-time.md) | What a killed leader and a planned transfer cost |
+| [29 Warm-up and standby connections](29-warm-up-and-standby-connections.md) | The timeline of a transfer, and what each change gains |
+| [30 Relay after bursts](30-relay-after-bursts.md) | Why every new leader switched to relaying |
+| [35 Maintenance backlog](35-maintenance-backlog.md) | Why 60 small logs stalled and refused appends |
+| [36 Paced deletion](36-paced-deletion.md) | Deletion and snapshot downloads that stalled the disk |
+| [41 Catch-up](41-catch-up.md) | Shared and paced disk reads for readers and replicas that are behind |
+| [46 Membership changes](46-membership-changes.md) | Joint consensus with emptied and old disks |
+| [47 Read replicas](47-read-replicas.md) | Feeding read replicas without load on the leader |
+| [51 Controller](51-controller.md) | Reports in place of polling, batched creation, and a bounded metadata log |
+| [52 Copysets and moves](52-copysets-and-moves.md) | Placement with tens of peers; the rules of repair and rebalancing |
+| [55 Waking a sleeping leader](55-waking-a-sleeping-leader.md) | A restarted replica asks the node that announced the sleep |
+| [57 Idle logs](57-idle-logs.md) | Stopping a replica's clock, and heartbeats per pair of nodes |
+| [58 Shared flush](58-shared-flush.md) | A write-ahead log for quiet logs against a flush per log |
+| [63 Kafka listener](63-kafka-listener.md) | Translating to native messages; producer sessions, groups, and what the real clients did |
+| [68 Identities and rights](68-identities-and-rights.md) | One rights check for three listeners, stale copies and quick refusals |
+| [73 HTTP listener](73-http-listener.md) | The server, pooled sessions, and the time of appends and reads |
+| [74 Metrics and log output](74-metrics-and-log-output.md) | Metrics without cost per log, and what the log left unsaid |
+| [75 Web console](75-web-console.md) | Drawing watermarks, 120 consumers and 10,000 logs |
+| [78 Planned restarts](78-planned-restarts.md) | Handing over on SIGTERM, and choosing a successor |
+| [82 Class archive and caveats](82-class-archive-and-caveats.md) | The start time of every command; checkpoints behind a pipe, HTTP/1.0 streams and Kafka rewinds |
+| [84 Aligned timers](84-aligned-timers.md) | Heartbeats and ticks that share wakeups |
+| [85 Controller admission](85-controller-admission.md) | Three bursts that deposed the controller |
+| [86 Overload after a rack's loss](86-overload-after-rack-loss.md) | The accept backlog, and polling for a leader |
+| [87 Campaigns after membership changes](87-campaign-after-membership.md) | Seven causes of failing seeds, and backoff for pre-votes |
+| [88 Election storm](88-election-storm.md) | Late votes, leaders that stepped down under overload, and a starved controller |
+| [101 Benchmark across machines](101-benchmark-across-machines.md) | Coordination, verification and clocks of several benchmark processes |

@@ -1,0 +1,23 @@
+# Measurements
+
+| Entry | Contents |
+| --- | --- |
+| [09 Append path tuning](09-append-path-tuning.md) | The baseline, the disk's limits and the tuning trials |
+| [39 Compression](39-compression.md) | Codecs, their limits, and what they gain on JSON events |
+| [40 Fan-out](40-fan-out.md) | The loopback limit, coalesced pushes and `sendfile` |
+| [42 Log size](42-log-size.md) | Restart time and heap against bytes and segment count |
+| [53 Probes and idle cost](53-probes-and-idle-cost.md) | Infrequent heartbeats with probes, and what an idle node and a quiet log cost |
+| [54 Rack loss timeline](54-rack-loss-timeline.md) | Detection, split votes, and saturation that remains |
+| [59 Small footprint](59-small-footprint.md) | Hundreds of nodes on one machine, and the scale benchmark |
+| [60 Many logs](60-many-logs-profile.md) | The profile of 500 busy logs, coalescing, and the limit that remains |
+| [61 Many logs under overload](61-many-logs-under-overload.md) | A write-ahead log that fell behind, leaders that left equally slow disks, and huge pages |
+| [64 Speed with Kafka clients](64-kafka-client-speed.md) | Longer runs against Kafka, and a profile that found no bottleneck in the listener |
+| [69 The cost of TLS](69-tls-cost.md) | Measured latency and CPU, and encryption off the leader's event loop |
+| [79 Install and start time](79-install-and-start-time.md) | What following the manual found; where a command's first second goes |
+| [80 Start time with TLS](80-tls-start-time.md) | A signed jar, a key store in memory, and initialization on several threads |
+| [83 1,000 nodes](83-thousand-nodes.md) | A fair baseline, the rates that small machines allow, and two series of runs |
+| [92 Second speed pass](92-second-speed-pass.md) | New workloads, segment starts in the slowest 2%, and smaller batches |
+| [93 Comparison runs](93-comparison-runs.md) | Kafka beside light, fan-out, failover and catch-up; two failover goals missed on another guest |
+| [97 Soak](97-soak.md) | A reader that stopped forever, ports in the ephemeral range, and freed memory in glibc's arenas |
+| [98 Separate machines again](98-separate-machines-again.md) | The relay switched too early, but the limit is the leader's machine and one stream |
+| [100 Cost of the fixes](100-cost-of-the-fixes.md) | Alternating runs against release 0.1.0 |

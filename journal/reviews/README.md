@@ -1,0 +1,12 @@
+# Reviews
+
+| Entry | Contents |
+| --- | --- |
+| [21 Simulator findings](21-bugs-found-by-simulation.md) | The bugs that the simulator found |
+| [37 Retention review](37-retention-review.md) | What `explain` got wrong, and a review of changed tests |
+| [81 Running the manual](81-running-the-manual.md) | Overtaken HTTP requests of a session, and the caveats that remain |
+| [90 Second check](90-second-check.md) | Two losses in the write-ahead log's replay; fault runs with sleeping logs, moves and separate machines |
+| [91 Strictness review](91-strictness-review.md) | Which changes to tests and invariants made them weaker, and what was tightened |
+| [95 Assumptions review](95-assumptions-review.md) | Netty, the JDK, Linux and Kafka against their sources; five mismatches |
+| [96 Design review](96-design-review.md) | Classes that were split, code that was removed, and what was left |
+| [99 Final check](99-final-check.md) | Fault runs with native, Kafka and HTTP clients, two delays in recovery, and one failing seed |

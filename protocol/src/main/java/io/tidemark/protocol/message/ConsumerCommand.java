@@ -1,0 +1,135 @@
+package io.tidemark.protocol.message;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.EpochUse;
+import io.tidemark.protocol.model.KafkaCommit;
+import io.tidemark.protocol.model.KafkaSuspension;
+import java.util.Optional;
+
+/** Changes a consumer. */
+public sealed interface ConsumerCommand extends Command.RetentionCommand {
+  /** Sets a consumer's checkpoint, possibly for a Kafka client. */
+  sealed interface CheckpointCommand extends ConsumerCommand {
+    String name();
+
+    Optional<KafkaCommit> kafkaCommit();
+  }
+
+  /**
+   * Registers a new or evicted consumer. Answered with {@link ConsumerResponse.ConsumerResult}.
+   *
+   * @param fromOffset the first checkpoint, or {@link LogRequest#FROM_FLOOR} or {@link LogRequest#FROM_END}
+   * @param snapshotKind the kind of snapshot that the consumer can restore from, or empty
+   * @param owner whom to contact about the consumer, or empty
+   */
+  @WireTag(10)
+  record RegisterConsumer(String name, long fromOffset, boolean evictable, String snapshotKind, String owner,
+      Optional<KafkaCommit> kafkaCommit) implements CheckpointCommand {
+    public RegisterConsumer(String name, long fromOffset, boolean evictable, String snapshotKind, String owner) {
+      this(name, fromOffset, evictable, snapshotKind, owner, Optional.empty());
+    }
+  }
+
+  /**
+   * Takes a new epoch, which fences the previous instance. Answered with {@link ConsumerResponse.ConsumerResult}.
+   *
+   * @param options replace those of the registration; a log of format 1 ignores them
+   */
+  @WireTag(11)
+  record OpenConsumer(String name, Optional<ConsumerOptions> options) implements ConsumerCommand {
+    /** Keeps the options of the registration. */
+    public OpenConsumer(String name) {
+      this(name, Optional.empty());
+    }
+  }
+
+  /**
+   * The options of {@link RegisterConsumer}.
+   *
+   * @param owner empty to keep the registered one
+   * @param maxCheckpointOffset a higher checkpoint is rewound to this offset; if that fails, nothing changes
+   */
+  record ConsumerOptions(boolean evictable, String snapshotKind, String owner, Optional<Long> maxCheckpointOffset) {}
+
+  /**
+   * Moves a checkpoint forward. Answered with {@link Response.Done}; an offset below the current checkpoint is
+   * refused with {@link ErrorCode#INVALID_ARGUMENT}.
+   *
+   * @param epoch the consumer's epoch, or {@link #ANY_EPOCH} from a sender that has not opened the consumer. Such a
+   *        sender fences an open instance, which leaves a decision
+   * @param readEpoch with {@link #ANY_EPOCH}: {@link ConsumerResponse.StartPoint#readEpoch} of the sender's read, or
+   *        {@link #UNKNOWN_EPOCH} from release 0.2.0, or 0 for an operator's command, which a rewind fences unless it
+   *        is forced
+   * @param leaderEpochId 0, or the id with which the records below {@code offset} were read
+   */
+  @WireTag(12)
+  record Checkpoint(String name, long epoch, long offset, long readEpoch, long leaderEpochId,
+      Optional<KafkaCommit> kafkaCommit) implements CheckpointCommand {
+    public static final long ANY_EPOCH = -1;
+    public static final long UNKNOWN_EPOCH = -1;
+
+    public Checkpoint(String name, long epoch, long offset, long readEpoch, long leaderEpochId) {
+      this(name, epoch, offset, readEpoch, leaderEpochId, Optional.empty());
+    }
+
+    /** Creates the checkpoint of an open instance, or of an operator. */
+    public Checkpoint(String name, long epoch, long offset) {
+      this(name, epoch, offset, 0, 0);
+    }
+
+    public Checkpoint withOffset(long newOffset) {
+      return new Checkpoint(name, epoch, newOffset, readEpoch, leaderEpochId, kafkaCommit);
+    }
+  }
+
+  /**
+   * Says that a reader that began in {@code readEpoch} is sent the records below {@code endOffset}, so that its actor
+   * may checkpoint them with {@link Checkpoint#UNKNOWN_EPOCH}. Needs format 2. Answered with {@link Response.Done}, or
+   * refused if it has no effect. Only release 0.2.0 sends it.
+   */
+  @WireTag(50)
+  record RecordRead(String name, long readEpoch, long endOffset) implements ConsumerCommand {}
+
+  /** Moves a checkpoint back and fences the current instance. Answered with {@link ConsumerResponse.ConsumerResult}. */
+  @WireTag(13)
+  record RewindConsumer(String name, long offset, Optional<KafkaCommit> kafkaCommit) implements CheckpointCommand {
+    public RewindConsumer(String name, long offset) {
+      this(name, offset, Optional.empty());
+    }
+  }
+
+  /**
+   * Ends the {@link KafkaSuspension} with {@code suspensionId}, and is refused if the consumer has another. Needs
+   * format 3. Answered with {@link ConsumerResponse.ConsumerResult}.
+   */
+  @WireTag(147)
+  record ResumeConsumer(String name, long suspensionId) implements ConsumerCommand {}
+
+  /**
+   * Takes a new epoch and moves the checkpoint to {@code offset}, if {@code epoch} is still the consumer's. Moving it
+   * forward past an earlier instance leaves a decision. Needs format 2. Answered with
+   * {@link ConsumerResponse.ConsumerResult}.
+   *
+   * @param isShared see {@link EpochUse}
+   */
+  @WireTag(45)
+  record ReopenConsumer(String name, long epoch, long offset, boolean isShared,
+      Optional<KafkaCommit> kafkaCommit) implements CheckpointCommand {
+    public ReopenConsumer(String name, long epoch, long offset, boolean isShared) {
+      this(name, epoch, offset, isShared, Optional.empty());
+    }
+
+    public ReopenConsumer withOffset(long newOffset) {
+      return new ReopenConsumer(name, epoch, newOffset, isShared, kafkaCommit);
+    }
+  }
+
+  /** Answered with {@link Response.Eviction}. */
+  @WireTag(14)
+  record EvictConsumer(String name, String reason) implements ConsumerCommand {}
+
+  /** Answered with {@link Response.Done}. */
+  @WireTag(15)
+  record UnregisterConsumer(String name) implements ConsumerCommand {}
+}

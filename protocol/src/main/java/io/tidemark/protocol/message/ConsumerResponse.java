@@ -1,0 +1,47 @@
+package io.tidemark.protocol.message;
+
+import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.EpochUse;
+import io.tidemark.protocol.model.KafkaCommit;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.List;
+import java.util.Optional;
+
+/** Answers a request about consumers. */
+public sealed interface ConsumerResponse extends Response {
+  @WireTag(113)
+  record ConsumerResult(ConsumerInfo consumer) implements ConsumerResponse {}
+
+  @WireTag(114)
+  record ConsumerList(List<ConsumerInfo> consumers) implements ConsumerResponse {}
+
+  /**
+   * Where a reader can begin: at the consumer's checkpoint, at the floor, or at the snapshot that suits it.
+   *
+   * @param needsRecordedRead whether a client of 0.2.0 must send {@link ConsumerCommand.RecordRead}
+   * @param readEpoch what a reader that does not open the consumer gives with its checkpoints
+   * @param restoredEndOffset the end of the log when it may have been restored, if nobody has opened or checkpointed
+   *        the consumer since
+   * @param keptEndOffset the same, unless a takeover has also replaced the consumer's reader
+   * @param firstOffset the offset at which the log was created
+   * @param kafkaMetadata {@link KafkaCommit#metadata}, if a Kafka client has set the checkpoint
+   */
+  @WireTag(96)
+  record StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
+      EpochUse epochUse, boolean needsRecordedRead, long readEpoch,
+      Optional<Long> restoredEndOffset, Optional<Long> keptEndOffset, long firstOffset,
+      Optional<String> kafkaMetadata) implements ConsumerResponse {
+    /** Names no kept records. */
+    public StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
+        EpochUse epochUse, boolean needsRecordedRead, long readEpoch, Optional<Long> restoredEndOffset) {
+      this(consumer, floorOffset, snapshot, epochUse, needsRecordedRead, readEpoch, restoredEndOffset,
+          Optional.empty(), 0, Optional.empty());
+    }
+
+    /** Returns whether the log has deleted any of its records. */
+    public boolean isCut() {
+      return floorOffset > firstOffset;
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.tidemark.protocol.message;
+
+import io.tidemark.protocol.codec.WireTag;
+import java.util.Map;
+
+/** Changes a log's floor, settings or budget, or records an operator's decision. */
+public sealed interface PolicyCommand extends Command.RetentionCommand {
+  /** Cuts to the lower of {@code toOffset} and the safe limit. Answered with {@link Response.Trimmed}. */
+  @WireTag(30)
+  record Trim(long toOffset) implements PolicyCommand {}
+
+  /** Changes the named settings. Answered with {@link Response.Settings}. */
+  @WireTag(31)
+  record UpdateSettings(Map<String, String> changes) implements PolicyCommand {}
+
+  /** Refuses all later appends and commands, unless consumers are registered. Answered with {@link Response.Done}. */
+  @WireTag(32)
+  record MarkDeleted() implements PolicyCommand {}
+
+  /** Records that a replica was made active without proof. Answered with {@link Response.Done}. */
+  @WireTag(33)
+  record RecordTrustedDisk(int nodeId, String reason) implements PolicyCommand {}
+
+  /** Keeps the decision of a deleted log in the metadata log. Needs format 2. Answered with {@link Response.Done}. */
+  @WireTag(40)
+  record RecordLogDeletion(String logName, String actor, String reason) implements PolicyCommand {}
+
+  /**
+   * Sets the log's byte budget, as the controller divided it. Answered with {@link Response.Settings}.
+   *
+   * @param budgetBytes from format 2 on, the part above {@code max-bytes} is available to uploads that free the log
+   * @param fencingToken rises with every command of every controller; a log refuses one below the last it applied
+   * @param canGrow whether the shared space has room, so that the log waits for more before it evicts or refuses
+   * @param reservesFirstSnapshot whether a log with {@code max-bytes} must keep the room for its first snapshot within
+   *        its budget, because the disks have none beyond it; needs format 2
+   */
+  @WireTag(34)
+  record SetBudget(long budgetBytes, long fencingToken, boolean canGrow,
+      boolean reservesFirstSnapshot) implements PolicyCommand {
+    public SetBudget(long budgetBytes, long fencingToken, boolean canGrow) {
+      this(budgetBytes, fencingToken, canGrow, false);
+    }
+
+    /** Creates the command of a sender that has no fencing token. */
+    public SetBudget(long budgetBytes) {
+      this(budgetBytes, 0, false);
+    }
+  }
+}

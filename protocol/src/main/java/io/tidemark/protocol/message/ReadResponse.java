@@ -1,0 +1,65 @@
+package io.tidemark.protocol.message;
+
+import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.FetchRange;
+import io.tidemark.protocol.model.LogVersion;
+import java.util.List;
+import java.util.Optional;
+
+/** Answers a subscription, or a search for its start. */
+public sealed interface ReadResponse extends Response {
+  @WireTag(197)
+  record FetchRangeList(List<FetchRange> ranges) implements ReadResponse {}
+
+  /**
+   * The start of a subscription.
+   *
+   * @param endOffset the replica's visible offset, after the barrier unless the subscription is local
+   * @param leaderEpochId identifies the leadership that wrote the record before {@code startOffset}; 0 if it is unknown
+   * @param version that of the log at {@code endOffset}; absent from a node before 0.3.0
+   */
+  @WireTag(107)
+  record Subscribed(long startOffset, long endOffset, long leaderEpochId,
+      Optional<LogVersion> version) implements ReadResponse {
+    /** Names no version. */
+    public Subscribed(long startOffset, long endOffset, long leaderEpochId) {
+      this(startOffset, endOffset, leaderEpochId, Optional.empty());
+    }
+
+    /** Creates the answer of a replica that knows no history. */
+    public Subscribed(long startOffset, long endOffset) {
+      this(startOffset, endOffset, 0);
+    }
+  }
+
+  /**
+   * The payload is one or more whole record batches that continue the subscription. The first batch of a subscription
+   * may begin before its start offset.
+   *
+   * @param leaderEpochId identifies the leadership that wrote the last record; 0 if it is unknown
+   */
+  @WireTag(108)
+  record Records(long visibleOffset, boolean fromLeader, long leaderEpochId) implements ReadResponse {
+    /** Creates a header without a history. */
+    public Records(long visibleOffset, boolean fromLeader) {
+      this(visibleOffset, fromLeader, 0);
+    }
+
+    /** Returns this header for records that end in another leadership. */
+    public Records withLeaderEpochId(long id) {
+      return new Records(visibleOffset, fromLeader, id);
+    }
+  }
+
+  @WireTag(129)
+  record Version(LogVersion version) implements ReadResponse {}
+
+  @WireTag(111)
+  record OffsetFound(long offset) implements ReadResponse {}
+
+  @WireTag(155)
+  record TimestampFound(long offset, long timestamp) implements ReadResponse {
+    /** No record has reached the requested timestamp. */
+    public static final TimestampFound NONE = new TimestampFound(-1, -1);
+  }
+}

@@ -1,0 +1,35 @@
+package io.tidemark.protocol.message;
+
+import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.RetentionExplanation;
+import java.util.List;
+
+/** Answers a query about a log's use of space and its decisions. */
+public sealed interface RetentionResponse extends Response {
+  @WireTag(120)
+  record DecisionList(List<Decision> decisions) implements RetentionResponse {}
+
+  @WireTag(121)
+  record Explanation(RetentionExplanation explanation) implements RetentionResponse {}
+
+  /**
+   * What the controller needs to divide the shared space.
+   *
+   * @param budgetBytes includes what was granted beyond {@code maxBytes} for an upload
+   * @param maxBytes the setting; 0 for a log that shares space
+   * @param pinnedBytes the use that would remain after a cut to the safe limit
+   * @param deleted whether the log has committed its deletion
+   * @param uncountedBytes the part of the decision archives that does not count toward the budget
+   * @param requestedBytes the lowest budget that admits a waiting append or upload, or 0; above {@code maxBytes}
+   *        only for an upload
+   * @param awaitsFirstSnapshot whether the log declares a kind, and cannot be cut until it has a snapshot
+   * @param reservesFirstSnapshot the value of the last {@link PolicyCommand.SetBudget}
+   * @param hasRetainBytes whether the log sets {@code retain-bytes}
+   */
+  @WireTag(151)
+  record Usage(long budgetBytes, long maxBytes, long usedBytes, long pinnedBytes, long appendBytesPerSecond,
+      long fencingToken, boolean canGrow, boolean deleted, long uncountedBytes,
+      long requestedBytes, boolean awaitsFirstSnapshot, boolean reservesFirstSnapshot,
+      boolean hasRetainBytes) implements RetentionResponse {}
+}

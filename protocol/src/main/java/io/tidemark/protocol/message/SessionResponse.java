@@ -1,0 +1,50 @@
+package io.tidemark.protocol.message;
+
+import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.SequenceRanges;
+import io.tidemark.protocol.model.SessionInfo;
+import java.util.List;
+
+/** Answers an append, or a request about sessions. */
+public sealed interface SessionResponse extends Response {
+  /**
+   * The batch is committed at {@code baseOffset}.
+   *
+   * @param previousMaxTimestamp the highest timestamp of a Kafka producer's earlier records in the log, or 0 if unknown
+   */
+  @WireTag(105)
+  record Appended(long baseOffset, long previousMaxTimestamp) implements SessionResponse {
+    /** Creates a response without {@code previousMaxTimestamp}. */
+    public Appended(long baseOffset) {
+      this(baseOffset, 0);
+    }
+  }
+
+  /**
+   * An open session.
+   *
+   * @param lastNumber the highest number committed under the name, or {@link LogRequest#NO_NUMBER}
+   * @param sessionToken a random number that tells the session from one with the same id in another history
+   * @param listsBatches whether every replica answers {@link Query.ListNumberedBatches}
+   */
+  @WireTag(106)
+  record SessionOpened(long sessionId, long lastNumber, int maxRecordBytes,
+      SequenceRanges numbers, long sessionToken, boolean listsBatches) implements SessionResponse {
+    public SessionOpened withNumbers(SequenceRanges newNumbers) {
+      return new SessionOpened(sessionId, lastNumber, maxRecordBytes, newNumbers, sessionToken, listsBatches);
+    }
+  }
+
+  @WireTag(133)
+  record SessionList(List<SessionInfo> sessions) implements SessionResponse {}
+
+  /**
+   * The numbered batches of a session name from the requested offset to {@code endOffset}, which is above it. Those of
+   * format 1 name no session, and are all included.
+   */
+  @WireTag(122)
+  record NumberedBatches(List<Batch> batches, long endOffset) implements SessionResponse {
+    /** {@code lastNumber} is the highest number of the records from {@code firstOffset} to {@code lastOffset}. */
+    public record Batch(long firstOffset, long lastOffset, long lastNumber) {}
+  }
+}

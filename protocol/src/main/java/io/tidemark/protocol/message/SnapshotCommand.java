@@ -1,0 +1,32 @@
+package io.tidemark.protocol.message;
+
+import io.tidemark.protocol.codec.WireTag;
+
+/** Publishes a snapshot, or changes an upload. */
+public sealed interface SnapshotCommand extends Command.RetentionCommand {
+  /**
+   * Opens the upload of a stored snapshot. Answered with {@link SnapshotResponse.UploadOpened}.
+   *
+   * @param leaderEpochId as in {@link ConsumerCommand.Checkpoint}
+   */
+  @WireTag(20)
+  record BeginSnapshot(long offset, String kind, long sizeBytes, long leaderEpochId) implements SnapshotCommand {
+    /** Names no history. */
+    public BeginSnapshot(long offset, String kind, long sizeBytes) {
+      this(offset, kind, sizeBytes, 0);
+    }
+  }
+
+  /** Abandons an upload. Answered with {@link Response.Done}. */
+  @WireTag(21)
+  record AbortSnapshot(long snapshotId) implements SnapshotCommand {}
+
+  /**
+   * Publishes a snapshot that is kept elsewhere. Answered with {@link SnapshotResponse.SnapshotPublished}.
+   *
+   * @param sha256 lowercase hexadecimal, or empty if the publisher gave none
+   */
+  @WireTag(22)
+  record PublishExternalSnapshot(long offset, String kind, String uri, long sizeBytes,
+      String sha256) implements SnapshotCommand {}
+}

@@ -1,0 +1,60 @@
+package io.tidemark.protocol.message;
+
+import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.MembershipStatus;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.model.ReplicaStatus;
+import java.util.Optional;
+
+/** Describes one node or one replica. */
+public sealed interface StatusResponse extends Response {
+  /**
+   * A replica's status. The other components are 0 from a replica that is not running, and from release 0.1.0.
+   *
+   * @param nextIndex the index after the last entry that the replica has applied
+   * @param budgetBytes the log's budget as of that entry
+   * @param clockNanos the monotonic clock of the replica's process, for deadlines that it is to check
+   */
+  @WireTag(109)
+  record ReplicaReport(ReplicaStatus status, long nextIndex, long budgetBytes,
+      long clockNanos) implements StatusResponse {
+    /** Reports no clock. */
+    public ReplicaReport(ReplicaStatus status, long nextIndex, long budgetBytes) {
+      this(status, nextIndex, budgetBytes, 0);
+    }
+
+    /** Reports only the status. */
+    public ReplicaReport(ReplicaStatus status) {
+      this(status, 0, 0);
+    }
+  }
+
+  /**
+   * One node, and where it knows the metadata log to be.
+   *
+   * @param metadataMembership absent, and {@code metadataLog} has no replicas, until a joining node has reached a seed
+   * @param warmingUp whether the JVM is compiling the code of a leader, which slows the node
+   * @param clusterUuid the UUID that the node has, proposes or has heard from a peer; otherwise empty
+   * @param formatVersion the newest format that the node reads, or 0 from release 0.1.0
+   * @param bootNonce identifies the node's durability markers until its host reboots, or 0; the creation of a log names
+   *        it
+   */
+  @WireTag(180)
+  record NodeDescription(String clusterId, NodeInfo node, long processNonce, long capacityBytes,
+      LogLocation metadataLog, Optional<Membership> metadataMembership, boolean warmingUp, int formatVersion,
+      Founding founding, String clusterUuid, long bootNonce) implements StatusResponse {
+    /** What the node knows about the cluster's past. */
+    public enum Founding {
+      /** The metadata log has had a leader, or the node is of a release that does not tell. */
+      FOUNDED,
+      /** The node has no trace of that. */
+      NEW,
+      /** The node is still reading its data directory. */
+      UNKNOWN
+    }
+  }
+
+  @WireTag(170)
+  record MembershipReport(MembershipStatus status) implements StatusResponse {}
+}

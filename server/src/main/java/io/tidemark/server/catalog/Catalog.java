@@ -1,0 +1,350 @@
+package io.tidemark.server.catalog;
+
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.state.CommandDeduplicationTable;
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.NodeState;
+import io.tidemark.server.metadata.MetadataLocator;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * The nodes and logs that exist after a prefix of the metadata log. A record that contradicts the catalog is ignored,
+ * so every host of a log is a node of the catalog that has not been removed.
+ */
+public final class Catalog {
+  /** A whole catalog, for snapshots. Its encoding is a disk format. */
+  public record Image(long nextOffset, long controllerEpoch, List<NodeEntry> nodes, List<LogMetadata> logs,
+      int formatVersion, String clusterUuid, List<Long> deletedLogIds, CommandDeduplicationTable.Image commands,
+      long epochBase,
+      Map<String, Long> endOffsetsByName) {}
+
+  /** The ids of the nodes and logs that were added, changed or removed. */
+  public record Changes(Set<Integer> nodeIds, Set<Long> logIds) {
+    Changes() {
+      this(new LinkedHashSet<>(), new LinkedHashSet<>());
+    }
+  }
+
+  /** A node that misses more deletions keeps the files of the earlier ones, and reports them. */
+  private static final int MAX_DELETED_COUNT = 16_384;
+  /** Puts an adopted log's version above those that clients have from the lost records, which follow its epoch. */
+  private static final long ADOPTION_VERSION_STEP = 1 << 20;
+  private static final int REMEMBERED_COMMAND_COUNT = 1024;
+  /** The record count that is assumed for a log whose replicas are all lost: 21 years of 150,000 records a second. */
+  private static final long LOST_RECORD_COUNT = 100_000_000_000_000L;
+
+  private final CommandDeduplicationTable commands = new CommandDeduplicationTable(REMEMBERED_COMMAND_COUNT);
+  private final Map<Integer, NodeEntry> nodesById = new TreeMap<>();
+  private final Map<Integer, Integer> replicaCountsByNodeId = new HashMap<>();
+  private final NavigableMap<Long, LogMetadata> logsById = new TreeMap<>();
+  private final Map<String, LogMetadata> logsByName = new HashMap<>();
+  private final SequencedSet<Long> deletedLogIds = new LinkedHashSet<>();
+  /** The highest end offset of the removed logs of each name, if it is positive. Empty before format 3. */
+  private final Map<String, Long> endOffsetsByName = new TreeMap<>();
+  private String clusterUuid = "";
+  private volatile long nextOffset;
+  private long controllerEpoch;
+  private long epochBase;
+  private int formatVersion = FormatVersion.V1;
+  private Changes changes = new Changes();
+
+  public long getNextOffset() {
+    return nextOffset;
+  }
+
+  /** Returns a number that grows with every start of a controller. */
+  public long getControllerEpoch() {
+    return controllerEpoch;
+  }
+
+  /** Returns what a controller adds to its epoch to fence budgets: 0, unless the metadata log was restored. */
+  public long getEpochBase() {
+    return epochBase;
+  }
+
+  /** Returns the cluster's format, by whose rules the next record is applied. */
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  /** Returns the random id of the cluster, or an empty string until it has one. */
+  public String getClusterUuid() {
+    return clusterUuid;
+  }
+
+  /** Returns the answers to clients' requests. That of a creation is added when its log is deleted. */
+  public CommandDeduplicationTable getCommands() {
+    return commands;
+  }
+
+  /** Returns the number of nodes, logs and names of removed logs. */
+  public int getEntryCount() {
+    return nodesById.size() + logsById.size() + endOffsetsByName.size();
+  }
+
+  /** Returns the nodes in the order of their ids, removed ones included. */
+  public Collection<NodeEntry> getNodes() {
+    return Collections.unmodifiableCollection(nodesById.values());
+  }
+
+  public Optional<NodeEntry> findNode(int nodeId) {
+    return Optional.ofNullable(nodesById.get(nodeId));
+  }
+
+  /** Returns the number of logs that the node hosts, those that move to or from it included. */
+  public int getReplicaCount(int nodeId) {
+    return replicaCountsByNodeId.getOrDefault(nodeId, 0);
+  }
+
+  /** Returns the logs in the order of their ids, the metadata log included. */
+  public Collection<LogMetadata> getLogs() {
+    return Collections.unmodifiableCollection(logsById.values());
+  }
+
+  /** Returns the logs from an id on, in the order of their ids. */
+  public Stream<LogMetadata> streamLogsFrom(long logId) {
+    return logsById.tailMap(logId, true).values().stream();
+  }
+
+  public Optional<LogMetadata> findByName(String name) {
+    return Optional.ofNullable(logsByName.get(name));
+  }
+
+  public Optional<LogMetadata> findById(long logId) {
+    return Optional.ofNullable(logsById.get(logId));
+  }
+
+  /** Returns whether the log is not listed, and will not be created by a later record. It may yet be adopted. */
+  public boolean isAbsent(long logId) {
+    return logId != LogDescriptor.METADATA_LOG_ID && LogDescriptor.getCreationVersion(logId) <= nextOffset
+        && !logsById.containsKey(logId);
+  }
+
+  /** Returns whether a record has deleted the log. Absence is no proof of that, since this catalog may be restored. */
+  public boolean isDeleted(long logId) {
+    return deletedLogIds.contains(logId);
+  }
+
+  /** Returns whether the catalog lacks the log, or a move that led to this committed membership. */
+  public boolean isBehind(long logId, Membership committed) {
+    LogMetadata log = logsById.get(logId);
+    if (log == null) {
+      return !committed.joint();
+    }
+    return !committed.isChanging() && committed.isNewerThan(log.descriptor().membership())
+        && (log.move().isEmpty() || committed.epoch() > log.version()
+            || !log.listHosts().containsAll(committed.listMembers()));
+  }
+
+  /** Returns what has changed since the last call. */
+  public Changes takeChanges() {
+    Changes taken = changes;
+    changes = new Changes();
+    return taken;
+  }
+
+  public Image createImage() {
+    return new Image(nextOffset, controllerEpoch, List.copyOf(nodesById.values()), List.copyOf(logsById.values()),
+        formatVersion, clusterUuid, List.copyOf(deletedLogIds), commands.createImage(), epochBase,
+        new TreeMap<>(endOffsetsByName));
+  }
+
+  /** Replaces the whole content. */
+  public void restoreImage(Image image) {
+    List.copyOf(logsById.keySet()).forEach(this::removeLog);
+    changes.nodeIds().addAll(nodesById.keySet());
+    nodesById.clear();
+    image.nodes().forEach(this::putNode);
+    formatVersion = FormatVersion.fromField(image.formatVersion());
+    image.logs().forEach(this::putLog);
+    nextOffset = image.nextOffset();
+    controllerEpoch = image.controllerEpoch();
+    epochBase = image.epochBase();
+    clusterUuid = image.clusterUuid();
+    endOffsetsByName.clear();
+    endOffsetsByName.putAll(image.endOffsetsByName());
+    deletedLogIds.clear();
+    deletedLogIds.addAll(image.deletedLogIds());
+    if (image.formatVersion() == 0) {
+      // Release 0.1.0 listed no deletions. Its ids were record versions, and only a deletion removed a log.
+      LongStream.rangeClosed(Math.max(1, nextOffset - MAX_DELETED_COUNT + 1), nextOffset)
+          .filter(this::isAbsent).forEach(deletedLogIds::add);
+    }
+    commands.restoreImage(image.commands());
+  }
+
+  public void applyRecord(CatalogRecord record) {
+    long version = nextOffset + 1;
+    nextOffset = version;
+    switch (record) {
+      case CatalogRecord.LogCreated creation -> createLog(new LogDescriptor(
+          version + (formatVersion >= FormatVersion.V2 ? creation.idBase() : 0), creation.name(),
+          Membership.createInitial(creation.voters()), creation.settings(), creation.budgetBytes(),
+          chooseFirstOffset(creation)), creation.token(), creation.foundingNonces());
+      case CatalogRecord.ClusterFounded founding -> {
+        formatVersion = Math.max(formatVersion, founding.formatVersion());
+        createLog(MetadataLocator.describeMetadataLog(Membership.createInitial(founding.metadataVoters())), 0,
+            List.of());
+      }
+      case CatalogRecord.LogDeleted deletion -> {
+        if (deletion.logId() != LogDescriptor.METADATA_LOG_ID) {
+          findById(deletion.logId()).ifPresent(log -> {
+            commands.cacheResponse(log.token(), Response.DONE, version);
+            recordEndOffset(log, Math.max(deletion.endOffset(), log.descriptor().firstOffset()));
+          });
+          deleteLog(deletion.logId());
+        }
+      }
+      case CatalogRecord.LogUnlisted unlisting -> findById(unlisting.logId())
+          .filter(log -> log.getLogId() != LogDescriptor.METADATA_LOG_ID).ifPresent(log -> {
+            commands.cacheResponse(log.token(), Response.DONE, version);
+            recordEndOffset(log, log.descriptor().firstOffset() + LOST_RECORD_COUNT);
+            removeLog(log.getLogId());
+            changes.logIds().add(log.getLogId());
+          });
+      case CatalogRecord.AccessChanged _ -> {
+        // The access store applies it.
+      }
+      case CatalogRecord.ControllerStarted _ -> controllerEpoch = version;
+      case CatalogRecord.FormatRaised raise -> {
+        formatVersion = Math.max(formatVersion, raise.formatVersion());
+        updateReferenceCapacities(_ -> true);
+      }
+      case CatalogRecord.ClusterIdentified identity ->
+          clusterUuid = clusterUuid.isEmpty() ? identity.clusterUuid() : clusterUuid;
+      case CatalogRecord.FencingRaised raise -> epochBase = Math.max(epochBase, raise.epochBase());
+      case CatalogRecord.LogAdopted adoption -> adoptLog(adoption, version);
+      case CatalogRecord.NodeChanged change -> {
+        commands.cacheResponse(change.token(), Response.DONE, version);
+        changeNode(change.entry());
+      }
+      case CatalogRecord.MoveStarted start -> {
+        commands.cacheResponse(start.token(), Response.DONE, version);
+        findById(start.logId()).filter(_ -> isValidPlacement(start.voters(), start.readReplicas()))
+            .ifPresent(log -> putLog(log.withMove(start, log.computeNextVersion(version))));
+      }
+      case CatalogRecord.CommandAnswered answer -> commands.cacheResponse(answer.token(), answer.response(), version);
+      case CatalogRecord.MoveFinished finish -> findById(finish.logId())
+          .filter(log -> isEndOfMove(log, finish.membership()))
+          .ifPresent(log -> putLog(log.withMembership(finish.membership(), log.computeNextVersion(version))));
+    }
+  }
+
+  /** Returns whether the nodes are distinct members of the cluster, and neither too few nor too many. */
+  public boolean isValidPlacement(List<Integer> voters, List<Integer> readReplicas) {
+    return !voters.isEmpty() && voters.size() <= Membership.MAX_VOTER_COUNT
+        && readReplicas.size() <= Membership.MAX_READ_REPLICA_COUNT
+        && Stream.concat(voters.stream(), readReplicas.stream()).distinct()
+            .filter(nodeId -> findNode(nodeId).filter(node -> node.state() != NodeState.REMOVED).isPresent())
+            .count() == voters.size() + readReplicas.size();
+  }
+
+  private static boolean isEndOfMove(LogMetadata log, Membership membership) {
+    return log.move().isPresent() && membership.epoch() == log.version() && !membership.isChanging()
+        && membership.voters().equals(log.getTargetVoters())
+        && membership.readReplicas().equals(log.getTargetReadReplicas());
+  }
+
+  private void createLog(LogDescriptor descriptor, long token, List<Long> foundingNonces) {
+    if (!logsByName.containsKey(descriptor.name()) && isValidPlacement(descriptor.voters(), List.of())) {
+      putLog(new LogMetadata(descriptor, token, foundingNonces, 0, Optional.empty(), 0));
+    }
+  }
+
+  private long chooseFirstOffset(CatalogRecord.LogCreated creation) {
+    return formatVersion < FormatVersion.V3
+        ? 0
+        : creation.firstOffset().orElse(endOffsetsByName.getOrDefault(creation.name(), 0L));
+  }
+
+  private void recordEndOffset(LogMetadata log, long endOffset) {
+    if (formatVersion >= FormatVersion.V3 && endOffset > 0) {
+      endOffsetsByName.merge(log.getName(), endOffset, Math::max);
+    }
+  }
+
+  private void deleteLog(long logId) {
+    removeLog(logId);
+    changes.logIds().add(logId);
+    deletedLogIds.add(logId);
+    if (deletedLogIds.size() > MAX_DELETED_COUNT) {
+      deletedLogIds.removeFirst();
+    }
+  }
+
+  private void adoptLog(CatalogRecord.LogAdopted adoption, long version) {
+    LogDescriptor descriptor = adoption.descriptor();
+    Membership membership = descriptor.membership();
+    LogMetadata listed = logsById.get(descriptor.logId());
+    if (adoption.wasListed() == (listed != null) && Objects.equals(logsByName.get(descriptor.name()), listed)
+        && isBehind(descriptor.logId(), membership) && isValidPlacement(membership.listMembers(Membership.Role.VOTER),
+            membership.listMembers(Membership.Role.READ_REPLICA))) {
+      long newVersion = Math.max(version, membership.epoch() + ADOPTION_VERSION_STEP);
+      putLog(listed == null
+          ? new LogMetadata(descriptor, 0, List.of(), newVersion, Optional.empty(), 0)
+          : listed.withMembership(membership, listed.computeNextVersion(newVersion)));
+    }
+  }
+
+  private void changeNode(NodeEntry entry) {
+    boolean wasRemoved = findNode(entry.getNodeId()).filter(node -> node.state() == NodeState.REMOVED).isPresent();
+    if (!wasRemoved && (entry.state() != NodeState.REMOVED || getReplicaCount(entry.getNodeId()) == 0)) {
+      long previousBytes = findNode(entry.getNodeId()).map(NodeEntry::capacityBytes).orElse(0L);
+      putNode(entry);
+      if (entry.capacityBytes() != previousBytes && getReplicaCount(entry.getNodeId()) > 0) {
+        updateReferenceCapacities(log -> log.descriptor().voters().contains(entry.getNodeId()));
+      }
+    }
+  }
+
+  private void putNode(NodeEntry entry) {
+    nodesById.put(entry.getNodeId(), entry);
+    changes.nodeIds().add(entry.getNodeId());
+  }
+
+  private void updateReferenceCapacities(Predicate<LogMetadata> filter) {
+    getLogs().stream().filter(filter).filter(log -> !addVoterCapacities(log).equals(log)).toList()
+        .forEach(this::putLog);
+  }
+
+  private LogMetadata addVoterCapacities(LogMetadata log) {
+    return formatVersion < FormatVersion.V2
+        ? log
+        : log.withVoterCapacities(log.descriptor().voters().stream().flatMap(nodeId -> findNode(nodeId).stream())
+            .mapToLong(NodeEntry::capacityBytes));
+  }
+
+  private void putLog(LogMetadata changed) {
+    LogMetadata log = addVoterCapacities(changed);
+    removeLog(log.getLogId());
+    logsById.put(log.getLogId(), log);
+    logsByName.put(log.getName(), log);
+    log.listHosts().forEach(nodeId -> replicaCountsByNodeId.merge(nodeId, 1, Integer::sum));
+    changes.logIds().add(log.getLogId());
+  }
+
+  private void removeLog(long logId) {
+    LogMetadata log = logsById.remove(logId);
+    if (log != null) {
+      logsByName.remove(log.getName());
+      log.listHosts().forEach(nodeId -> replicaCountsByNodeId.merge(nodeId, -1, Integer::sum));
+      changes.logIds().add(logId);
+    }
+  }
+}

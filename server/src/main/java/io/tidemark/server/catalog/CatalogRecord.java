@@ -1,0 +1,97 @@
+package io.tidemark.server.catalog;
+
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.codec.Codec;
+import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.protocol.model.MoveReason;
+import io.tidemark.server.security.AccessRecord;
+import java.util.List;
+import java.util.Optional;
+
+/** The value of a record in the metadata log. Its encoding is a disk format. */
+public sealed interface CatalogRecord {
+  Codec<CatalogRecord> CODEC = Codec.of(CatalogRecord.class);
+
+  /**
+   * Creates a log whose id is the record's offset plus 1 plus {@code idBase}, unless the name is taken.
+   *
+   * @param foundingNonces the process nonces of the voters that were running, and the boot nonces of all voters;
+   *        replaying the record founds no replica twice
+   * @param idBase from {@link LogDescriptor#drawIdBase}; ignored in format 1
+   * @param firstOffset replaces the end offset of the deleted logs of that name; ignored before format 3
+   */
+  @WireTag(1)
+  record LogCreated(String name, long token, List<Integer> voters, List<Long> foundingNonces, LogSettings settings,
+      long budgetBytes, long idBase, Optional<Long> firstOffset) implements CatalogRecord {}
+
+  /** Removes a log from the catalog. From format 3 on, the next log of its name starts at {@code endOffset}. */
+  @WireTag(2)
+  record LogDeleted(long logId, long endOffset) implements CatalogRecord {}
+
+  /**
+   * Removes a log whose listed replicas are all lost and empty. This is no proof of a deletion: the catalog may have
+   * been restored from before the log moved, and the later replicas then have it listed again. Needs format 2.
+   */
+  @WireTag(136)
+  record LogUnlisted(long logId) implements CatalogRecord {}
+
+  /** Changes a grant or a token. */
+  @WireTag(110)
+  record AccessChanged(AccessRecord record) implements CatalogRecord {}
+
+  /**
+   * Adds the metadata log itself to the catalog. The first controller writes it after the founding nodes.
+   *
+   * @param formatVersion the format with which the cluster begins, or 0 from release 0.1.0
+   */
+  @WireTag(80)
+  record ClusterFounded(List<Integer> metadataVoters, int formatVersion) implements CatalogRecord {}
+
+  /** Makes every leader report its logs to the new controller, whose epoch is the record's offset plus 1. */
+  @WireTag(81)
+  record ControllerStarted(int nodeId) implements CatalogRecord {}
+
+  /** Adds or replaces a node. {@code actor} and {@code token} are those of an operator's request, or empty and 0. */
+  @WireTag(82)
+  record NodeChanged(NodeEntry entry, String actor, long token) implements CatalogRecord {}
+
+  /** Sets the replicas that a log moves to, in place of any earlier target. The epoch is the record's offset plus 1. */
+  @WireTag(83)
+  record MoveStarted(long logId, List<Integer> voters, List<Integer> readReplicas, MoveReason reason, long timeMillis,
+      String actor, long token) implements CatalogRecord {}
+
+  /** Ends the move whose epoch is that of {@code membership}, which the log has committed. */
+  @WireTag(84)
+  record MoveFinished(long logId, Membership membership) implements CatalogRecord {}
+
+  /** Says that every member reads this format, and that no node of an older release may join. */
+  @WireTag(85)
+  record FormatRaised(int formatVersion) implements CatalogRecord {}
+
+  /** Gives the cluster its UUID, unless it has one. Needs format 2. */
+  @WireTag(143)
+  record ClusterIdentified(String clusterUuid) implements CatalogRecord {}
+
+  /**
+   * Lists a log where its leader says that it is, after a restore of the metadata log has lost its creation or a move.
+   * Needs format 2.
+   *
+   * @param wasListed whether the catalog had the log; otherwise a concurrent deletion would be undone
+   */
+  @WireTag(144)
+  record LogAdopted(LogDescriptor descriptor, boolean wasListed) implements CatalogRecord {}
+
+  /** Keeps the answer to a client's request that changed nothing, so that no later attempt does. Needs format 2. */
+  @WireTag(152)
+  record CommandAnswered(long token, Response response) implements CatalogRecord {}
+
+  /**
+   * Raises the epochs with which later controllers fence budgets, after a restore of the metadata log has left logs
+   * with higher ones. Needs format 2.
+   */
+  @WireTag(146)
+  record FencingRaised(long epochBase) implements CatalogRecord {}
+}

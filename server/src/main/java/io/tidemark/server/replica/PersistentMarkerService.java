@@ -1,0 +1,202 @@
+package io.tidemark.server.replica;
+
+import io.tidemark.core.log.DurabilityMarker;
+import io.tidemark.core.log.DurabilityMarkerStore;
+import io.tidemark.core.log.PersistentMarker;
+import io.tidemark.server.cluster.NodeDirectory;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.storage.NodeMarker;
+import io.tidemark.storage.PersistentMarkerStore;
+import io.tidemark.transport.EventLoop;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the markers of a node's replicas and writes them together: about once a second while they change, sooner
+ * after an activation, election or membership change, and at an orderly stop. No replica waits for them.
+ * Thread-safe.
+ */
+public final class PersistentMarkerService {
+  private static final long WRITE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long URGENT_WRITE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long CLOSE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final NodeConfig config;
+  private final PersistentMarkerStore store;
+  private final NodeDirectory directory;
+  private final EventLoop eventLoop;
+  /** What an earlier process wrote, possibly for another cluster UUID. */
+  private final Optional<NodeMarker> stored;
+  private final Map<Long, PersistentMarker> storedMarkers = new ConcurrentHashMap<>();
+  private final Map<Long, PersistentMarker> currentMarkers = new ConcurrentHashMap<>();
+  private volatile boolean dirty;
+
+  // The remaining fields are used only on the event loop.
+  private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+  private EventLoop.@Nullable Timer timer;
+  private long lastWriteNanos;
+  private boolean writing;
+  private boolean urgent;
+  private boolean closed;
+
+  /** Reads the stored marker, which blocks for a bounded time. */
+  PersistentMarkerService(NodeConfig config, PersistentMarkerStore store, EventLoopContext loop) {
+    this.config = config;
+    this.store = store;
+    directory = loop.nodeDirectory();
+    eventLoop = loop.eventLoop();
+    lastWriteNanos = eventLoop.getNanoTime() - WRITE_INTERVAL_NANOS;
+    // A copy that runs beside its original has both another data directory and another address.
+    stored = store.readPersistentMarker().filter(marker -> hasSameDataDirectory(marker, config)
+        || marker.address().equals(config.getOwnNode().address().toString()));
+    stored.ifPresent(marker -> marker.logs().forEach(log -> storedMarkers.put(log.logId(), log.marker())));
+  }
+
+  /** Returns whether the node's data directory has held the only founder of a cluster that other nodes have joined. */
+  public static boolean hasFoundedLargerCluster(NodeConfig config, PersistentMarkerStore store) {
+    return config.nodes().size() == 1 && store.readPersistentMarker()
+        .filter(marker -> marker.onlyFounderWithPeers() && hasSameDataDirectory(marker, config)).isPresent();
+  }
+
+  /** Returns {@code durabilityMarkerStore} extended by the log's marker, for one run of its replica. */
+  DurabilityMarkerStore attachMarker(long logId, DurabilityMarkerStore durabilityMarkerStore) {
+    return new MarkedDurabilityMarkerStore(logId, durabilityMarkerStore);
+  }
+
+  void putMarker(long logId, PersistentMarker marker, boolean isUrgent) {
+    currentMarkers.put(logId, marker);
+    requestWrite(isUrgent);
+  }
+
+  void deleteMarker(long logId) {
+    boolean wasStored = storedMarkers.remove(logId) != null;
+    if (currentMarkers.remove(logId) != null || wasStored) {
+      requestWrite(false);
+    }
+  }
+
+  /** Writes the last changes. Completes normally, at the latest after a timeout. */
+  CompletableFuture<Void> close() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    eventLoop.execute(() -> {
+      closed = true;
+      EventLoop.Timer timeout = eventLoop.schedule(CLOSE_TIMEOUT_NANOS, () -> result.complete(null));
+      lastWrite.thenCompose(_ -> dirty ? writeMarkers() : CompletableFuture.completedFuture(true)).thenRunAsync(() -> {
+        timeout.cancel();
+        result.complete(null);
+      }, eventLoop);
+    });
+    return result;
+  }
+
+  private void requestWrite(boolean isUrgent) {
+    if (!dirty || isUrgent) {
+      dirty = true;
+      eventLoop.execute(() -> {
+        urgent |= isUrgent;
+        scheduleWrite();
+      });
+    }
+  }
+
+  private void scheduleWrite() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    if (dirty && !writing && !closed) {
+      long dueNanos = lastWriteNanos + (urgent ? URGENT_WRITE_INTERVAL_NANOS : WRITE_INTERVAL_NANOS);
+      timer = eventLoop.schedule(Math.max(0, dueNanos - eventLoop.getNanoTime()), this::startWrite);
+    }
+  }
+
+  private void startWrite() {
+    timer = null;
+    if (closed) {
+      return;
+    }
+    writing = true;
+    urgent = false;
+    lastWriteNanos = eventLoop.getNanoTime();
+    lastWrite = writeMarkers().thenAcceptAsync(isWritten -> {
+      writing = false;
+      if (!isWritten) {
+        dirty = true;
+      }
+      scheduleWrite();
+    }, eventLoop);
+  }
+
+  /** A node without a cluster UUID, as on an emptied disk, keeps the stored marker until it has learned one. */
+  private CompletableFuture<Boolean> writeMarkers() {
+    dirty = false;
+    return directory.getIdentity().getUuid().isEmpty()
+        ? CompletableFuture.completedFuture(false)
+        : store.writePersistentMarker(this::createNodeMarker);
+  }
+
+  private NodeMarker createNodeMarker() {
+    Optional<NodeMarker> previous = findStoredMarker();
+    Map<Long, PersistentMarker> markers = new TreeMap<>(previous.isPresent() ? storedMarkers : Map.of());
+    markers.putAll(currentMarkers);
+    boolean isOnlyFounderWithPeers = previous.filter(NodeMarker::onlyFounderWithPeers).isPresent()
+        || (config.nodes().size() == 1 && directory.listNodes().size() > 1);
+    return new NodeMarker(directory.getIdentity().getUuid(), config.dataDirectory().toString(),
+        config.getOwnNode().address().toString(), isOnlyFounderWithPeers,
+        markers.entrySet().stream().map(entry -> new NodeMarker.LogMarker(entry.getKey(), entry.getValue())).toList());
+  }
+
+  private Optional<NodeMarker> findStoredMarker() {
+    return stored.filter(marker -> marker.clusterUuid().equals(directory.getIdentity().getUuid()));
+  }
+
+  private static boolean hasSameDataDirectory(NodeMarker marker, NodeConfig config) {
+    return marker.dataDirectory().equals(config.dataDirectory().toString());
+  }
+
+  private final class MarkedDurabilityMarkerStore implements DurabilityMarkerStore {
+    private final long logId;
+    private final DurabilityMarkerStore delegate;
+    private @Nullable PersistentMarker lastMarker;
+
+    MarkedDurabilityMarkerStore(long logId, DurabilityMarkerStore delegate) {
+      this.logId = logId;
+      this.delegate = delegate;
+    }
+
+    @Override
+    public Optional<DurabilityMarker> readDurabilityMarker() {
+      return delegate.readDurabilityMarker();
+    }
+
+    @Override
+    public void writeDurabilityMarker(DurabilityMarker durabilityMarker) {
+      delegate.writeDurabilityMarker(durabilityMarker);
+    }
+
+    @Override
+    public void clearDurabilityMarker() {
+      delegate.clearDurabilityMarker();
+    }
+
+    @Override
+    public Optional<PersistentMarker> readPersistentMarker() {
+      return Optional.ofNullable(currentMarkers.get(logId))
+          .or(() -> findStoredMarker().map(_ -> storedMarkers.get(logId)));
+    }
+
+    @Override
+    public void writePersistentMarker(PersistentMarker marker) {
+      boolean isUrgent = lastMarker == null || lastMarker.durable().term() != marker.durable().term()
+          || !lastMarker.voters().equals(marker.voters());
+      lastMarker = marker;
+      putMarker(logId, marker, isUrgent);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.tidemark.server.request;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.client.internal.AsyncSubscription;
+import io.tidemark.client.internal.SubscriptionListener;
+import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ReadResponse;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.server.runtime.Responder;
+import io.tidemark.transport.Connection;
+import io.tidemark.transport.MemoryQuota;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves a subscription from other nodes, for a log of which this node has no replica. Its state belongs to the log's
+ * event loop. Records count against the node's read quota until the client has taken them.
+ */
+final class ForwardedSubscription implements SubscriptionListener {
+  private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(3);
+  private static final long QUOTA_RETRY_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final EventLoopContext loop;
+  private final Connection connection;
+  private final LogRequest.Subscribe request;
+  private final Responder responder;
+  private @Nullable AsyncSubscription upstream;
+  private MemoryQuota.@Nullable Reservation reservation;
+  private long leaderEpochId;
+  private boolean closed;
+
+  ForwardedSubscription(EventLoopContext loop, Connection connection, LogRequest.Subscribe request,
+      Responder responder) {
+    this.loop = loop;
+    this.connection = connection;
+    this.request = request;
+    this.responder = responder;
+  }
+
+  /** May be called from any thread, as may {@link #addCredit} and {@link #close}. */
+  void open(Response.LogLocation location) {
+    loop.eventLoop().execute(() -> {
+      if (!closed) {
+        upstream = loop.client().subscribe(location, new SubscriptionSpec(request.fromOffset(), true, request.local(),
+            0, request.consumerName(), OPEN_TIMEOUT).withLeaderEpochId(request.leaderEpochId()), this);
+      }
+    });
+  }
+
+  void addCredit(int creditBytes) {
+    loop.eventLoop().execute(() -> {
+      if (upstream != null) {
+        upstream.returnCredit(creditBytes);
+      }
+    });
+  }
+
+  void close() {
+    loop.eventLoop().execute(() -> {
+      closed = true;
+      releaseReservation();
+      if (upstream != null) {
+        upstream.close();
+      }
+    });
+  }
+
+  @Override
+  public void onHistory(long id) {
+    leaderEpochId = id;
+  }
+
+  @Override
+  public void onOpened(long startOffset, long endOffset) {
+    responder.respond(
+        new ReadResponse.Subscribed(startOffset, endOffset, leaderEpochId,
+            Objects.requireNonNull(upstream).findVersion()));
+  }
+
+  @Override
+  public boolean admitRecords(int sizeBytes, Runnable onCapacity) {
+    releaseReservation(); // Records that failed their checksum were admitted and not delivered.
+    reservation = loop.resources().getReadQuota(request.logId()).tryOverdraw(sizeBytes);
+    if (reservation == null) {
+      loop.eventLoop().schedule(QUOTA_RETRY_NANOS, onCapacity);
+    }
+    return reservation != null;
+  }
+
+  @Override
+  public void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset) {
+    MemoryQuota.Reservation admitted = Objects.requireNonNull(reservation);
+    reservation = null;
+    admitted.watchProgress(connection::getSendProgress, connection::close);
+    // A slice would keep the whole read buffer allocated.
+    responder.respond(new ReadResponse.Records(visibleOffset, false, leaderEpochId),
+        List.of(admitted.attachTo(batches.copy(), () -> {})));
+  }
+
+  @Override
+  public void onFailure(TidemarkException exception) {
+    responder.respond(exception.getFailure());
+  }
+
+  private void releaseReservation() {
+    if (reservation != null) {
+      reservation.close();
+      reservation = null;
+    }
+  }
+}

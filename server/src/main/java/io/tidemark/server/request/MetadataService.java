@@ -1,0 +1,348 @@
+package io.tidemark.server.request;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.ControllerRequest;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
+import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.model.NodeState;
+import io.tidemark.protocol.record.RecordCursor;
+import io.tidemark.server.catalog.Catalog;
+import io.tidemark.server.catalog.CatalogRecord;
+import io.tidemark.server.catalog.LogMetadata;
+import io.tidemark.server.catalog.NodeEntry;
+import io.tidemark.server.catalog.NodeSummaries;
+import io.tidemark.server.cluster.NodeDirectory;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.controller.ControllerHost;
+import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.server.metadata.AddressQuarantine;
+import io.tidemark.server.metadata.AdoptionReporter;
+import io.tidemark.server.metadata.CatalogFile;
+import io.tidemark.server.metadata.ClusterFounding;
+import io.tidemark.server.metadata.DiskProbe;
+import io.tidemark.server.metadata.DuplicateCheck;
+import io.tidemark.server.metadata.LogAdministration;
+import io.tidemark.server.metadata.LogLookup;
+import io.tidemark.server.metadata.LogReporter;
+import io.tidemark.server.metadata.MetadataLocator;
+import io.tidemark.server.metadata.MetadataLog;
+import io.tidemark.server.metadata.NodeReporter;
+import io.tidemark.server.metadata.ReplicaReconciler;
+import io.tidemark.server.replica.ReplicaManager;
+import io.tidemark.server.runtime.NodeEnvironment;
+import io.tidemark.server.runtime.Responder;
+import io.tidemark.server.runtime.WarmUpControl;
+import io.tidemark.server.security.AccessStore;
+import io.tidemark.server.security.MetadataPort;
+import io.tidemark.storage.DataDirectory;
+import io.tidemark.transport.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * A node's part in the cluster: it follows the catalog, keeps the replicas in line with it, reports to the controller,
+ * runs the controller while it leads the metadata log, and answers requests about logs and nodes. Runs on one event
+ * loop.
+ */
+public final class MetadataService {
+  private static final Duration ADOPTION_DELAY = Duration.ofSeconds(10);
+  private static final Duration MISSING_LOG_BARRIER_TIMEOUT = Duration.ofMillis(250);
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration LIST_NODES_TIMEOUT = Duration.ofSeconds(2);
+
+  private final NodeConfig config;
+  private final NodeDirectory nodeDirectory;
+  private final EventLoop eventLoop;
+  private final long processNonce;
+  private final long bootNonce;
+  private final long capacityBytes;
+  private final int formatVersion;
+  private final WarmUpControl warmUp;
+  private final Consumer<Throwable> onFatalError;
+  private final AddressQuarantine quarantine;
+  private final MetadataLocator locator;
+  private final MetadataLog metadataLog;
+  private final AccessStore accessStore;
+  private final MetadataPort metadataPort;
+  private final CatalogFile catalogFile;
+  private final ClusterFounding founding;
+  private final DuplicateCheck duplicateCheck;
+  private final ReplicaReconciler reconciler;
+  private final LogLookup logLookup;
+  private final LogAdministration administration;
+  private final NodeReporter nodeReporter;
+  private final LogReporter logReporter;
+  private final AdoptionReporter adoptionReporter;
+  private final ControllerHost controllerHost;
+  private final DiskProbe diskProbe;
+  /** When a current catalog first lacked a log that is newer than it. */
+  private OptionalLong firstUnlistedNanos = OptionalLong.empty();
+  private boolean closed;
+
+  /** Reads the stored catalog. {@code storedLogs} are the replicas that the node found on its disk. */
+  public MetadataService(ReplicaManager replicas, NodeEnvironment environment, DataDirectory dataDirectory,
+      List<LogDescriptor> storedLogs) throws IOException {
+    config = replicas.getConfig();
+    nodeDirectory = replicas.getNodeDirectory();
+    EventLoopContext loop = replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID);
+    eventLoop = loop.eventLoop();
+    warmUp = environment.warmUp();
+    onFatalError = environment.onFatalError();
+    formatVersion = environment.formatVersion();
+    processNonce = environment.random().nextLong() | 1;
+    bootNonce = replicas.getBootNonce();
+    capacityBytes = config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes();
+    quarantine = new AddressQuarantine(config, nodeDirectory, environment.storage());
+    locator = new MetadataLocator(replicas, quarantine);
+    accessStore = new AccessStore(environment.storage(), config.dataDirectory(),
+        retry -> loop.eventLoop().execute(() -> loop.eventLoop().schedule(CatalogFile.RETRY_DELAY_NANOS, retry)));
+    metadataLog = new MetadataLog(loop.client(), locator, accessStore, this::applyChanges);
+    Catalog catalog = metadataLog.getCatalog();
+    catalogFile = new CatalogFile(environment.storage(), config.dataDirectory(), eventLoop, metadataLog);
+    catalogFile.loadCatalog();
+    nodeDirectory.raiseClusterFormat(catalog.getFormatVersion());
+    quarantine.start(catalog, () -> catalog.getNodes().forEach(this::updateDirectory));
+    catalog.getNodes().forEach(this::updateDirectory);
+    Stream.concat(storedLogs.stream().map(LogMetadata::of), catalog.getLogs().stream())
+        .filter(log -> log.getLogId() == LogDescriptor.METADATA_LOG_ID).forEach(locator::acceptEntry);
+    founding = new ClusterFounding(replicas, environment.storage(), dataDirectory, catalog,
+        storedLogs.stream().anyMatch(log -> log.logId() != LogDescriptor.METADATA_LOG_ID));
+    reconciler = new ReplicaReconciler(replicas, catalog, processNonce, dataDirectory.listLogIds());
+    logLookup = new LogLookup(replicas, metadataLog, locator, storedLogs);
+    administration = new LogAdministration(nodeDirectory, loop.client(), metadataLog);
+    nodeReporter = new NodeReporter(replicas, metadataLog, capacityBytes, environment.onFatalError());
+    logReporter = new LogReporter(replicas, metadataLog);
+    adoptionReporter = new AdoptionReporter(replicas, metadataLog);
+    duplicateCheck = new DuplicateCheck(loop, catalog, config.getOwnNode(), processNonce, onFatalError);
+    controllerHost = new ControllerHost(replicas, metadataLog, environment);
+    diskProbe = new DiskProbe(environment.storage(), config.dataDirectory(), eventLoop);
+    metadataPort = new SecurityPort(this, metadataLog, replicas);
+  }
+
+  /** Only for use on the metadata log's event loop. */
+  public long getCatalogOffset() {
+    return metadataLog.getCatalog().getNextOffset();
+  }
+
+  public AccessStore getAccessStore() {
+    return accessStore;
+  }
+
+  public MetadataPort getMetadataPort() {
+    return metadataPort;
+  }
+
+  /**
+   * Checks a valid batch for the metadata log. One record that no node can decode would block every node's catalog.
+   *
+   * @throws MalformedDataException if a value is not a catalog record
+   */
+  public static void validateCatalogRecords(ByteBuf batch) {
+    for (RecordCursor cursor = new RecordCursor(batch.nioBuffer()); cursor.advance();) {
+      if (cursor.getValueLength() < 0 || cursor.getValueLength() > Limits.MAX_REQUEST_MESSAGE_BYTES) {
+        throw new MalformedDataException("a value of length " + cursor.getValueLength() + " is not a record of log "
+            + MetadataLocator.METADATA_LOG_NAME);
+      }
+      CatalogRecord.CODEC.decode(Objects.requireNonNull(cursor.copyValue()));
+    }
+  }
+
+  public void start() {
+    eventLoop.execute(() -> {
+      duplicateCheck.start();
+      founding.start(locator::startOwnReplica);
+      locator.setListener(() -> eventLoop.execute(metadataLog::subscribe));
+      metadataLog.subscribe();
+      runTick();
+    });
+  }
+
+  /** Completes once the catalog is stored. */
+  public CompletableFuture<Void> close() {
+    return CompletableFuture.supplyAsync(() -> {
+      closed = true;
+      duplicateCheck.close();
+      controllerHost.close();
+      reconciler.close();
+      metadataLog.close();
+      return CompletableFuture.allOf(catalogFile.close(), founding.close());
+    }, eventLoop).thenCompose(stored -> stored);
+  }
+
+  /** Passes a request to the controller, if this node runs it. May be called from any thread. */
+  public void submitControllerRequest(ControllerRequest request, Responder responder) {
+    respondWith(() -> controllerHost.handleRequest(request), responder);
+  }
+
+  /** May be called from any thread. */
+  public void submitRequest(NodeRequest request, Responder responder) {
+    respondWith(() -> handleRequest(request), responder);
+  }
+
+  /** Reports the address that a connecting peer has stated. May be called from any thread. */
+  public void submitPeerAddress(NodeInfo peer) {
+    Optional<NodeInfo> known = nodeDirectory.findNode(peer.nodeId());
+    if (known.filter(node -> node.address().equals(peer.address())).isEmpty()) {
+      eventLoop.execute(() -> {
+        quarantine.confirmMember(peer);
+        // A current catalog lists every member, so a node that it lacks is yet to join, or was removed.
+        if (known.isPresent() || !metadataLog.isCurrent()) {
+          locator.checkPeerAddress(peer);
+        }
+      });
+    }
+  }
+
+  /** Answers a request for a log of which this node has no replica. May be called from any thread. */
+  public void explainMissingReplica(long logId, Responder responder) {
+    Failure unavailable = Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
+        "node " + config.nodeId() + " has no replica of the log with id " + logId);
+    respondWith(() -> {
+      Catalog known = metadataLog.getCatalog();
+      if (logId == LogDescriptor.METADATA_LOG_ID || known.findById(logId).isPresent()) {
+        return CompletableFuture.completedFuture(unavailable);
+      }
+      // This catalog may be behind, or restored from another history.
+      return metadataLog.readCurrentCatalog(MISSING_LOG_BARRIER_TIMEOUT)
+          .handle((_, error) -> explainUnlistedLog(logId, error == null).orElse(unavailable));
+    }, responder);
+  }
+
+  /** Only a confirmed record of the deletion is proof. Any other denial is marked, so clients ask other replicas. */
+  private Optional<Failure> explainUnlistedLog(long logId, boolean isConfirmed) {
+    Catalog catalog = metadataLog.getCatalog();
+    if (isConfirmed && catalog.isDeleted(logId)) {
+      return Optional.of(Failure.of(ErrorCode.UNKNOWN_LOG, "the log with id " + logId + " was deleted"));
+    }
+    return catalog.isAbsent(logId) || isConfirmed && catalog.findById(logId).isEmpty() && hasAdoptionEnded()
+        ? Optional.of(Failure
+            .of(ErrorCode.UNKNOWN_LOG, "the log with id " + logId + " was deleted or discarded by a restore")
+            .withUnconfirmedVersion(catalog.getNextOffset() + 1))
+        : Optional.empty();
+  }
+
+  /** After a restore of only the metadata nodes, a log that the catalog lacks is about to be listed again. */
+  private boolean hasAdoptionEnded() {
+    if (firstUnlistedNanos.isEmpty()) {
+      firstUnlistedNanos = OptionalLong.of(eventLoop.getNanoTime());
+    }
+    return eventLoop.getNanoTime() - firstUnlistedNanos.getAsLong() >= ADOPTION_DELAY.toNanos();
+  }
+
+  private void respondWith(Supplier<CompletableFuture<Response>> handler, Responder responder) {
+    CompletableFuture.supplyAsync(handler, eventLoop).thenCompose(response -> response)
+        .whenComplete((response, error) -> responder.respond(error == null ? response : convertToFailure(error)));
+  }
+
+  private CompletableFuture<Response> handleRequest(NodeRequest request) {
+    return switch (request) {
+      case NodeRequest.Ping _ -> CompletableFuture.completedFuture(Response.DONE);
+      case NodeRequest.DescribeCluster _ -> CompletableFuture.completedFuture(new Response.ClusterDescription(
+          config.clusterId(), config.nodeId(), nodeDirectory.listNodes(), processNonce, capacityBytes));
+      case NodeRequest.DescribeNode describe when describe.probesDisk() -> diskProbe.probeDisk()
+          .thenCompose(error -> error.isEmpty()
+              ? handleRequest(new NodeRequest.DescribeNode())
+              : CompletableFuture.completedFuture(Failure.of(ErrorCode.REPLICA_UNAVAILABLE, error)));
+      case NodeRequest.DescribeNode _ -> CompletableFuture.completedFuture(new StatusResponse.NodeDescription(
+          config.clusterId(), config.getOwnNode(), processNonce, capacityBytes, locator.getAdvertisedLocation(),
+          locator.getMembership(), warmUp.isRunning(), formatVersion, founding.describeFounding(),
+          nodeDirectory.getIdentity().suggestUuid(), bootNonce));
+      case NodeRequest.ResolveLog resolve ->
+          logLookup.resolveLog(Names.requireValidLogName("log name", resolve.name()), resolve.requiresConfirmation());
+      case NodeRequest.ListLogs list -> logLookup.listLogs(list);
+      case NodeRequest.CreateLog create -> administration.createLog(create).thenApply(logLookup::locateLog);
+      case NodeRequest.DeleteLog delete -> administration.deleteLog(delete).thenApply(_ -> Response.DONE);
+      case NodeRequest.ListNodes list -> metadataLog.callController(list, LIST_NODES_TIMEOUT)
+          .exceptionallyCompose(error -> metadataLog.getCatalog().getNodes().isEmpty()
+              ? CompletableFuture.failedFuture(error)
+              : CompletableFuture.completedFuture(
+                  new Response.NodeList(0, NodeSummaries.summarizeCatalog(metadataLog.getCatalog()))));
+      case NodeRequest.SetNodeState change -> metadataLog.callController(change, LogAdministration.STEP_TIMEOUT);
+      case NodeRequest.ListMoves list -> metadataLog.callController(list, LogAdministration.STEP_TIMEOUT);
+      case NodeRequest.ChangeReplicas change -> metadataLog.callController(change, LogAdministration.STEP_TIMEOUT);
+    };
+  }
+
+  private void runTick() {
+    if (closed) {
+      return;
+    }
+    eventLoop.schedule(TICK_INTERVAL.toNanos(), this::runTick);
+    locator.queryIfDue(!metadataLog.isCurrent());
+    controllerHost.onTick();
+    logReporter.reportChanges();
+    if (metadataLog.isCurrent()) {
+      nodeReporter.reportTransitions();
+      adoptionReporter.onTick();
+      locator.verifyLocation(metadataLog);
+    }
+  }
+
+  private void applyChanges(Catalog.Changes changes) {
+    if (!founding.acceptCatalog()) {
+      onFatalError.accept(new IllegalStateException("the metadata log is that of another cluster named "
+          + config.clusterId() + "; to join it, start this node on an empty data directory"));
+      return;
+    }
+    Catalog catalog = metadataLog.getCatalog();
+    nodeDirectory.raiseClusterFormat(catalog.getFormatVersion());
+    boolean hasNewAddress = false;
+    for (int nodeId : changes.nodeIds()) {
+      hasNewAddress |= catalog.findNode(nodeId).map(this::updateDirectory).orElse(false);
+      nodeReporter.onNodesChanged();
+    }
+    if (changes.logIds().contains(LogDescriptor.METADATA_LOG_ID)) {
+      catalog.findById(LogDescriptor.METADATA_LOG_ID).ifPresent(locator::acceptEntry);
+    }
+    reconciler.reconcileChanges(changes);
+    controllerHost.onCatalogChanged(changes);
+    catalogFile.scheduleWrite(hasNewAddress);
+  }
+
+  /** Returns whether the node's address is new. */
+  private boolean updateDirectory(NodeEntry entry) {
+    nodeDirectory.setDown(entry.getNodeId(), !entry.isUp());
+    if (entry.state() == NodeState.REMOVED) {
+      nodeDirectory.removeNode(entry.getNodeId());
+      return false;
+    }
+    Optional<Address> previous = nodeDirectory.findNode(entry.getNodeId()).map(NodeInfo::address);
+    nodeDirectory.putNode(entry.node());
+    nodeDirectory.setDrained(entry.getNodeId(), entry.state() != NodeState.ACTIVE);
+    return !previous.equals(Optional.of(entry.node().address()));
+  }
+
+  /** Every change of the catalog has a token, so a step that found no majority is reported as retriable. */
+  public static Failure convertToFailure(Throwable error) {
+    Throwable cause = error instanceof CompletionException ? Objects.requireNonNull(error.getCause()) : error;
+    return switch (cause) {
+      case IllegalArgumentException e -> Failure.of(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+      case TidemarkException e when e.getFailure().conclusive() -> e.getFailure();
+      case TidemarkException e -> switch (e.getCode()) {
+        case OUTCOME_UNKNOWN -> Failure.of(ErrorCode.NOT_LEADER, e.getFailure().message());
+        case NO_QUORUM, UNREACHABLE, CLOSED -> Failure.of(ErrorCode.REPLICA_UNAVAILABLE, e.getFailure().message());
+        default -> e.getFailure();
+      };
+      default -> Failure.of(ErrorCode.INTERNAL_ERROR, cause.toString());
+    };
+  }
+}

@@ -1,0 +1,39 @@
+package io.tidemark.server.runtime;
+
+import io.tidemark.core.consensus.ReplicaEvent;
+import io.tidemark.core.log.DurabilityMarkerStore;
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.storage.PersistentMarkerStore;
+import io.tidemark.storage.io.StorageContext;
+import io.tidemark.transport.Network;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything through which a node reaches the outside. The simulator supplies its own.
+ *
+ * @param durabilityMarkerStores opens the durability marker of a log, by log id
+ * @param random used only during {@code Node.start}, to seed other generators
+ * @param onFatalError stops the process; called after a failed flush or a violated invariant
+ * @param computeExecutor runs rare, long computations, which must wait neither for an event loop nor for a disk
+ * @param formatVersion the newest format that the node announces; the simulator lowers it to imitate an older release
+ */
+public record NodeEnvironment(Network network, StorageContext storage,
+    LongFunction<DurabilityMarkerStore> durabilityMarkerStores,
+    RandomGenerator random, Consumer<Throwable> onFatalError, Consumer<ReplicaEvent> onReplicaEvent,
+    WarmUpControl warmUp, Executor computeExecutor, int formatVersion, ResourceLimits limits,
+    PersistentMarkerStore markerStore) {
+  /** Starts a thread for each task, so that a node keeps none for this purpose. */
+  public static final Executor THREAD_PER_TASK =
+      task -> Thread.ofPlatform().name("tidemark-compute").daemon().start(task);
+
+  /** Creates an environment in which replica events are only logged, without a warm-up or a marker. */
+  public NodeEnvironment(Network network, StorageContext storage,
+      LongFunction<DurabilityMarkerStore> durabilityMarkerStores,
+      RandomGenerator random, Consumer<Throwable> onFatalError) {
+    this(network, storage, durabilityMarkerStores, random, onFatalError, _ -> {}, WarmUpControl.NONE, THREAD_PER_TASK,
+        FormatVersion.CURRENT, ResourceLimits.UNLIMITED, PersistentMarkerStore.NONE);
+  }
+}

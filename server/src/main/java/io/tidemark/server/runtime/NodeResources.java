@@ -1,0 +1,100 @@
+package io.tidemark.server.runtime;
+
+import io.tidemark.core.consensus.ReplicationMemory;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.Limits;
+import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.MemoryQuota;
+import io.tidemark.transport.ResponseBudget;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Divides a node's memory and descriptors among their uses, for all listeners and logs together. What is not assigned
+ * here is the reserve for consensus, the catalog, files and the allocator's overhead.
+ */
+public final class NodeResources {
+  /** An estimate of the heap for one unanswered request: its message, tasks, futures and answer. */
+  private static final int OPEN_REQUEST_BYTES = 1 << 10;
+
+  private final ResourceLimits limits;
+  private final ReplicationMemory replicationMemory;
+  private final MemoryQuota requestQuota;
+  private final MemoryQuota readQuota;
+  private final MemoryQuota catalogReadQuota;
+  private final MemoryQuota httpReceiveQuota;
+  private final MemoryQuota httpRecordQuota;
+  private final ResponseBudget responseBudget;
+  private final OpenRequestLimit openRequestLimit;
+  private final FetchRanges fetchRanges = new FetchRanges();
+  private final Map<EventLoop, DecompressionScheduler> schedulersByLoop = new ConcurrentHashMap<>();
+
+  public NodeResources(ResourceLimits limits, EventLoop timerLoop) {
+    this.limits = limits;
+    replicationMemory = new AtomicReplicationMemory(limits.directBytes() / 8);
+    requestQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop);
+    readQuota = new MemoryQuota(limits.directBytes() / 4, timerLoop);
+    catalogReadQuota = new MemoryQuota(Long.MAX_VALUE, timerLoop);
+    httpReceiveQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop);
+    httpRecordQuota = new MemoryQuota(limits.heapBytes() / 4, timerLoop);
+    openRequestLimit = new OpenRequestLimit(limits.heapBytes() / 16 / OPEN_REQUEST_BYTES);
+    responseBudget = new ResponseBudget(Math.max(limits.directBytes() / 16, Limits.MAX_FRAME_BYTES / 2),
+        () -> readQuota.getUsedBytes() + catalogReadQuota.getUsedBytes());
+  }
+
+  public ReplicationMemory getReplicationMemory() {
+    return replicationMemory;
+  }
+
+  /** Returns the direct memory for clients' incomplete frames and unanswered batches. */
+  public MemoryQuota getRequestQuota() {
+    return requestQuota;
+  }
+
+  /** Returns the direct memory for the records of a log that its native and Kafka readers have yet to take. */
+  public MemoryQuota getReadQuota(long logId) {
+    return logId == LogDescriptor.METADATA_LOG_ID ? catalogReadQuota : readQuota;
+  }
+
+  /** Returns the direct memory for the other responses that native and Kafka clients have yet to take. */
+  public ResponseBudget getResponseBudget() {
+    return responseBudget;
+  }
+
+  public FetchRanges getFetchRanges() {
+    return fetchRanges;
+  }
+
+  public DecompressionScheduler getDecompressionScheduler(EventLoop loop) {
+    return schedulersByLoop.computeIfAbsent(loop, DecompressionScheduler::new);
+  }
+
+  public OpenRequestLimit getOpenRequestLimit() {
+    return openRequestLimit;
+  }
+
+  /** Returns the direct memory for the batches that HTTP reads have received from a replica. */
+  public MemoryQuota getHttpReceiveQuota() {
+    return httpReceiveQuota;
+  }
+
+  /** Returns the heap for the records that HTTP reads decompress and convert. */
+  public MemoryQuota getHttpRecordQuota() {
+    return httpRecordQuota;
+  }
+
+  /** Returns the heap for the bodies and buffers of open HTTP requests. */
+  public long getHttpRequestBytes() {
+    return limits.heapBytes() / 4;
+  }
+
+  /** Returns how many admitted connections of clients the descriptors allow. */
+  public long getMaxClientCount() {
+    return limits.descriptorCount() / 2;
+  }
+
+  /** Returns how many connections that are not yet admitted the descriptors allow. */
+  public long getMaxUnauthenticatedCount() {
+    return limits.descriptorCount() / 8;
+  }
+}

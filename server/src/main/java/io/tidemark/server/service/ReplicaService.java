@@ -1,0 +1,40 @@
+package io.tidemark.server.service;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.server.runtime.Responder;
+
+/** Work that accompanies one running replica. Every method is called on the replica's event loop. */
+public interface ReplicaService {
+  /**
+   * Handles a request, or returns false if it is not for this service. An {@link LogRequest.Inspect} has passed its
+   * barrier; a {@link LogRequest.Control} has a valid actor. {@code payload} is valid only during the call.
+   */
+  boolean handleRequest(LogRequest request, ByteBuf payload, Responder responder);
+
+  /** Called about ten times a second, but not while the log is idle. {@link #onDrained} follows in the same turn. */
+  default void onTick() {}
+
+  /** Returns whether {@link #onTick} must go on although the log is idle. */
+  boolean hasPendingWork();
+
+  /** Verifies the next part of the service's files. All replicas of a node take turns, and share one rate. */
+  default void onScrubTurn(Runnable requestNextTurn) {}
+
+  /**
+   * Called after an entry is applied and before any checkpoint that covers it is saved. It must not propose entries.
+   */
+  default void onEntryApplied(EntryHeader header) {}
+
+  /** Called after each turn of the replica, thousands of times a second under load. It may propose entries. */
+  default void onDrained() {}
+
+  /** Returns whether the replica holds everything of this service that a voter must hold. */
+  default boolean isComplete() {
+    return true;
+  }
+
+  /** Releases all resources. No method is called afterwards, and the replica's storage runs no more callbacks. */
+  void close();
+}

@@ -1,0 +1,5 @@
+/** Uploads, replicates, verifies and serves stored snapshots and decision archives. */
+@NullMarked
+package io.tidemark.server.snapshot;
+
+import org.jspecify.annotations.NullMarked;

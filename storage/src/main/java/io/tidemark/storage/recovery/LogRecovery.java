@@ -1,0 +1,245 @@
+package io.tidemark.storage.recovery;
+
+import io.netty.util.ByteProcessor;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryType;
+import io.tidemark.core.log.HardState;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.RaftSnapshot;
+import io.tidemark.core.log.RecoveredLog;
+import io.tidemark.protocol.model.Membership;
+import io.tidemark.storage.fs.FileHandle;
+import io.tidemark.storage.fs.FileSystem;
+import io.tidemark.storage.fs.FileSystem.OpenOption;
+import io.tidemark.storage.fs.UnreadableBlockException;
+import io.tidemark.storage.io.BlockWriter;
+import io.tidemark.storage.io.Blocks;
+import io.tidemark.storage.io.FileOperations;
+import io.tidemark.storage.io.StorageContext;
+import io.tidemark.storage.segment.LogDirectory;
+import io.tidemark.storage.segment.Segment;
+import io.tidemark.storage.segment.SegmentScanner;
+import io.tidemark.storage.segment.SparseIndex;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Recovers one generation: chooses a checkpoint, verifies the entries after it and cuts the rest. It needs no free
+ * space, and reads no file of the segments before the checkpoint. A crash during recovery changes no later outcome.
+ */
+final class LogRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+
+  private final StorageContext context;
+  private final FileSystem fileSystem;
+  private final LogDirectory directory;
+  private final List<String> names;
+  private final TreeSet<Long> checkpointIndexes;
+  private final TreeMap<Long, Long> termStarts = new TreeMap<>();
+  private final List<Membership> memberships = new ArrayList<>();
+  private long committedTerm;
+
+  LogRecovery(StorageContext context, Path replicaPath, long generation, RaftSnapshot initialCheckpoint)
+      throws IOException {
+    this.context = context;
+    this.fileSystem = context.fileSystem();
+    this.names = FileOperations.recoverDirectory(fileSystem, LogDirectory.getGenerationPath(replicaPath, generation));
+    this.checkpointIndexes = LogDirectory.parseIndexes(names, LogDirectory.CHECKPOINT_SUFFIX);
+    this.directory = new LogDirectory(fileSystem, replicaPath, generation, findStartIndex(), initialCheckpoint);
+  }
+
+  LogDirectory getDirectory() {
+    return directory;
+  }
+
+  /**
+   * Returns the log, or nothing if the generation has no usable checkpoint. The last segment keeps the space after the
+   * tail for {@code WalReplay}, which truncates it.
+   */
+  Optional<RecoveredLog> recoverLog(HardState hardState) throws IOException {
+    loadSegments();
+    Optional<RaftSnapshot> checkpoint = findCheckpoint();
+    if (checkpoint.isEmpty()) {
+      return Optional.empty();
+    }
+    LogTail checkpointTail = checkpoint.get().tail();
+    deleteObsoleteFiles(checkpointTail.getIndex());
+    addMissingSegments(checkpointTail.getIndex());
+    loadCheckpointFiles(checkpointTail.getIndex());
+    new FullDiskRecovery(fileSystem, directory).freeSpace(checkpointTail.getIndex());
+    LogTail tail = verifyEntries(checkpointTail);
+    directory.truncateSuffix(tail, false);
+    List<LogTail> starts = Stream.concat(
+        directory.getSegments(0, checkpointTail.getIndex()).stream().map(Segment::getStart), Stream.of(checkpointTail))
+        .filter(start -> !directory.isCheckpointOmitted(start.getIndex())).toList();
+    return Optional
+        .of(new RecoveredLog(hardState, starts, checkpoint.get(), termStarts, memberships, committedTerm, tail));
+  }
+
+  /** Without a marker, the log starts at its lowest file. That is a guess, so only the next deletion writes one. */
+  private long findStartIndex() {
+    TreeSet<Long> markers = LogDirectory.parseIndexes(names, LogDirectory.START_SUFFIX);
+    if (!markers.isEmpty()) {
+      return markers.last();
+    }
+    Stream<Long> segmentIndexes = names.stream().flatMap(name -> Segment.parseFileName(name).stream())
+        .map(LogTail::getIndex);
+    return Stream.concat(checkpointIndexes.stream(), segmentIndexes).min(Long::compare).orElse(0L);
+  }
+
+  private void loadSegments() throws IOException {
+    for (String name : names) {
+      Optional<LogTail> start = Segment.parseFileName(name);
+      if (start.isPresent() && !directory.addSegment(new Segment(start.get()))) {
+        fileSystem.delete(directory.getPath().resolve(name));
+      }
+    }
+    // The rename of a spare to a segment is not flushed, so a spare may hold entries that were reported as durable.
+    for (long number : LogDirectory.parseIndexes(names, LogDirectory.SPARE_SUFFIX)) {
+      Path spare = directory.getPath(number, LogDirectory.SPARE_SUFFIX);
+      Optional<Segment> segment;
+      try (FileHandle file = fileSystem.openFile(spare, OpenOption.WRITE, OpenOption.DIRECT)) {
+        segment = Segment.HEADER_FORMAT.readBlock(file, 0, spare).map(header -> new Segment(header.start()));
+      }
+      if (segment.isPresent() && directory.addSegment(segment.get())) {
+        fileSystem.rename(spare, directory.getPath(segment.get()));
+      } else {
+        fileSystem.delete(spare);
+      }
+    }
+  }
+
+  /** Returns the newest intact checkpoint that the log starts at or continues from. */
+  private Optional<RaftSnapshot> findCheckpoint() throws IOException {
+    for (long index : checkpointIndexes.tailSet(directory.getStartIndex(), false).descendingSet()) {
+      Optional<RaftSnapshot> checkpoint = directory.readCheckpoint(index);
+      if (checkpoint.isPresent() && directory.getSegmentStartingAt(index) != null) {
+        return checkpoint;
+      }
+      LOGGER.warn("Ignoring checkpoint {} in {}: it is damaged or its segment is missing", index, directory.getPath());
+    }
+    return directory.readCheckpoint(directory.getStartIndex());
+  }
+
+  /** Files after the checkpoint are written again when their entries are applied again. */
+  private void deleteObsoleteFiles(long checkpointIndex) throws IOException {
+    for (long index : checkpointIndexes) {
+      if (index < directory.getStartIndex() || index > checkpointIndex) {
+        fileSystem.delete(directory.getPath(index, LogDirectory.CHECKPOINT_SUFFIX));
+      }
+    }
+    for (long index : LogDirectory.parseIndexes(names, LogDirectory.INDEX_SUFFIX)) {
+      if (index < directory.getStartIndex() || index >= checkpointIndex) {
+        fileSystem.delete(directory.getPath(index, LogDirectory.INDEX_SUFFIX));
+      }
+    }
+    fileSystem.flushDirectory(directory.getPath());
+  }
+
+  private void loadCheckpointFiles(long checkpointIndex) throws IOException {
+    for (long index : checkpointIndexes.subSet(directory.getStartIndex(), true, checkpointIndex, true)) {
+      directory.measureCheckpoint(index);
+    }
+    for (long index : LogDirectory.parseIndexes(names, LogDirectory.OMITTED_SUFFIX)) {
+      if (index > directory.getStartIndex() && index < checkpointIndex && !checkpointIndexes.contains(index)) {
+        directory.recordOmission(index);
+      } else {
+        fileSystem.delete(directory.getPath(index, LogDirectory.OMITTED_SUFFIX));
+      }
+    }
+  }
+
+  /** A checkpoint reveals the start of a lost segment, so that reads report it and repair can restore it. */
+  private void addMissingSegments(long checkpointIndex) throws IOException {
+    TreeSet<Long> startIndexes = new TreeSet<>(checkpointIndexes);
+    startIndexes.add(directory.getStartIndex());
+    for (long index : startIndexes.subSet(directory.getStartIndex(), checkpointIndex)) {
+      if (directory.getSegmentStartingAt(index) == null) {
+        directory.readCheckpoint(index).ifPresent(checkpoint -> directory.addSegment(new Segment(checkpoint.tail())));
+      }
+    }
+  }
+
+  private LogTail verifyEntries(LogTail checkpointTail) throws IOException {
+    LogTail tail = checkpointTail;
+    for (Segment segment : directory.getSegments(tail.getIndex(), Long.MAX_VALUE)) {
+      if (!segment.getStart().position().equals(tail.position())
+          || segment.getStart().bytePosition() != tail.bytePosition()) {
+        LOGGER.warn("Cutting {} after entry {}, which {} does not follow", directory.getPath(), tail.getIndex(),
+            segment.getFileName());
+        break;
+      }
+      tail = verifySegment(segment, tail);
+    }
+    return tail;
+  }
+
+  private LogTail verifySegment(Segment segment, LogTail start) throws IOException {
+    Path path = directory.getPath(segment);
+    FileOperations.unshareFile(fileSystem, path);
+    SparseIndex index = segment.unseal();
+    try (FileHandle file = fileSystem.openFile(path, OpenOption.WRITE, OpenOption.DIRECT)) {
+      // A killed process may have left writes that are visible but not durable.
+      file.flush();
+      Optional<Integer> salt = segment.readSalt(file, path);
+      if (salt.isEmpty()) {
+        return start;
+      }
+      try (SegmentScanner scanner = new SegmentScanner(file, context.allocator(), segment, salt.get(), start,
+          Blocks.MAX_TRANSFER_BYTES)) {
+        long zeroBlockPosition = -1;
+        for (Entry entry = scanner.readEntry(); entry != null; entry = scanner.readEntry()) {
+          index.addEntry(entry.header());
+          zeroBlockPosition = findTrailingZeroBlock(segment, entry);
+          if (entry.header().type() == EntryType.MEMBERSHIP) {
+            memberships.add(Membership.CODEC.decode(entry.slicePayload()));
+          }
+          if (entry.header().type().provesCommittedTerm()) {
+            committedTerm = entry.header().term();
+          }
+          if (termStarts.isEmpty() || entry.header().term() != entry.header().previousTerm()) {
+            termStarts.put(entry.getIndex(), entry.header().term());
+          }
+        }
+        if (zeroBlockPosition >= 0) {
+          replaceIfUnreadable(file, zeroBlockPosition);
+        }
+        return scanner.getTail();
+      }
+    }
+  }
+
+  /** Returns the position of the block inside which the entry ends, if it has only zeros up to there; otherwise -1. */
+  private static long findTrailingZeroBlock(Segment segment, Entry entry) {
+    long endPosition = segment.getFilePosition(entry.header().getTailAfter());
+    int length = (int) (endPosition % FileSystem.BLOCK_BYTES);
+    // The first four bytes of a frame are stored with the salt.
+    return length > 0 && length <= entry.getSize() - Integer.BYTES
+        && entry.frame().forEachByte(entry.getSize() - length, length, ByteProcessor.FIND_NON_NUL) < 0
+            ? endPosition - length
+            : -1;
+  }
+
+  /**
+   * An unreadable block reads as zeros, so no checksum reveals one that held zeros. Every append would then fail,
+   * because {@link BlockWriter} continues no unreadable block.
+   */
+  private void replaceIfUnreadable(FileHandle file, long zeroBlockPosition) throws IOException {
+    try {
+      file.read(ByteBuffer.allocate(FileSystem.BLOCK_BYTES), zeroBlockPosition);
+    } catch (UnreadableBlockException _) {
+      new BlockWriter(file, context.allocator(), zeroBlockPosition)
+          .appendBytes(List.of(ByteBuffer.allocate(FileSystem.BLOCK_BYTES)));
+      file.flush();
+    }
+  }
+}

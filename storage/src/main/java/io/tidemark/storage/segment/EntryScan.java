@@ -1,0 +1,147 @@
+package io.tidemark.storage.segment;
+
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.ReadTarget;
+import io.tidemark.storage.fs.FileHandle;
+import io.tidemark.storage.fs.FileSystem.OpenOption;
+import io.tidemark.storage.io.StorageContext;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One read of entries, executed on a read thread with a descriptor of its own. */
+public final class EntryScan {
+  static final long NO_DAMAGE = Long.MAX_VALUE;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(EntryScan.class);
+
+  /** What to read. With {@code verifyMetadata}, a read from a segment's start uses no cached header or index. */
+  public record Request(ReadTarget target, long maxIndex, int maxBytes, boolean verifyMetadata) {}
+
+  private final StorageContext context;
+  private final IndexCache indexCache;
+  private final LogMaintenance maintenance;
+  private final LogDirectory directory;
+  private final Request request;
+  private final List<Entry> entries = new ArrayList<>();
+  private long entryBytes;
+  /** The index of the entry that the scan needs next. */
+  private long nextIndex;
+  private long damagedIndex = NO_DAMAGE;
+
+  public EntryScan(StorageContext context, IndexCache indexCache, LogMaintenance maintenance, LogDirectory directory,
+      Request request) {
+    this.context = context;
+    this.indexCache = indexCache;
+    this.maintenance = maintenance;
+    this.directory = directory;
+    this.request = request;
+  }
+
+  /** Returns the entries that were read, each retained. */
+  public List<Entry> getEntries() {
+    return entries;
+  }
+
+  /** Returns the index of the entry that could not be read, perhaps because it was removed meanwhile. */
+  public long getDamagedIndex() {
+    return damagedIndex;
+  }
+
+  public void execute() {
+    Segment segment = findFirstSegment();
+    while (segment != null && segment.getStartIndex() < request.maxIndex()) {
+      Segment next = directory.findSegmentFrom(segment.getStartIndex() + 1);
+      long endIndex = next == null ? Long.MAX_VALUE : next.getStartIndex();
+      nextIndex = segment.getStartIndex() + 1;
+      try {
+        scanSegment(segment, endIndex);
+      } catch (IOException e) {
+        LOGGER.warn("Cannot read entry {} in {}: {}", nextIndex, directory.getPath(), e.toString());
+        damagedIndex = nextIndex;
+      }
+      segment = entries.isEmpty() && damagedIndex == NO_DAMAGE ? next : null;
+    }
+  }
+
+  private @Nullable Segment findFirstSegment() {
+    Segment segment = directory.findSegment(request.target());
+    if (segment != null) {
+      return segment;
+    }
+    Segment first = directory.findSegmentFrom(0);
+    long startIndex = directory.getStartIndex();
+    if (first != null && first.getStartIndex() > startIndex) {
+      damagedIndex = startIndex + 1;
+    }
+    return null;
+  }
+
+  private void scanSegment(Segment segment, long endIndex) throws IOException {
+    boolean reload = request.verifyMetadata() && request.target().value() == nextIndex;
+    Path path = directory.getPath(segment);
+    try (FileHandle file = request.verifyMetadata()
+        ? context.fileSystem().openFile(path, OpenOption.DIRECT, OpenOption.UNCACHED)
+        : context.fileSystem().openFile(path, OpenOption.DIRECT)) {
+      Optional<Integer> knownSalt = segment.getKnownSalt();
+      Optional<Integer> salt = reload || knownSalt.isEmpty() ? segment.readSalt(file, path) : knownSalt;
+      if (salt.isEmpty()) {
+        damagedIndex = nextIndex;
+        return;
+      }
+      SparseIndex unsealedIndex = segment.getUnsealedIndex();
+      SparseIndex index = unsealedIndex != null ? unsealedIndex : loadIndex(segment, reload);
+      try (SegmentScanner scanner = new SegmentScanner(file, context.allocator(), segment, salt.get(),
+          index.findScanStart(request.target()), (long) request.maxBytes() + SparseIndex.INTERVAL_BYTES)) {
+        // Only the writer extends an unsealed index, because the entries of its segment may be truncated.
+        collectEntries(scanner, endIndex, unsealedIndex != null ? _ -> {} : index::addEntry);
+        if (unsealedIndex == null && scanner.getTail().getIndex() == Math.min(endIndex, request.maxIndex())) {
+          maintenance.saveRebuiltIndex(directory, index);
+        }
+      }
+    }
+  }
+
+  private void collectEntries(SegmentScanner scanner, long endIndex, Consumer<EntryHeader> onScanned)
+      throws IOException {
+    for (nextIndex = scanner.getTail().getIndex() + 1; nextIndex <= Math.min(endIndex,
+        request.maxIndex()); nextIndex++) {
+      // Most of another transfer would exceed maxBytes and be discarded.
+      if (!entries.isEmpty() && entryBytes >= request.maxBytes() / 2 && !scanner.isNextFrameBuffered()) {
+        return;
+      }
+      Entry entry = scanner.readEntry();
+      if (entry == null) {
+        damagedIndex = nextIndex;
+        return;
+      }
+      onScanned.accept(entry.header());
+      if (!entries.isEmpty() && entryBytes + entry.getSize() > request.maxBytes()) {
+        return;
+      }
+      if (!entries.isEmpty() || request.target().selects(entry.header())) {
+        entries.add(entry.retain());
+        entryBytes += entry.getSize();
+      }
+    }
+  }
+
+  private SparseIndex loadIndex(Segment segment, boolean reload) throws IOException {
+    SparseIndex index = reload ? null : indexCache.getIndex(segment);
+    if (index == null) {
+      Path path = directory.getPath(segment.getStartIndex(), LogDirectory.INDEX_SUFFIX);
+      index = new SparseIndex(segment.getStart(), SparseIndex.FORMAT.readFile(context.fileSystem(), path)
+          .filter(stored -> stored.start().equals(segment.getStart())).map(SparseIndex.Stored::points)
+          .orElse(List.of()));
+      indexCache.putIndex(segment, index);
+    }
+    return index;
+  }
+}

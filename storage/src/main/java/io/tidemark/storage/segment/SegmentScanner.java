@@ -1,0 +1,111 @@
+package io.tidemark.storage.segment;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.storage.fs.FileHandle;
+import io.tidemark.storage.io.Blocks;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the consecutive, verified frames of one segment file. */
+public final class SegmentScanner implements AutoCloseable {
+  private final FileHandle file;
+  private final ByteBufAllocator allocator;
+  private final Segment segment;
+  private final int salt;
+  private final long fileBytes;
+  private final long readAheadBytes;
+  private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+  private long bufferPosition;
+  private LogTail tail;
+
+  /** Starts at the frame that follows {@code tail}. The caller closes {@code file}. */
+  public SegmentScanner(FileHandle file, ByteBufAllocator allocator, Segment segment, int salt, LogTail tail,
+      long readAheadBytes) throws IOException {
+    this.file = file;
+    this.allocator = allocator;
+    this.segment = segment;
+    this.salt = salt;
+    this.tail = tail;
+    this.fileBytes = file.getSize();
+    this.readAheadBytes = Math.min(readAheadBytes, Blocks.MAX_TRANSFER_BYTES);
+  }
+
+  /** Returns the end of the log after the last entry read. */
+  public LogTail getTail() {
+    return tail;
+  }
+
+  /** Returns whether the next frame can be read without I/O. */
+  boolean isNextFrameBuffered() {
+    if (!isBuffered(EntryHeader.BYTES)) {
+      return false;
+    }
+    EntryHeader header = decodeHeader();
+    return header != null && isBuffered(header.getFrameBytes());
+  }
+
+  /** Returns the next entry, valid until the next call unless retained; null if no valid frame follows the tail. */
+  public @Nullable Entry readEntry() throws IOException {
+    EntryHeader header = fillBuffer(EntryHeader.BYTES) ? decodeHeader() : null;
+    if (header == null || !header.follows(tail) || !fillBuffer(header.getFrameBytes())) {
+      return null;
+    }
+    try {
+      toggleSalt();
+      Entry entry = Entry.read(buffer, getBufferIndex());
+      tail = header.getTailAfter();
+      return entry;
+    } catch (MalformedDataException e) {
+      return null;
+    }
+  }
+
+  @Override
+  public void close() {
+    buffer.release();
+    buffer = Unpooled.EMPTY_BUFFER;
+  }
+
+  private @Nullable EntryHeader decodeHeader() {
+    toggleSalt();
+    try {
+      return EntryHeader.read(buffer, getBufferIndex());
+    } catch (MalformedDataException e) {
+      return null;
+    } finally {
+      toggleSalt();
+    }
+  }
+
+  private void toggleSalt() {
+    buffer.setInt(getBufferIndex(), buffer.getInt(getBufferIndex()) ^ salt);
+  }
+
+  private int getBufferIndex() {
+    return (int) (segment.getFilePosition(tail) - bufferPosition);
+  }
+
+  private boolean isBuffered(int byteCount) {
+    return segment.getFilePosition(tail) + byteCount <= bufferPosition + buffer.writerIndex();
+  }
+
+  /** Buffers {@code byteCount} bytes after the tail, and returns false if the file ends before that. */
+  private boolean fillBuffer(int byteCount) throws IOException {
+    long position = segment.getFilePosition(tail);
+    if (!isBuffered(byteCount) && position + byteCount <= fileBytes) {
+      // Earlier entries may still be retained, so the buffer is replaced and not reused.
+      close();
+      bufferPosition = Blocks.alignDown(position);
+      long endPosition = Math.clamp(bufferPosition + readAheadBytes, position + byteCount, fileBytes);
+      buffer = Blocks.allocateAligned(allocator, (int) (Blocks.alignUp(endPosition) - bufferPosition));
+      buffer.writerIndex(file.readOrZeroFill(buffer.nioBuffer(0, buffer.capacity()), bufferPosition));
+    }
+    return isBuffered(byteCount);
+  }
+}

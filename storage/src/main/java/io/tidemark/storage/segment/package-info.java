@@ -1,0 +1,5 @@
+/** Segment files, their indexes, and their maintenance. */
+@NullMarked
+package io.tidemark.storage.segment;
+
+import org.jspecify.annotations.NullMarked;
