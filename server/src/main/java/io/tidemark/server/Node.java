@@ -4,7 +4,7 @@ import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.metadata.ClusterFounding;
 import io.tidemark.server.replica.FoundingProof;
 import io.tidemark.server.replica.LogReplica;
@@ -15,6 +15,7 @@ import io.tidemark.server.replica.ShutdownHandover;
 import io.tidemark.server.request.ClientConnection;
 import io.tidemark.server.request.MetadataService;
 import io.tidemark.server.request.RequestRouter;
+import io.tidemark.server.runtime.FetchRanges;
 import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.server.security.NodeSecurity;
@@ -22,11 +23,9 @@ import io.tidemark.storage.DataDirectory;
 import io.tidemark.storage.PersistentMarkerStore;
 import io.tidemark.storage.io.StorageContext;
 import io.tidemark.transport.ConnectionListener;
-import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +37,7 @@ public final class Node {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
   private final DataDirectory dataDirectory;
-  private final List<EventLoopContext> loops = new ArrayList<>();
+  private final NodeServices services;
   private final ReplicaManager replicas;
   private final MetadataService metadata;
   private final Network network;
@@ -46,20 +45,17 @@ public final class Node {
 
   private Node(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory) throws IOException {
     this.dataDirectory = dataDirectory;
-    NodeDirectory nodeDirectory = new NodeDirectory(config);
-    for (EventLoop loop : environment.network().getEventLoops()) {
-      loops.add(new EventLoopContext(config, environment, nodeDirectory, loop, loops));
-    }
+    services = NodeServices.create(config, environment);
     List<LogDescriptor> storedLogs = dataDirectory.listReplicas();
-    replicas = new ReplicaManager(config, environment, dataDirectory, loops);
+    replicas = new ReplicaManager(config, environment, dataDirectory, services);
     metadata = new MetadataService(replicas, environment, dataDirectory, storedLogs);
     network = environment.network();
     security = new NodeSecurity(config, network, metadata.getAccessStore(), metadata.getMetadataPort(),
-        replicas.getResources(), replicas.getClock()::getTimeMillis);
+        services.resources(), services.clock()::getTimeMillis);
     RequestRouter router = new RequestRouter(replicas, metadata);
     network.listen(config.listenAddress(),
         connection -> security.guardConnection(connection, router.acceptConnection(connection),
-            nodeDirectory.getIdentity()));
+            services.nodeDirectory().getIdentity()));
     storedLogs.forEach(descriptor -> replicas.startReplica(descriptor, FoundingProof.NONE));
     metadata.start();
   }
@@ -134,15 +130,19 @@ public final class Node {
   }
 
   public NodeSampler getSampler() {
-    return new NodeSampler(replicas, loops);
+    return new NodeSampler(replicas);
   }
 
   public NodeResources getResources() {
-    return replicas.getResources();
+    return services.resources();
+  }
+
+  public FetchRanges getFetchRanges() {
+    return services.fetchRanges();
   }
 
   public NodeDirectory getNodeDirectory() {
-    return replicas.getNodeDirectory();
+    return services.nodeDirectory();
   }
 
   /** Hands over every leadership that has a successor, and returns the number of logs that this node still leads. */
@@ -153,7 +153,7 @@ public final class Node {
   /** Stops the replicas and releases the data directory. The caller closes the network afterwards. */
   public CompletableFuture<Void> stop() {
     return CompletableFuture.allOf(metadata.close(), replicas.stopAll()).thenRun(() -> {
-      loops.forEach(EventLoopContext::close);
+      services.close();
       try {
         dataDirectory.close();
       } catch (IOException e) {

@@ -21,6 +21,7 @@ import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.Node;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.replica.LogReplica;
+import io.tidemark.server.runtime.FetchRanges;
 import io.tidemark.server.runtime.ForwardingPolicy;
 import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.server.security.NodeSecurity;
@@ -74,6 +75,10 @@ public final class Cluster {
 
   public ByteBufAllocator getAllocator() {
     return client.getAllocator();
+  }
+
+  public FetchRanges getFetchRanges() {
+    return node.getFetchRanges();
   }
 
   public NodeResources getResources() {

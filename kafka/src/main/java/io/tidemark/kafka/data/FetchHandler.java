@@ -91,7 +91,7 @@ public final class FetchHandler {
     repeatedRefusals = new RepeatedRefusals(software);
     router = new RackRouter(cluster, caller, this::completeIfReady);
     positions = new FetchPositions(cluster.getEventLoop()::getNanoTime);
-    rangeRecorder = new FetchRangeRecorder(resources.getFetchRanges(), caller);
+    rangeRecorder = new FetchRangeRecorder(cluster.getFetchRanges(), caller);
   }
 
   public CompletableFuture<Reply> handleFetch(Request header) {

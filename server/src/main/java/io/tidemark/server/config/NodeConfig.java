@@ -2,8 +2,6 @@ package io.tidemark.server.config;
 
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
-import io.tidemark.server.peer.RackRelay;
-import io.tidemark.server.runtime.CoalescingPolicy;
 import io.tidemark.storage.wal.WalOptions;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -39,7 +37,7 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
     long tailCacheBytes, long maxUnflushedBytes, long catchUpBytesPerSecond,
     long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
-    WalOptions.Mode sharedFlush, RackRelay.Mode rackRelay, CoalescingPolicy.Mode coalescing,
+    WalOptions.Mode sharedFlush, RackRelayMode rackRelay, CoalescingMode coalescing,
     ControllerConfig controller, Optional<Duration> trustDisksAfter, Optional<Address> httpListenAddress,
     boolean insecure, SecurityConfig security) {
   private static final long MAX_WAL_BYTES = 256 << 20;

@@ -4,8 +4,6 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
-import io.tidemark.server.peer.RackRelay;
-import io.tidemark.server.runtime.CoalescingPolicy;
 import io.tidemark.storage.wal.WalOptions;
 import io.tidemark.transport.tls.TlsFiles;
 import java.nio.file.Path;
@@ -67,8 +65,8 @@ final class NodeConfigParser {
         parseValue(NodeSetting.DIRECT_IO, SettingValues::parseBoolean),
         parseValue(NodeSetting.REUSE_SEGMENTS, SettingValues::parseBoolean),
         parseValue(NodeSetting.SHARED_FLUSH, text -> SettingValues.parseMode(text, WalOptions.Mode.values())),
-        parseValue(NodeSetting.RACK_RELAY, text -> SettingValues.parseMode(text, RackRelay.Mode.values())),
-        parseValue(NodeSetting.COALESCING, text -> SettingValues.parseMode(text, CoalescingPolicy.Mode.values())),
+        parseValue(NodeSetting.RACK_RELAY, text -> SettingValues.parseMode(text, RackRelayMode.values())),
+        parseValue(NodeSetting.COALESCING, text -> SettingValues.parseMode(text, CoalescingMode.values())),
         buildControllerConfig(),
         parseValue(NodeSetting.TRUST_DISKS_AFTER, SettingValues::parseOptionalDuration),
         parseValue(NodeSetting.HTTP_LISTEN_ADDRESS,

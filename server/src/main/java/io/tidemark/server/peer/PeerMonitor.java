@@ -1,7 +1,7 @@
 package io.tidemark.server.peer;
 
 import io.tidemark.protocol.message.PeerMessage;
-import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.server.cluster.ClusterClock;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,8 @@ public final class PeerMonitor {
     void onPeersChanged(boolean isLoss);
   }
 
-  private final EventLoopContext loop;
+  private final PeerLinks links;
+  private final ClusterClock clock;
   private final EventLoop eventLoop;
   private final long processNonce;
   private final long probeIntervalNanos;
@@ -56,10 +58,12 @@ public final class PeerMonitor {
   private boolean closed;
 
   /** A probed peer is down after {@code electionTimeout} without an answer, but no less than 500 ms. */
-  public PeerMonitor(EventLoopContext loop, Duration electionTimeout) {
-    this.loop = loop;
-    eventLoop = loop.eventLoop();
-    processNonce = loop.random().nextLong() | 1;
+  public PeerMonitor(EventLoop eventLoop, PeerLinks links, ClusterClock clock, RandomGenerator random,
+      Duration electionTimeout) {
+    this.eventLoop = eventLoop;
+    this.links = links;
+    this.clock = clock;
+    processNonce = random.nextLong() | 1;
     probeIntervalNanos = Math.max(MIN_PROBE_TIMEOUT_NANOS, electionTimeout.toNanos()) / PeerState.MAX_PROBE_COUNT;
     nextHeartbeatNanos = eventLoop.getNanoTime();
   }
@@ -235,8 +239,8 @@ public final class PeerMonitor {
 
   private void sendHeartbeat(int nodeId) {
     if (!closed) {
-      loop.sendToPeer(nodeId, getPeer(nodeId).createHeartbeat(processNonce, eventLoop.getTimeMillis(),
-          loop.clock().getAgreedTimeMillis()), List.of());
+      links.sendToPeer(nodeId, getPeer(nodeId).createHeartbeat(processNonce, eventLoop.getTimeMillis(),
+          clock.getAgreedTimeMillis()), List.of());
     }
   }
 

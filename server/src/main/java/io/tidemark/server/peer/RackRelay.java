@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.NodeInfo;
-import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.server.cluster.NodeDirectory;
+import io.tidemark.server.config.RackRelayMode;
+import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,28 +40,27 @@ public final class RackRelay {
   /** The queues of a saturated network are empty at times, so only a longer interval ends a congestion. */
   private static final long MAX_CONGESTION_GAP_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** When entries are relayed. */
-  public enum Mode {
-    /** From the moment that the leader's links have stayed congested, until its replica restarts. */
-    AUTO, ALWAYS, OFF
-  }
-
   private record Delivery(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload, List<Integer> targetIds) {}
 
-  private final EventLoopContext loop;
+  private final EventLoop eventLoop;
+  private final PeerLinks links;
+  private final NodeDirectory nodeDirectory;
   private final long replyTimeoutNanos;
   private final List<Delivery> deliveries = new ArrayList<>();
   private final Map<Integer, Long> lastReplyNanos = new HashMap<>();
   private final Map<Integer, Long> lastRejectionNanos = new HashMap<>();
   private final Set<Integer> congestedNodeIds = new HashSet<>();
-  private Mode mode;
+  private RackRelayMode mode;
   private boolean congested;
   private long congestionStartNanos;
   private long lastCongestedNanos;
 
   /** A follower that has been silent for {@code replyTimeoutNanos} relays nothing. */
-  public RackRelay(EventLoopContext loop, Mode mode, long replyTimeoutNanos) {
-    this.loop = loop;
+  public RackRelay(EventLoop eventLoop, PeerLinks links, NodeDirectory nodeDirectory, RackRelayMode mode,
+      long replyTimeoutNanos) {
+    this.eventLoop = eventLoop;
+    this.links = links;
+    this.nodeDirectory = nodeDirectory;
     this.mode = mode;
     this.replyTimeoutNanos = replyTimeoutNanos;
   }
@@ -67,22 +68,22 @@ public final class RackRelay {
   /** Takes over one reference to each payload buffer. Entries that may be relayed leave after the current task. */
   public void send(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload) {
     boolean hasEntries = !payload.isEmpty() && message.body() instanceof ConsensusMessage.AppendEntries;
-    if (hasEntries && mode == Mode.AUTO) {
+    if (hasEntries && mode == RackRelayMode.AUTO) {
       checkCongestion(nodeId, message.logId());
     }
-    if (hasEntries && mode == Mode.ALWAYS) {
+    if (hasEntries && mode == RackRelayMode.ALWAYS) {
       addDelivery(nodeId, message, payload);
     } else {
-      loop.sendToPeer(nodeId, message, payload);
+      links.sendToPeer(nodeId, message, payload);
     }
   }
 
   /** Learns from a received message whether its sender can relay, or has missed entries. */
   public void onMessage(int senderId, ConsensusMessage message) {
-    if (mode == Mode.ALWAYS && message instanceof ConsensusMessage.Progress) {
-      lastReplyNanos.put(senderId, loop.eventLoop().getNanoTime());
-    } else if (mode == Mode.ALWAYS && message instanceof ConsensusMessage.AppendRejected) {
-      lastRejectionNanos.put(senderId, loop.eventLoop().getNanoTime());
+    if (mode == RackRelayMode.ALWAYS && message instanceof ConsensusMessage.Progress) {
+      lastReplyNanos.put(senderId, eventLoop.getNanoTime());
+    } else if (mode == RackRelayMode.ALWAYS && message instanceof ConsensusMessage.AppendRejected) {
+      lastRejectionNanos.put(senderId, eventLoop.getNanoTime());
     }
   }
 
@@ -93,7 +94,7 @@ public final class RackRelay {
       return;
     }
     congestedNodeIds.removeIf(id -> !isLinkCongested(id));
-    long now = loop.eventLoop().getNanoTime();
+    long now = eventLoop.getNanoTime();
     if (congestedNodeIds.size() < CONGESTED_LINK_COUNT) {
       congested &= now - lastCongestedNanos < MAX_CONGESTION_GAP_NANOS;
       return;
@@ -103,14 +104,14 @@ public final class RackRelay {
       congested = true;
       congestionStartNanos = now;
     } else if (now - congestionStartNanos >= MIN_CONGESTION_NANOS) {
-      mode = Mode.ALWAYS;
+      mode = RackRelayMode.ALWAYS;
       LOGGER.info("log with id {}: the links to nodes {} are congested, so entries are now relayed within racks", logId,
           congestedNodeIds);
     }
   }
 
   private boolean isLinkCongested(int nodeId) {
-    PeerLink link = loop.findLink(nodeId);
+    PeerLink link = links.findLink(nodeId);
     return link != null && link.getQueuedBytes() >= CONGESTED_LINK_BYTES;
   }
 
@@ -125,7 +126,7 @@ public final class RackRelay {
       }
     }
     if (deliveries.isEmpty()) {
-      loop.eventLoop().execute(this::sendDeliveries);
+      eventLoop.execute(this::sendDeliveries);
     }
     deliveries.add(new Delivery(nodeId, message, payload, new ArrayList<>()));
   }
@@ -136,12 +137,12 @@ public final class RackRelay {
   }
 
   private Optional<String> findRack(int nodeId) {
-    return loop.nodeDirectory().findNode(nodeId).map(NodeInfo::rack);
+    return nodeDirectory.findNode(nodeId).map(NodeInfo::rack);
   }
 
   private boolean isWithin(Map<Integer, Long> times, int nodeId, long durationNanos) {
     Long timeNanos = times.get(nodeId);
-    return timeNanos != null && loop.eventLoop().getNanoTime() - timeNanos < durationNanos;
+    return timeNanos != null && eventLoop.getNanoTime() - timeNanos < durationNanos;
   }
 
   private void sendDeliveries() {
@@ -149,7 +150,7 @@ public final class RackRelay {
       PeerMessage message = delivery.targetIds().isEmpty()
           ? delivery.message()
           : new PeerMessage.Relay(delivery.targetIds(), delivery.message());
-      loop.sendToPeer(delivery.nodeId(), message, delivery.payload());
+      links.sendToPeer(delivery.nodeId(), message, delivery.payload());
     }
     deliveries.clear();
   }

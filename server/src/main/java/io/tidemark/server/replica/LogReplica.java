@@ -22,6 +22,7 @@ import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.metrics.ReplicaSample;
 import io.tidemark.server.read.Subscription;
 import io.tidemark.server.runtime.NodeEnvironment;
@@ -57,6 +58,7 @@ public final class LogReplica {
   private final NodeConfig config;
   private final NodeEnvironment environment;
   private final DataDirectory dataDirectory;
+  private final NodeServices services;
   private final EventLoopContext loop;
   private final EventLoop eventLoop;
   private final NodeSpace.Account spaceAccount;
@@ -75,13 +77,15 @@ public final class LogReplica {
   private String failureReason = "";
   private volatile int leaderId;
 
-  LogReplica(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory, EventLoopContext loop,
-      LogDescriptor descriptor, NodeSpace.Account spaceAccount, BootNonce bootNonce, PersistentMarkerService markers) {
+  LogReplica(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory, NodeServices services,
+      EventLoopContext loop, LogDescriptor descriptor, NodeSpace.Account spaceAccount, BootNonce bootNonce,
+      PersistentMarkerService markers) {
     this.markers = markers;
     this.bootNonce = bootNonce;
     this.config = config;
     this.environment = environment;
     this.dataDirectory = dataDirectory;
+    this.services = services;
     this.loop = loop;
     this.descriptor = descriptor;
     eventLoop = loop.eventLoop();
@@ -134,7 +138,7 @@ public final class LogReplica {
   }
 
   public void submitBatch(Proposal.Batch batch) {
-    MemoryQuota.Reservation reservation = loop.resources().getRequestQuota().tryOverdraw(batch.getSize());
+    MemoryQuota.Reservation reservation = services.resources().getRequestQuota().tryOverdraw(batch.getSize());
     long arrivalNanos = eventLoop.getNanoTime();
     var timedBatch = new Proposal.Batch(batch.append(), batch.bytes(), batch.largestRecordBytes(), response -> {
       if (reservation != null) {
@@ -371,7 +375,8 @@ public final class LogReplica {
       return;
     }
     failureReason = "";
-    run = new ReplicaIncarnation(this, new ReplicaIncarnation.Setup(config, environment, loop, descriptor, store),
+    run = new ReplicaIncarnation(this,
+        new ReplicaIncarnation.Setup(config, environment, services, loop, descriptor, store),
         markers.attachMarker(descriptor.logId(), durabilityMarkerStore), founding);
     events.setRepairService(run.getRepairService());
     fullDisk.watchRun(run);

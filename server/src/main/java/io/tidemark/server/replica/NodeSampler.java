@@ -28,20 +28,20 @@ public final class NodeSampler {
   private final ReplicaManager replicas;
   private final List<EventLoopContext> loops;
 
-  public NodeSampler(ReplicaManager replicas, List<EventLoopContext> loops) {
+  public NodeSampler(ReplicaManager replicas) {
     this.replicas = replicas;
-    this.loops = loops;
+    loops = replicas.getLoopContexts();
   }
 
   /** Brings the node's list of logs up to date, and returns false if the metadata log does not answer. */
   public boolean readCatalog() {
-    return awaitResult(loops.getFirst().client().callNode(replicas.getConfig().getOwnNode(),
+    return awaitResult(replicas.getServices().serviceLoop().client().callNode(replicas.getConfig().getOwnNode(),
         new NodeRequest.ListLogs(0, 1, 0), Duration.ofSeconds(1))) instanceof Response.LogList;
   }
 
   /** Runs {@code update} on the loop that owns one set of meters. Unlike the other methods, it does not block. */
   public void updateMeters(Consumer<Meters> update) {
-    EventLoopContext loop = loops.getFirst();
+    EventLoopContext loop = replicas.getServices().serviceLoop();
     loop.eventLoop().execute(() -> update.accept(loop.meters()));
   }
 

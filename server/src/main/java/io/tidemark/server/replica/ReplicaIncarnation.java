@@ -21,6 +21,7 @@ import io.tidemark.server.leadership.SleepController;
 import io.tidemark.server.leadership.SlowLeaderService;
 import io.tidemark.server.leadership.UnreachableLeaderService;
 import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.peer.RackRelay;
 import io.tidemark.server.read.FanOut;
 import io.tidemark.server.read.Subscription;
@@ -54,8 +55,8 @@ final class ReplicaIncarnation implements ReplicaHost {
   /** The interval of those ticks while the replica sleeps and no service has work. */
   private static final long LINGER_TICK_NANOS = Duration.ofSeconds(1).toNanos();
 
-  record Setup(NodeConfig config, NodeEnvironment environment, EventLoopContext loop, LogDescriptor descriptor,
-      ReplicaStore store) {}
+  record Setup(NodeConfig config, NodeEnvironment environment, NodeServices services, EventLoopContext loop,
+      LogDescriptor descriptor, ReplicaStore store) {}
 
   private final LogReplica owner;
   private final Setup setup;
@@ -88,26 +89,27 @@ final class ReplicaIncarnation implements ReplicaHost {
     this.setup = setup;
     eventLoop = setup.loop().eventLoop();
     NodeConfig config = setup.config();
-    relay = new RackRelay(setup.loop(), config.rackRelay(), 3 * config.heartbeatInterval().toNanos());
+    relay = new RackRelay(setup.loop().eventLoop(), setup.loop().peerLinks(), setup.services().nodeDirectory(),
+        config.rackRelay(), 3 * config.heartbeatInterval().toNanos());
     LogDescriptor descriptor = setup.descriptor();
     ConsensusConfig consensusConfig = new ConsensusConfig(descriptor.logId(), config.nodeId(), descriptor.membership(),
         setup.loop().random().nextLong() | 1, config.heartbeatInterval().toNanos(), config.electionTimeout().toNanos(),
         config.leaderStallTimeout().toNanos(), config.tailCacheBytes(), config.maxUnflushedBytes());
-    sleep = new SleepController(consensusConfig, setup.loop().peerMonitor(), eventLoop, this::requestDrain);
+    sleep = new SleepController(consensusConfig, setup.services().peerMonitor(), eventLoop, this::requestDrain);
     replica = new Replica(consensusConfig, descriptor, this, setup.store(), setup.store().getRecoveredLog(),
         durabilityMarkerStore, founding);
     ReplicaContext context =
-        new ReplicaContext(config, descriptor, setup.loop().nodeDirectory(), replica, setup.store(), eventLoop,
+        new ReplicaContext(config, descriptor, setup.services().nodeDirectory(), replica, setup.store(), eventLoop,
             task -> eventLoop.execute(() -> runGuarded(task)), getAllocator(), setup.loop().client());
     repairService = new RepairService(context, owner::restart);
     space = new SpaceService(context, owner.getSpaceAccount());
     RetentionService retention = new RetentionService(context, space);
-    sampler = new LeaderSampler(descriptor.logId(), replica.getRaft(), retention, setup.loop().peerMonitor());
+    sampler = new LeaderSampler(descriptor.logId(), replica.getRaft(), retention, setup.services().peerMonitor());
     services = List.of(space, retention, repairService, new GapService(context, owner::discardFiles),
         new TrustService(context), new UnreachableLeaderService(context),
         new SlowLeaderService(context, setup.loop().getPeerLatencies()), new StatusService(context),
         new OutageReporter(context));
-    fanOut = new FanOut(context, setup.loop().catchUpBudget());
+    fanOut = new FanOut(context, setup.services().catchUpBudget());
     requests = new ReplicaRequests(context, services);
     nextTickNanos = eventLoop.getNanoTime();
     lingerEndNanos = nextTickNanos;
@@ -132,7 +134,7 @@ final class ReplicaIncarnation implements ReplicaHost {
   }
 
   void start() {
-    setup.loop().scrubScheduler().addReplica(scrubTurn);
+    setup.services().scrubScheduler().addReplica(scrubTurn);
     requestDrain();
   }
 
@@ -193,7 +195,7 @@ final class ReplicaIncarnation implements ReplicaHost {
       timer.cancel();
     }
     sleep.close();
-    setup.loop().scrubScheduler().removeReplica(scrubTurn);
+    setup.services().scrubScheduler().removeReplica(scrubTurn);
     replica.close();
     fanOut.close();
     services.forEach(ReplicaService::close);
@@ -213,12 +215,12 @@ final class ReplicaIncarnation implements ReplicaHost {
 
   @Override
   public ReplicationMemory getReplicationMemory() {
-    return setup.loop().resources().getReplicationMemory();
+    return setup.services().resources().getReplicationMemory();
   }
 
   @Override
   public long getTimeMillis() {
-    return setup.loop().clock().getTimeMillis();
+    return setup.services().clock().getTimeMillis();
   }
 
   @Override
@@ -251,7 +253,7 @@ final class ReplicaIncarnation implements ReplicaHost {
 
   @Override
   public int getClusterFormat() {
-    return setup.loop().nodeDirectory().getClusterFormat();
+    return setup.services().nodeDirectory().getClusterFormat();
   }
 
   @Override
@@ -261,7 +263,7 @@ final class ReplicaIncarnation implements ReplicaHost {
 
   @Override
   public void paceCatchUp(long readBytes, Runnable onResume) {
-    eventLoop.schedule(setup.loop().catchUpBudget().chargeRead(readBytes, eventLoop.getNanoTime()),
+    eventLoop.schedule(setup.services().catchUpBudget().chargeRead(readBytes, eventLoop.getNanoTime()),
         () -> runGuarded(onResume));
   }
 
@@ -277,7 +279,7 @@ final class ReplicaIncarnation implements ReplicaHost {
 
   @Override
   public Optional<String> findRack(int nodeId) {
-    return setup.loop().nodeDirectory().findNode(nodeId).map(NodeInfo::rack);
+    return setup.services().nodeDirectory().findNode(nodeId).map(NodeInfo::rack);
   }
 
   @Override
@@ -361,7 +363,7 @@ final class ReplicaIncarnation implements ReplicaHost {
   }
 
   private void takeScrubTurn() {
-    services.forEach(service -> service.onScrubTurn(() -> setup.loop().scrubScheduler().requestTurn(scrubTurn)));
+    services.forEach(service -> service.onScrubTurn(() -> setup.services().scrubScheduler().requestTurn(scrubTurn)));
   }
 
   /** A follower's deadline moves with every message, so an early timer is left to fire rather than replaced. */

@@ -6,6 +6,7 @@ import io.tidemark.server.cluster.ClusterClock;
 import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.peer.PeerMonitor;
 import io.tidemark.server.runtime.LoopLayout;
 import io.tidemark.server.runtime.NodeEnvironment;
@@ -36,6 +37,7 @@ public final class ReplicaManager {
   private final NodeConfig config;
   private final NodeEnvironment environment;
   private final DataDirectory dataDirectory;
+  private final NodeServices services;
   private final List<EventLoopContext> loops;
   private final LoopLayout layout;
   private final NodeSpace space;
@@ -49,16 +51,17 @@ public final class ReplicaManager {
   private boolean stopped;
 
   public ReplicaManager(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory,
-      List<EventLoopContext> loops) {
+      NodeServices services) {
     this.config = config;
     this.environment = environment;
     this.dataDirectory = dataDirectory;
-    this.loops = loops;
+    this.services = services;
+    loops = services.loops();
     layout = new LoopLayout(loops.size());
     space =
         new NodeSpace(config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes());
     bootNonce = new BootNonce(environment);
-    markers = new PersistentMarkerService(config, environment.markerStore(), loops.getFirst());
+    markers = new PersistentMarkerService(config, environment.markerStore(), services.serviceLoop());
     loops.forEach(loop -> replicasByLoop.put(loop, new ConcurrentHashMap<>()));
   }
 
@@ -66,20 +69,24 @@ public final class ReplicaManager {
     return config;
   }
 
+  public NodeServices getServices() {
+    return services;
+  }
+
   public PeerMonitor getPeerMonitor() {
-    return loops.getFirst().peerMonitor();
+    return services.peerMonitor();
   }
 
   public ClusterClock getClock() {
-    return getLoopContext(0).clock();
+    return services.clock();
   }
 
   public NodeResources getResources() {
-    return getLoopContext(0).resources();
+    return services.resources();
   }
 
   public NodeDirectory getNodeDirectory() {
-    return loops.getFirst().nodeDirectory();
+    return services.nodeDirectory();
   }
 
   /** Returns the loop that owns the log's replica. */
@@ -141,7 +148,7 @@ public final class ReplicaManager {
     if (!stopped && !replicas.containsKey(descriptor.logId()) && (deletion == null || deletion.isDone())
         && !dataDirectory.isRetired(descriptor)) {
       LogReplica replica =
-          new LogReplica(config, environment, dataDirectory, getLoopContext(descriptor.logId()), descriptor,
+          new LogReplica(config, environment, dataDirectory, services, getLoopContext(descriptor.logId()), descriptor,
               space.openAccount(dataDirectory.getInitialBytes(descriptor.logId())), bootNonce, markers);
       logNames.put(descriptor.logId(), descriptor.name());
       replicas.put(descriptor.logId(), replica);

@@ -81,7 +81,7 @@ public final class ShutdownHandover {
     Attempt previous = attemptsByLogId.get(logId);
     int count = previous == null ? 0 : previous.count();
     Set<Integer> upNodeIds = leader.getFollowers().stream().map(FollowerStatus::nodeId)
-        .filter(loop.peerMonitor()::isUp).collect(Collectors.toSet());
+        .filter(replicas.getPeerMonitor()::isUp).collect(Collectors.toSet());
     // Without a majority of the other voters, a successor could commit nothing after this node has stopped.
     if (count == MAX_ATTEMPTS_PER_LOG || 2 * upNodeIds.size() <= leader.getFollowers().size() + 1) {
       return false;

@@ -85,7 +85,7 @@ public final class ClientConnection implements ConnectionListener {
       case NodeRequest request -> metadata.submitRequest(request, responder);
       case LogRequest.CallController call -> metadata.submitControllerRequest(call.request(), responder);
       case LogRequest.ListFetchRanges list -> responder.respond(new ReadResponse.FetchRangeList(
-          replicas.getResources().getFetchRanges().listRanges(list.logId(), list.clientHash())));
+          replicas.getServices().fetchRanges().listRanges(list.logId(), list.clientHash())));
       case LogRequest request -> {
         LogReplica replica = replicas.findReplica(request.logId());
         int leaderId = replica == null ? 0 : forwarder.findRemoteLeaderId(replica, request.logId());
@@ -155,7 +155,8 @@ public final class ClientConnection implements ConnectionListener {
       metadata.explainMissingReplica(request.logId(), responder);
     } else if (request instanceof LogRequest.Subscribe subscribe) {
       var subscription =
-          new ForwardedSubscription(replicas.getLoopContext(request.logId()), connection, subscribe, responder);
+          new ForwardedSubscription(replicas.getLoopContext(request.logId()),
+              replicas.getResources().getReadQuota(request.logId()), connection, subscribe, responder);
       forwardedSubscriptions.put(requestId, subscription);
       forwarder.runIfLogExists(request.logId(), responder, () -> subscription.open(location));
     } else {

@@ -26,6 +26,7 @@ final class ForwardedSubscription implements SubscriptionListener {
   private static final long QUOTA_RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
   private final EventLoopContext loop;
+  private final MemoryQuota readQuota;
   private final Connection connection;
   private final LogRequest.Subscribe request;
   private final Responder responder;
@@ -34,9 +35,10 @@ final class ForwardedSubscription implements SubscriptionListener {
   private long leaderEpochId;
   private boolean closed;
 
-  ForwardedSubscription(EventLoopContext loop, Connection connection, LogRequest.Subscribe request,
-      Responder responder) {
+  ForwardedSubscription(EventLoopContext loop, MemoryQuota readQuota, Connection connection,
+      LogRequest.Subscribe request, Responder responder) {
     this.loop = loop;
+    this.readQuota = readQuota;
     this.connection = connection;
     this.request = request;
     this.responder = responder;
@@ -85,7 +87,7 @@ final class ForwardedSubscription implements SubscriptionListener {
   @Override
   public boolean admitRecords(int sizeBytes, Runnable onCapacity) {
     releaseReservation(); // Records that failed their checksum were admitted and not delivered.
-    reservation = loop.resources().getReadQuota(request.logId()).tryOverdraw(sizeBytes);
+    reservation = readQuota.tryOverdraw(sizeBytes);
     if (reservation == null) {
       loop.eventLoop().schedule(QUOTA_RETRY_NANOS, onCapacity);
     }

@@ -64,7 +64,7 @@ final class PeerReceiver implements ConnectionListener {
 
   private void submitToMonitor(Connection connection, PeerMessage.NodeHeartbeat heartbeat) {
     if (!carriesHeartbeats && logIds.isEmpty()) {
-      connection.moveTo(replicas.getLoopContext(0).eventLoop(), () -> true);
+      connection.moveTo(replicas.getServices().serviceLoop().eventLoop(), () -> true);
     }
     carriesHeartbeats = true;
     replicas.getClock().recordPeerTime(hello.senderId(), heartbeat.timeMillis(), heartbeat.agreedTimeMillis());
@@ -76,7 +76,7 @@ final class PeerReceiver implements ConnectionListener {
     var relayed = new PeerMessage.Relayed(hello.senderId(), relay.message());
     for (int targetId : relay.targetIds()) {
       ByteBuf frames = payload.retainedSlice();
-      loop.eventLoop().dispatch(() -> loop.sendToPeer(targetId, relayed, List.of(frames)));
+      loop.eventLoop().dispatch(() -> loop.peerLinks().sendToPeer(targetId, relayed, List.of(frames)));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.server.runtime;
 
+import io.tidemark.server.config.CoalescingMode;
 import java.time.Duration;
 import java.util.function.LongConsumer;
 
@@ -21,23 +22,17 @@ public final class CoalescingPolicy {
   private static final int FULL_LOAD_ENTRY_COUNT = 300;
   private static final long MAX_ITERATION_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
 
-  /** When a loop coalesces. */
-  public enum Mode {
-    /** While many of its logs append. */
-    AUTO, ALWAYS, OFF
-  }
-
-  private final Mode mode;
+  private final CoalescingMode mode;
   private final LongConsumer setIterationInterval;
   private boolean active;
   private long windowIndex;
   private long windowEntryCount;
   private long lastBusyWindowIndex;
 
-  public CoalescingPolicy(Mode mode, LongConsumer setIterationInterval) {
+  public CoalescingPolicy(CoalescingMode mode, LongConsumer setIterationInterval) {
     this.mode = mode;
     this.setIterationInterval = setIterationInterval;
-    active = mode == Mode.ALWAYS;
+    active = mode == CoalescingMode.ALWAYS;
   }
 
   public boolean isActive() {
@@ -58,9 +53,9 @@ public final class CoalescingPolicy {
   private void finishWindow() {
     if (windowEntryCount >= (active ? CONTINUE_ENTRY_COUNT : START_ENTRY_COUNT)) {
       lastBusyWindowIndex = windowIndex;
-      active = mode != Mode.OFF;
+      active = mode != CoalescingMode.OFF;
     } else if (windowIndex - lastBusyWindowIndex >= HOLD_WINDOW_COUNT) {
-      active = mode == Mode.ALWAYS;
+      active = mode == CoalescingMode.ALWAYS;
     }
     long load = active ? Math.min(windowEntryCount, FULL_LOAD_ENTRY_COUNT) : 0;
     setIterationInterval.accept(MAX_ITERATION_INTERVAL_NANOS * load / FULL_LOAD_ENTRY_COUNT);

@@ -26,7 +26,6 @@ public final class NodeResources {
   private final MemoryQuota httpRecordQuota;
   private final ResponseBudget responseBudget;
   private final OpenRequestLimit openRequestLimit;
-  private final FetchRanges fetchRanges = new FetchRanges();
   private final Map<EventLoop, DecompressionScheduler> schedulersByLoop = new ConcurrentHashMap<>();
 
   public NodeResources(ResourceLimits limits, EventLoop timerLoop) {
@@ -59,10 +58,6 @@ public final class NodeResources {
   /** Returns the direct memory for the other responses that native and Kafka clients have yet to take. */
   public ResponseBudget getResponseBudget() {
     return responseBudget;
-  }
-
-  public FetchRanges getFetchRanges() {
-    return fetchRanges;
   }
 
   public DecompressionScheduler getDecompressionScheduler(EventLoop loop) {

@@ -2,12 +2,13 @@ package io.tidemark.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.server.config.CoalescingMode;
 import org.junit.jupiter.api.Test;
 
 class CoalescingPolicyTest {
   private long intervalNanos;
   private long nowNanos;
-  private CoalescingPolicy policy = createPolicy(CoalescingPolicy.Mode.AUTO);
+  private CoalescingPolicy policy = createPolicy(CoalescingMode.AUTO);
 
   @Test
   void addsNoDelayForFewHotLogs() {
@@ -40,7 +41,7 @@ class CoalescingPolicyTest {
 
   @Test
   void staysInactiveWhenOff() {
-    policy = createPolicy(CoalescingPolicy.Mode.OFF);
+    policy = createPolicy(CoalescingMode.OFF);
 
     reportWindows(5, 500, 10);
 
@@ -48,7 +49,7 @@ class CoalescingPolicyTest {
     assertThat(intervalNanos).isZero();
   }
 
-  private CoalescingPolicy createPolicy(CoalescingPolicy.Mode mode) {
+  private CoalescingPolicy createPolicy(CoalescingMode mode) {
     return new CoalescingPolicy(mode, nanos -> intervalNanos = nanos);
   }
 

@@ -1,11 +1,9 @@
 package io.tidemark.server.loop;
 
-import io.netty.buffer.ByteBuf;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.ClusterPin;
 import io.tidemark.protocol.message.NodeRequest;
-import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.cluster.ClusterClock;
@@ -13,23 +11,16 @@ import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metrics.Meters;
 import io.tidemark.server.peer.PeerLatencies;
-import io.tidemark.server.peer.PeerLink;
-import io.tidemark.server.peer.PeerMonitor;
-import io.tidemark.server.runtime.CatchUpBudget;
+import io.tidemark.server.peer.PeerLinks;
 import io.tidemark.server.runtime.CoalescingPolicy;
 import io.tidemark.server.runtime.NodeEnvironment;
-import io.tidemark.server.runtime.NodeResources;
-import io.tidemark.server.runtime.ScrubScheduler;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** One event loop with its outgoing connections. Used only on that loop. */
 public final class EventLoopContext {
@@ -37,51 +28,30 @@ public final class EventLoopContext {
   public static final String NODE_ACTOR_PREFIX = "node:";
 
   private final NodeConfig config;
-  private final Network network;
   private final NodeDirectory nodeDirectory;
-  private final int eventLoopIndex;
   private final EventLoop eventLoop;
   private final SplittableRandom random;
   private final AsyncClient client;
-  private final PeerMonitor peerMonitor;
-  private final CatchUpBudget catchUpBudget;
-  private final NodeResources resources;
-  private final ClusterClock clock;
   private final PeerLatencies peerLatencies;
-  private final ScrubScheduler scrubScheduler;
   private final CoalescingPolicy coalescing;
   private final Meters meters = new Meters();
-  private final Map<Integer, PeerLink> links = new HashMap<>();
+  private final PeerLinks peerLinks;
   private long replicaTurnCount;
-  private boolean closed;
 
-  /** The first loop of a node creates the services that all share; {@code earlierLoops} gives the others access. */
-  public EventLoopContext(NodeConfig config, NodeEnvironment environment, NodeDirectory nodeDirectory,
-      EventLoop eventLoop,
-      List<EventLoopContext> earlierLoops) {
+  EventLoopContext(NodeConfig config, NodeEnvironment environment, NodeDirectory nodeDirectory, ClusterClock clock,
+      int eventLoopIndex) {
     this.config = config;
     this.nodeDirectory = nodeDirectory;
-    eventLoopIndex = earlierLoops.size();
-    this.eventLoop = eventLoop;
+    Network network = environment.network();
+    eventLoop = network.getEventLoops().get(eventLoopIndex);
     coalescing = new CoalescingPolicy(config.coalescing(), eventLoop::setMinIterationInterval);
-    network = environment.network();
     random = new SplittableRandom(environment.random().nextLong());
     ClientOptions options = ClientOptions.builder().rack(config.getOwnNode().rack())
         .actor(NODE_ACTOR_PREFIX + config.nodeId()).build();
     client = new AsyncClient(network, eventLoop, List.of(config.getOwnNode().address()), options, random.split(),
         config::getDialAddress, new ClusterPin(config.clusterId(), nodeDirectory.getIdentity()::getUuid));
     peerLatencies = new PeerLatencies(client);
-    peerMonitor =
-        eventLoopIndex == 0 ? new PeerMonitor(this, config.electionTimeout()) : earlierLoops.getFirst().peerMonitor;
-    resources =
-        eventLoopIndex == 0 ? new NodeResources(environment.limits(), eventLoop) : earlierLoops.getFirst().resources;
-    clock =
-        eventLoopIndex == 0 ? new ClusterClock(eventLoop::getNanoTime, eventLoop::getTimeMillis)
-            : earlierLoops.getFirst().clock;
-    catchUpBudget = eventLoopIndex == 0
-        ? new CatchUpBudget(config.catchUpBytesPerSecond(), eventLoop.getNanoTime())
-        : earlierLoops.getFirst().catchUpBudget;
-    scrubScheduler = eventLoopIndex == 0 ? new ScrubScheduler(eventLoop) : earlierLoops.getFirst().scrubScheduler;
+    peerLinks = new PeerLinks(config, network, nodeDirectory, clock, eventLoopIndex);
   }
 
   public int getNodeId() {
@@ -122,33 +92,12 @@ public final class EventLoopContext {
         .orElseGet(() -> CompletableFuture.completedFuture(false));
   }
 
-  /** Returns the budget that all loops of the node share. */
-  public CatchUpBudget catchUpBudget() {
-    return catchUpBudget;
-  }
-
-  public NodeResources resources() {
-    return resources;
-  }
-
-  public ClusterClock clock() {
-    return clock;
-  }
-
   public SplittableRandom random() {
     return random;
   }
 
-  public PeerMonitor peerMonitor() {
-    return peerMonitor;
-  }
-
   public PeerLatencies getPeerLatencies() {
     return peerLatencies;
-  }
-
-  public ScrubScheduler scrubScheduler() {
-    return scrubScheduler;
   }
 
   public CoalescingPolicy coalescing() {
@@ -172,36 +121,7 @@ public final class EventLoopContext {
     return replicaTurnCount;
   }
 
-  /** Returns the link to a node, created on first use, or null if the node's address is not known yet. */
-  public @Nullable PeerLink findLink(int nodeId) {
-    PeerLink link = links.get(nodeId);
-    if (link == null && !closed && nodeDirectory.findNode(nodeId).isPresent()) {
-      link = new PeerLink(network, eventLoop, () -> nodeDirectory.findDialedNode(nodeId).map(NodeInfo::address),
-          new PeerMessage.Hello(config.clusterId(), config.nodeId(), nodeId, eventLoopIndex, "",
-              Optional.of(config.getOwnNode()), 0, 0),
-          nodeDirectory.getIdentity(), clock);
-      links.put(nodeId, link);
-    }
-    return link;
-  }
-
-  /** Sends a message, or drops it if the node's address is not known yet. Takes over the payload's references. */
-  public void sendToPeer(int nodeId, PeerMessage message, List<ByteBuf> payload) {
-    PeerLink link = findLink(nodeId);
-    if (link == null) {
-      payload.forEach(ByteBuf::release);
-    } else {
-      link.send(message, payload);
-    }
-  }
-
-  /** May be called from any thread. */
-  public void close() {
-    client.close();
-    peerMonitor.close();
-    eventLoop.execute(() -> {
-      closed = true;
-      links.values().forEach(PeerLink::close);
-    });
+  public PeerLinks peerLinks() {
+    return peerLinks;
   }
 }

@@ -1,0 +1,48 @@
+package io.tidemark.server.loop;
+
+import io.tidemark.server.cluster.ClusterClock;
+import io.tidemark.server.cluster.NodeDirectory;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.peer.PeerMonitor;
+import io.tidemark.server.runtime.CatchUpBudget;
+import io.tidemark.server.runtime.FetchRanges;
+import io.tidemark.server.runtime.NodeEnvironment;
+import io.tidemark.server.runtime.NodeResources;
+import io.tidemark.server.runtime.ScrubScheduler;
+import io.tidemark.transport.EventLoop;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The event loops of a node, and the thread-safe services that they share.
+ *
+ * @param serviceLoop the element of {@code loops} that runs the timers of these services and other node-wide tasks
+ */
+public record NodeServices(List<EventLoopContext> loops, EventLoopContext serviceLoop, NodeDirectory nodeDirectory,
+    ClusterClock clock, PeerMonitor peerMonitor, NodeResources resources, CatchUpBudget catchUpBudget,
+    ScrubScheduler scrubScheduler, FetchRanges fetchRanges) {
+  public static NodeServices create(NodeConfig config, NodeEnvironment environment) {
+    List<? extends EventLoop> eventLoops = environment.network().getEventLoops();
+    EventLoop timerLoop = eventLoops.getFirst();
+    var nodeDirectory = new NodeDirectory(config);
+    var clock = new ClusterClock(timerLoop::getNanoTime, timerLoop::getTimeMillis);
+    List<EventLoopContext> loops = IntStream.range(0, eventLoops.size())
+        .mapToObj(index -> new EventLoopContext(config, environment, nodeDirectory, clock, index)).toList();
+    EventLoopContext serviceLoop = loops.getFirst();
+    var peerMonitor =
+        new PeerMonitor(timerLoop, serviceLoop.peerLinks(), clock, serviceLoop.random(), config.electionTimeout());
+    return new NodeServices(loops, serviceLoop, nodeDirectory, clock, peerMonitor,
+        new NodeResources(environment.limits(), timerLoop),
+        new CatchUpBudget(config.catchUpBytesPerSecond(), timerLoop.getNanoTime()), new ScrubScheduler(timerLoop),
+        new FetchRanges());
+  }
+
+  /** May be called from any thread. */
+  public void close() {
+    for (EventLoopContext loop : loops) {
+      loop.client().close();
+      peerMonitor.close();
+      loop.eventLoop().execute(loop.peerLinks()::close);
+    }
+  }
+}

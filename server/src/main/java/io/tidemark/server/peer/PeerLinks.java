@@ -1,0 +1,64 @@
+package io.tidemark.server.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.cluster.ClusterClock;
+import io.tidemark.server.cluster.NodeDirectory;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.transport.Network;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The links from one event loop to other nodes. Used only on that loop. */
+public final class PeerLinks {
+  private final NodeConfig config;
+  private final Network network;
+  private final NodeDirectory nodeDirectory;
+  private final ClusterClock clock;
+  private final int eventLoopIndex;
+  private final Map<Integer, PeerLink> linksByNodeId = new HashMap<>();
+  private boolean closed;
+
+  public PeerLinks(NodeConfig config, Network network, NodeDirectory nodeDirectory, ClusterClock clock,
+      int eventLoopIndex) {
+    this.config = config;
+    this.network = network;
+    this.nodeDirectory = nodeDirectory;
+    this.clock = clock;
+    this.eventLoopIndex = eventLoopIndex;
+  }
+
+  /** Returns the link to a node, created on first use, or null if the node's address is not known yet. */
+  @Nullable
+  PeerLink findLink(int nodeId) {
+    PeerLink link = linksByNodeId.get(nodeId);
+    if (link == null && !closed && nodeDirectory.findNode(nodeId).isPresent()) {
+      link = new PeerLink(network, network.getEventLoops().get(eventLoopIndex),
+          () -> nodeDirectory.findDialedNode(nodeId).map(NodeInfo::address),
+          new PeerMessage.Hello(config.clusterId(), config.nodeId(), nodeId, eventLoopIndex, "",
+              Optional.of(config.getOwnNode()), 0, 0),
+          nodeDirectory.getIdentity(), clock);
+      linksByNodeId.put(nodeId, link);
+    }
+    return link;
+  }
+
+  /** Sends a message, or drops it if the node's address is not known yet. Takes over the payload's references. */
+  public void sendToPeer(int nodeId, PeerMessage message, List<ByteBuf> payload) {
+    PeerLink link = findLink(nodeId);
+    if (link == null) {
+      payload.forEach(ByteBuf::release);
+    } else {
+      link.send(message, payload);
+    }
+  }
+
+  public void close() {
+    closed = true;
+    linksByNodeId.values().forEach(PeerLink::close);
+  }
+}
