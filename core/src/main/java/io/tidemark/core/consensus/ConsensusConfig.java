@@ -6,9 +6,8 @@ import io.tidemark.protocol.model.Membership;
  *
  * @param initialMembership a committed membership; it is in force unless the log holds a later one
  * @param nonce a random nonzero number that no other run has
- * @param leaderStallNanos how long a leader's flush may take before it hands over leadership
  * @param tailCacheBytes how much of the newest committed, durable entries stays in memory
  * @param maxUnflushedBytes how far any replica's memory may run ahead of its disk
  */
-public record ConsensusConfig(long logId, int nodeId, Membership initialMembership, long nonce, long heartbeatNanos,
-    long electionTimeoutNanos, long leaderStallNanos, long tailCacheBytes, long maxUnflushedBytes) {}
+public record ConsensusConfig(long logId, int nodeId, Membership initialMembership, long nonce, Timeouts timeouts,
+    long tailCacheBytes, long maxUnflushedBytes) {}

@@ -18,18 +18,6 @@ record ConsensusContext(ConsensusConfig config, ReplicaHost host, ReplicaLog log
     return host.getNanoTime();
   }
 
-  /** A host that coalesces sends half the heartbeats, as long as three fit into any follower's election timeout. */
-  long getHeartbeatIntervalNanos() {
-    return host.isCoalescing()
-        ? Math.max(config.heartbeatNanos(), Math.min(2 * config.heartbeatNanos(), config.electionTimeoutNanos() / 3))
-        : config.heartbeatNanos();
-  }
-
-  /** Returns the silence after which a peer is presumed down. Under load, elections would only add to the load. */
-  long getElectionTimeoutNanos() {
-    return host.isCoalescing() ? 2 * config.electionTimeoutNanos() : config.electionTimeoutNanos();
-  }
-
   /** Returns what this node is in the current membership. */
   Membership.Role getRole() {
     return log.getMembership().getRole(config.nodeId());

@@ -27,10 +27,6 @@ import org.jspecify.annotations.Nullable;
  * journal/decisions/88-election-storm.md.
  */
 final class Election {
-  private static final int MAX_BACKOFF_SHIFT = 3;
-  /** The consecutive pre-vote rounds that are repeated without backoff. An ordinary failover needs one or two. */
-  private static final int FAST_PRE_VOTE_COUNT = 4;
-
   /**
    * An only voter has nobody to ask whether its disk is from before the log gained voters. Their leader reaches it
    * within this time, if the network does.
@@ -105,9 +101,13 @@ final class Election {
     return hasResponsiveQuorum(activeVoters) || hasResponsiveQuorum(otherHistoryVoters);
   }
 
+  long getLiveLeaderTimeoutNanos() {
+    return config.timeouts().getLiveLeaderTimeoutNanos(context.host().isCoalescing());
+  }
+
   /** Returns how long a peer may leave pre-votes unanswered before it counts as silent. */
   long getSilenceTimeoutNanos() {
-    return config.electionTimeoutNanos() << MAX_BACKOFF_SHIFT;
+    return config.timeouts().getPreVoteSilenceTimeoutNanos();
   }
 
   /** Returns the tally if this replica has won the current term. */
@@ -141,7 +141,7 @@ final class Election {
   void scheduleAfterRank(int nodeId) {
     long rank = listPeers().stream()
         .filter(voter -> Integer.compareUnsigned(voter - nodeId - 1, config.nodeId() - nodeId - 1) < 0).count();
-    deadlineNanos = context.getNanoTime() + config.heartbeatNanos() * (1 + 8 * rank) / 25;
+    deadlineNanos = context.getNanoTime() + config.timeouts().getCampaignDelayNanos(rank);
   }
 
   /**
@@ -149,11 +149,10 @@ final class Election {
    * overloaded voters get fewer requests and more time to reply.
    */
   void startPreVote(boolean transfer) {
-    long intervalNanos = config.heartbeatNanos() << Math.clamp(preVoteCount + 1 - FAST_PRE_VOTE_COUNT, 0,
-        MAX_BACKOFF_SHIFT);
+    long intervalNanos = config.timeouts().getPreVoteIntervalNanos(preVoteCount);
     deadlineNanos = context.getNanoTime() + intervalNanos + context.host().nextRandom(intervalNanos);
-    if (heldVote != null || log.getFlushAgeNanos() > config.electionTimeoutNanos()
-        || log.getReadAgeNanos() > config.leaderStallNanos()) {
+    if (heldVote != null || log.getFlushAgeNanos() > config.timeouts().getCandidateFlushTimeoutNanos()
+        || log.getReadAgeNanos() > config.timeouts().getReadStallTimeoutNanos()) {
       // A replica that cannot record its own vote, or read what its followers lack, would only disturb the others.
       return;
     }
@@ -186,9 +185,9 @@ final class Election {
     }
     boolean granted = (!hasLiveLeader || request.transfer()) && envelope.term() >= log.getTerm() && heldVote == null
         && isAtLeastAsCurrent(request.lastIndex(), request.lastTerm());
-    if (granted && phase != Phase.VOTE && deadlineNanos - context.getNanoTime() < config.heartbeatNanos()) {
-      deadlineNanos = context.getNanoTime() + config.heartbeatNanos()
-          + context.host().nextRandom(config.heartbeatNanos());
+    long delayNanos = config.timeouts().getPreVoteGrantDelayNanos();
+    if (granted && phase != Phase.VOTE && deadlineNanos - context.getNanoTime() < delayNanos) {
+      deadlineNanos = context.getNanoTime() + delayNanos + context.host().nextRandom(delayNanos);
     }
     if (granted && phase == Phase.PRE_VOTE && hasPrecedence(senderId, request)) {
       // Two candidates that both completed their rounds would split the vote, which costs an election timeout.
@@ -347,7 +346,7 @@ final class Election {
 
   /** The timeout grows while elections fail, so that they succeed on disks and links slower than the timeout. */
   private void restartTimeout() {
-    long timeoutNanos = context.getElectionTimeoutNanos() << Math.min(failedCampaignCount / 2, MAX_BACKOFF_SHIFT);
+    long timeoutNanos = config.timeouts().getCampaignTimeoutNanos(context.host().isCoalescing(), failedCampaignCount);
     deadlineNanos = context.getNanoTime() + timeoutNanos + context.host().nextRandom(timeoutNanos / 2);
   }
 

@@ -19,8 +19,6 @@ import java.util.TreeMap;
  */
 final class EntryReceiver {
   private static final int REPORT_INTERVAL_BYTES = 1 << 20;
-  /** For how many election timeouts a source that failed is ranked last. */
-  private static final int FAILURE_MEMORY_TIMEOUTS = 10;
 
   private final ConsensusContext context;
   private final ConsensusConfig config;
@@ -100,7 +98,7 @@ final class EntryReceiver {
     long now = context.getNanoTime();
     boolean paused = log.getUnflushedBytes() >= config.maxUnflushedBytes();
     if (now - nextRequestNanos >= 0) {
-      nextRequestNanos = now + config.heartbeatNanos();
+      nextRequestNanos = now + config.timeouts().getStreamRequestIntervalNanos();
       chooseSource();
     } else if (paused == reportedPaused && unreportedBytes < REPORT_INTERVAL_BYTES) {
       return;
@@ -119,13 +117,13 @@ final class EntryReceiver {
 
   private void chooseSource() {
     long now = context.getNanoTime();
-    if (sourceId != 0 && now - lastSupplyNanos > config.electionTimeoutNanos()) {
+    if (sourceId != 0 && now - lastSupplyNanos > config.timeouts().getSourceTimeoutNanos()) {
       failureNanosBySource.put(sourceId, now);
       lastSupplyNanos = now;
       hasGap = true;
     }
     failureNanosBySource.values()
-        .removeIf(nanos -> now - nanos > FAILURE_MEMORY_TIMEOUTS * config.electionTimeoutNanos());
+        .removeIf(nanos -> now - nanos > config.timeouts().getSourceBackoffNanos());
     int bestId = findBestSource(now);
     if (bestId != sourceId) {
       sendRequest(true);

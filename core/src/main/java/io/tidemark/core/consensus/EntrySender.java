@@ -35,7 +35,7 @@ final class EntrySender {
   }
 
   boolean isExpired() {
-    return context.getNanoTime() - lastRequestNanos > 2 * context.config().electionTimeoutNanos() && !reading;
+    return context.getNanoTime() - lastRequestNanos > context.config().timeouts().getStreamExpiryNanos() && !reading;
   }
 
   void onRequest(ConsensusMessage.StreamRequest request) {

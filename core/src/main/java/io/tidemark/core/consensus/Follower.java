@@ -195,7 +195,7 @@ final class Follower {
     boolean hasChanged = membershipIndex != reportedMembershipIndex && !context.isReadReplica();
     if (hasChanged || (reportRequired && context.getNanoTime() - nextChangeReportNanos >= 0)) {
       reportedMembershipIndex = membershipIndex;
-      nextChangeReportNanos = context.getNanoTime() + context.config().heartbeatNanos() / 2;
+      nextChangeReportNanos = context.getNanoTime() + context.config().timeouts().getChangeReportIntervalNanos();
       context.outbox().send(leaderId, new ConsensusMessage.ChangeProgress(membershipIndex,
           log.getWatermarks().getVisible().tail().bytePosition(), context.host().holdsRequiredSnapshots()));
     }

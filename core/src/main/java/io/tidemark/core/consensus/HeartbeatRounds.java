@@ -47,7 +47,11 @@ final class HeartbeatRounds {
 
   /** Returns the time that the unconfirmed rounds would have taken if each had started when it was due. */
   long getUnconfirmedRoundsNanos() {
-    return (round - confirmedRound) * context.getHeartbeatIntervalNanos();
+    return (round - confirmedRound) * getIntervalNanos();
+  }
+
+  private long getIntervalNanos() {
+    return context.config().timeouts().getHeartbeatIntervalNanos(context.host().isCoalescing());
   }
 
   /** Makes the next round due now. */
@@ -65,7 +69,7 @@ final class HeartbeatRounds {
     boolean isDue = now - nextRoundNanos >= 0 || isFirstRequestWaitingForNextRound();
     if (isDue) {
       round++;
-      nextRoundNanos = now + context.getHeartbeatIntervalNanos();
+      nextRoundNanos = now + getIntervalNanos();
     }
     return isDue;
   }

@@ -18,10 +18,6 @@ import java.util.TreeMap;
 
 /** The leader of one term: appends entries, moves the commit point and confirms that it still leads. */
 public final class Leader {
-  /** The election timeouts without a majority after which a leader steps down; see {@link #hasQuorum}. */
-  private static final int QUORUM_TIMEOUT_FACTOR = 2;
-  private static final int OVERLOAD_QUORUM_TIMEOUT_FACTOR = 8;
-
   private final ConsensusContext context;
   private final StateMachine stateMachine;
   private final ConsensusConfig config;
@@ -187,13 +183,14 @@ public final class Leader {
   boolean hasQuorum() {
     long confirmationNanos = rounds.getLastConfirmationNanos();
     long silenceNanos = context.getNanoTime() - confirmationNanos;
-    long timeoutNanos = context.getElectionTimeoutNanos();
-    if (silenceNanos < QUORUM_TIMEOUT_FACTOR * timeoutNanos
-        || log.getMembership().isQuorum(voter -> isInContact(voter, QUORUM_TIMEOUT_FACTOR * timeoutNanos))) {
+    boolean coalescing = context.host().isCoalescing();
+    long timeoutNanos = config.timeouts().getQuorumTimeoutNanos(coalescing);
+    if (silenceNanos < timeoutNanos
+        || log.getMembership().isQuorum(voter -> isInContact(voter, timeoutNanos))) {
       return true;
     }
-    boolean hasSentLate = rounds.getUnconfirmedRoundsNanos() < QUORUM_TIMEOUT_FACTOR * timeoutNanos * 3 / 4;
-    return silenceNanos < OVERLOAD_QUORUM_TIMEOUT_FACTOR * timeoutNanos
+    boolean hasSentLate = rounds.getUnconfirmedRoundsNanos() < timeoutNanos * 3 / 4;
+    return silenceNanos < config.timeouts().getOverloadQuorumTimeoutNanos(coalescing)
         && (hasSentLate || !hadResponsiveQuorumOfFollowers(confirmationNanos));
   }
 
@@ -368,7 +365,7 @@ public final class Leader {
     if (committed.readReplicas().isEmpty() || context.getNanoTime() - nextAnnouncementNanos < 0) {
       return;
     }
-    nextAnnouncementNanos = context.getNanoTime() + config.heartbeatNanos() * 3 / 4;
+    nextAnnouncementNanos = context.getNanoTime() + config.timeouts().getAnnouncementIntervalNanos();
     var announcement = new ConsensusMessage.Announcement(log.getWatermarks().getCommit().position(), committed,
         listUsableVoters().stream().map(FollowerStatus::nodeId).toList(), isReady());
     committed.listMembers(Membership.Role.READ_REPLICA).stream().filter(nodeId -> nodeId != config.nodeId())

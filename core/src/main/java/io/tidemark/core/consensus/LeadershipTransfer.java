@@ -64,7 +64,7 @@ public final class LeadershipTransfer {
     target.filter(follower -> follower.nodeId() != targetId).ifPresent(follower -> {
       targetId = follower.nodeId();
       campaignRequested = false;
-      deadlineNanos = context.getNanoTime() + 2 * config.electionTimeoutNanos();
+      deadlineNanos = context.getNanoTime() + config.timeouts().getTransferTimeoutNanos();
       context.host().reportEvent(ReplicaEvent.TRANSFER_STARTED, "to node " + targetId + ": " + reason);
       context.host().requestDrain();
     });
@@ -134,7 +134,7 @@ public final class LeadershipTransfer {
       failedTransferCounts.merge(targetId, 1, Integer::sum);
       failedIndexesByFollower.put(targetId, log.getTail().getIndex());
       targetId = 0;
-      deadlineNanos = context.getNanoTime() + config.leaderStallNanos();
+      deadlineNanos = context.getNanoTime() + config.timeouts().getTransferBackoffNanos();
       context.host().requestDrain();
     } else if (!campaignRequested && log.getCommittedPrefix().index() == log.getTail().getIndex()
         && leader.findFollower(targetId).orElseThrow().durable().getIndex() == log.getTail().getIndex()) {
@@ -156,7 +156,7 @@ public final class LeadershipTransfer {
    * and add an election to the load; see journal/measurements/61-many-logs-under-overload.md.
    */
   private boolean isDiskStalled() {
-    long limitNanos = leader.canAppend() ? config.leaderStallNanos() : 2 * config.electionTimeoutNanos();
+    long limitNanos = config.timeouts().getFlushStallTimeoutNanos(leader.canAppend());
     return behindCommit && Math.min(log.getFlushAgeNanos(), context.getNanoTime() - behindSinceNanos) > limitNanos;
   }
 }

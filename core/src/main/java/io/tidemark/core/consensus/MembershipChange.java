@@ -110,7 +110,7 @@ public final class MembershipChange {
     if (context.getNanoTime() - nextCheckNanos < 0) {
       return false;
     }
-    nextCheckNanos = context.getNanoTime() + context.config().heartbeatNanos();
+    nextCheckNanos = context.getNanoTime() + context.config().timeouts().getProgressCheckIntervalNanos();
     waitingFor = findBlockingReason(current).orElse("");
     if (waitingFor.isEmpty()) {
       appendMembership(MembershipTarget.of(current), current.joint() ? current.targetVoters() : current.voters(),

@@ -11,7 +11,7 @@ import java.util.TreeMap;
  */
 final class ProgressWatchdog {
   private final ConsensusContext context;
-  private final ConsensusConfig config;
+  private final Timeouts timeouts;
   private final ReplicaLog log;
   private final Map<Integer, Long> highestDurableIndexes = new TreeMap<>();
   /** A sum of indexes that grows whenever the leader gets closer to applying its entries. */
@@ -26,13 +26,13 @@ final class ProgressWatchdog {
 
   ProgressWatchdog(ConsensusContext context) {
     this.context = context;
-    config = context.config();
+    timeouts = context.config().timeouts();
     log = context.log();
     lastProgressNanos = context.getNanoTime();
   }
 
   boolean isBlocked(Map<Integer, Replicator> replicators, long round) {
-    if (context.getNanoTime() - lastProgressNanos < config.heartbeatNanos()) {
+    if (context.getNanoTime() - lastProgressNanos < timeouts.getProgressCheckIntervalNanos()) {
       return deletionHung;
     }
     long visibleIndex = log.getWatermarks().getVisible().getIndex();
@@ -83,7 +83,7 @@ final class ProgressWatchdog {
     long commitIndex = log.getWatermarks().getCommit().getIndex();
     return replicators.entrySet().stream().filter(follower -> isVoter(follower.getKey())).map(Map.Entry::getValue)
         .anyMatch(voter -> voter.isActive() && !voter.hasReceived(commitIndex + 1)
-            && voter.getReadRound() <= stallRound && voter.hasReportedWithin(2 * config.electionTimeoutNanos()));
+            && voter.getReadRound() <= stallRound && voter.hasReportedWithin(timeouts.getTransitTimeoutNanos()));
   }
 
   private boolean isVoter(int nodeId) {
@@ -91,6 +91,6 @@ final class ProgressWatchdog {
   }
 
   private boolean isLongAgo(long nanoTime) {
-    return context.getNanoTime() - nanoTime > 2 * (config.leaderStallNanos() + config.electionTimeoutNanos());
+    return context.getNanoTime() - nanoTime > timeouts.getProgressTimeoutNanos();
   }
 }

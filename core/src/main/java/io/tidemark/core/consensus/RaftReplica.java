@@ -485,7 +485,7 @@ public final class RaftReplica {
   }
 
   private boolean hasLiveLeader() {
-    return getLeaderId() != 0 && getLeaderSilenceNanos() < context.getElectionTimeoutNanos() - config.heartbeatNanos();
+    return getLeaderId() != 0 && getLeaderSilenceNanos() < election.getLiveLeaderTimeoutNanos();
   }
 
   private void stepDown(String reason) {

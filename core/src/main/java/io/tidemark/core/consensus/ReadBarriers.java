@@ -37,7 +37,7 @@ final class ReadBarriers {
   }
 
   void addBarrier(Consumer<Boolean> onDone) {
-    long deadlineNanos = context.getNanoTime() + 2 * context.config().electionTimeoutNanos();
+    long deadlineNanos = context.getNanoTime() + context.config().timeouts().getReadBarrierTimeoutNanos();
     barriers.add(new Barrier(lastRequestId + 1, deadlineNanos, onDone));
     context.host().requestDrain();
   }
@@ -46,7 +46,7 @@ final class ReadBarriers {
   OptionalLong startRequest() {
     if (barriers.isEmpty() || barriers.getLast().readIndex != UNKNOWN
         || (barriers.getLast().minRequestId <= lastRequestId
-            && context.getNanoTime() - lastRequestNanos < context.config().heartbeatNanos())) {
+            && context.getNanoTime() - lastRequestNanos < context.config().timeouts().getRetryIntervalNanos())) {
       return OptionalLong.empty();
     }
     lastRequestNanos = context.getNanoTime();

@@ -75,7 +75,7 @@ final class Replicator {
 
   /** Returns whether the last reply came later than an election timeout before {@code nanoTime}. */
   boolean wasResponsiveSince(long nanoTime) {
-    return nonce != 0 && nanoTime - lastReplyNanos < context.config().electionTimeoutNanos();
+    return nonce != 0 && nanoTime - lastReplyNanos < context.config().timeouts().getFollowerReplyTimeoutNanos();
   }
 
   boolean hadContactWithin(long durationNanos) {
@@ -142,7 +142,7 @@ final class Replicator {
 
   void markUnresponsive() {
     if (wasResponsiveSince(context.getNanoTime())) {
-      lastReplyNanos = context.getNanoTime() - context.config().electionTimeoutNanos();
+      lastReplyNanos = context.getNanoTime() - context.config().timeouts().getFollowerReplyTimeoutNanos();
     }
   }
 
@@ -177,7 +177,7 @@ final class Replicator {
     }
     if (receivedIndex >= nextIndex || (probing && receivedIndex == nextIndex - 1)) {
       restartAt(receivedIndex + 1, false);
-    } else if (lastReplyNanos - lastAdvanceNanos >= context.config().heartbeatNanos()) {
+    } else if (lastReplyNanos - lastAdvanceNanos >= context.config().timeouts().getRetryIntervalNanos()) {
       lastAdvanceNanos = lastReplyNanos;
       paused = false;
       if (!probing && receivedIndex < nextIndex - 1) {

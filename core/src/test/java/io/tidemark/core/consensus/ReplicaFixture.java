@@ -201,8 +201,7 @@ abstract class ReplicaFixture {
 
   private List<String> startRun(RecordingStorage.Image disk, boolean isFounding) {
     var config = new ConsensusConfig(LOG_ID, 1, initialMembership, ++nonce,
-        HEARTBEAT_INTERVAL.toNanos(), ELECTION_TIMEOUT.toNanos(), Duration.ofSeconds(3).toNanos(), 1 << 20,
-        MAX_UNFLUSHED_BYTES);
+        new Timeouts(HEARTBEAT_INTERVAL, ELECTION_TIMEOUT, Duration.ofSeconds(3)), 1 << 20, MAX_UNFLUSHED_BYTES);
     storage = new RecordingStorage(disk, host::recordEffect);
     raft = new RaftReplica(config, host, storage, disk.recoverLog(), host, new EmptyStateMachine(), isFounding);
     return drainReplica();

@@ -1,5 +1,6 @@
 package io.tidemark.server.config;
 
+import io.tidemark.core.consensus.Timeouts;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.storage.wal.WalOptions;
@@ -94,6 +95,10 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
   /** Returns what this node advertises to the cluster. */
   public NodeInfo getOwnNode() {
     return ownNode;
+  }
+
+  public Timeouts getTimeouts() {
+    return new Timeouts(heartbeatInterval, electionTimeout, leaderStallTimeout);
   }
 
   /** Returns the address at which this node reaches {@code peer}. */

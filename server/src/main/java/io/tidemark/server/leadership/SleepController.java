@@ -83,7 +83,7 @@ public final class SleepController {
     }
     if (roleChanged || peerChanged) {
       // The leader takes this long to find out which followers still answer.
-      recordActivity(raft, config.electionTimeoutNanos());
+      recordActivity(raft, config.timeouts().getFollowerReplyTimeoutNanos());
     } else if (raft.getTail().getIndex() != lastIndex) {
       recordEntry(raft);
     }
@@ -148,8 +148,9 @@ public final class SleepController {
    * still has the leader's announcement, which depends on no membership.
    */
   private void wakeSleepingLeaders(RaftReplica raft) {
-    if (raft.getLeaderSilenceNanos() >= config.electionTimeoutNanos() && getNanoTime() - nextWakeRequestNanos >= 0) {
-      nextWakeRequestNanos = getNanoTime() + config.electionTimeoutNanos();
+    long intervalNanos = config.timeouts().getWakeRequestIntervalNanos();
+    if (raft.getLeaderSilenceNanos() >= intervalNanos && getNanoTime() - nextWakeRequestNanos >= 0) {
+      nextWakeRequestNanos = getNanoTime() + intervalNanos;
       monitor.listSleepingLeaders(config.logId()).forEach(raft::requestHeartbeat);
     }
   }
@@ -201,7 +202,7 @@ public final class SleepController {
    */
   private void recordEntry(RaftReplica raft) {
     if (announcedNodeIds.isEmpty() || hasRecentEntry()) {
-      recordActivity(raft, 2 * config.heartbeatNanos());
+      recordActivity(raft, config.timeouts().getIdleTimeoutNanos());
     } else {
       lastIndex = raft.getTail().getIndex();
       followersProbed = false;
@@ -210,7 +211,7 @@ public final class SleepController {
   }
 
   private boolean hasRecentEntry() {
-    return eventLoop.getNanoTime() - lastEntryNanos < 2 * config.heartbeatNanos();
+    return eventLoop.getNanoTime() - lastEntryNanos < config.timeouts().getIdleTimeoutNanos();
   }
 
   private void recordActivity(RaftReplica raft, long awakeNanos) {

@@ -6,6 +6,7 @@ import io.tidemark.core.consensus.ConsensusConfig;
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.consensus.ReplicaHost;
 import io.tidemark.core.consensus.ReplicationMemory;
+import io.tidemark.core.consensus.Timeouts;
 import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogDescriptor;
@@ -61,6 +62,7 @@ final class ReplicaIncarnation implements ReplicaHost {
   private final LogReplica owner;
   private final Setup setup;
   private final EventLoop eventLoop;
+  private final Timeouts timeouts;
   private final Replica replica;
   private final RepairService repairService;
   private final SpaceService space;
@@ -89,12 +91,12 @@ final class ReplicaIncarnation implements ReplicaHost {
     this.setup = setup;
     eventLoop = setup.loop().eventLoop();
     NodeConfig config = setup.config();
+    timeouts = config.getTimeouts();
     relay = new RackRelay(setup.loop().eventLoop(), setup.loop().peerLinks(), setup.services().nodeDirectory(),
-        config.rackRelay(), 3 * config.heartbeatInterval().toNanos());
+        config.rackRelay(), timeouts.getRelayReplyTimeoutNanos());
     LogDescriptor descriptor = setup.descriptor();
     ConsensusConfig consensusConfig = new ConsensusConfig(descriptor.logId(), config.nodeId(), descriptor.membership(),
-        setup.loop().random().nextLong() | 1, config.heartbeatInterval().toNanos(), config.electionTimeout().toNanos(),
-        config.leaderStallTimeout().toNanos(), config.tailCacheBytes(), config.maxUnflushedBytes());
+        setup.loop().random().nextLong() | 1, timeouts, config.tailCacheBytes(), config.maxUnflushedBytes());
     sleep = new SleepController(consensusConfig, setup.services().peerMonitor(), eventLoop, this::requestDrain);
     replica = new Replica(consensusConfig, descriptor, this, setup.store(), setup.store().getRecoveredLog(),
         durabilityMarkerStore, founding);
@@ -158,7 +160,7 @@ final class ReplicaIncarnation implements ReplicaHost {
   /** A sleeping follower answers too, because the frame may be what wakes it, but less often: there can be many. */
   void handleFrameProgress(int senderId, long frameAgeNanos) {
     long now = eventLoop.getNanoTime();
-    if (!sleep.isAsleep() || now - lastFrameProgressNanos >= setup.config().electionTimeout().toNanos()) {
+    if (!sleep.isAsleep() || now - lastFrameProgressNanos >= timeouts.getSleepingReportIntervalNanos()) {
       lastFrameProgressNanos = now;
       replica.getRaft().onFrameProgress(senderId, frameAgeNanos);
     }

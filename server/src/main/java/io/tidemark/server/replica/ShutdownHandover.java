@@ -35,7 +35,7 @@ public final class ShutdownHandover {
   private ShutdownHandover(ReplicaManager replicas, EventLoopContext loop) {
     this.replicas = replicas;
     this.loop = loop;
-    attemptTimeoutNanos = 2 * replicas.getConfig().electionTimeout().toNanos();
+    attemptTimeoutNanos = replicas.getConfig().getTimeouts().getTransferTimeoutNanos();
   }
 
   /** Starts the transfers on all event loops. The result is the number of logs that this node still leads. */
