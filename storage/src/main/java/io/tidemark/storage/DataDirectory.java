@@ -37,9 +37,6 @@ import org.slf4j.LoggerFactory;
  * a replica must be closed before it is opened again or deleted.
  */
 public final class DataDirectory implements Closeable {
-  /** A disk with less free space counts as full. */
-  public static final long MIN_FREE_BYTES = 1 << 20;
-
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final FileFormat<Identity> IDENTITY_FORMAT =
       new FileFormat<>("TMID", Identity.class, FormatVersion.CURRENT);
@@ -146,7 +143,7 @@ public final class DataDirectory implements Closeable {
 
   /** Returns whether the file system has too little free space for a replica to continue. */
   public boolean isDiskFull() throws IOException {
-    return !context.fileSystem().hasCapacity(logsPath, MIN_FREE_BYTES);
+    return !context.fileSystem().hasCapacity(logsPath, FileSystem.MIN_FREE_BYTES);
   }
 
   public long getFreeBytes() throws IOException {

@@ -6,7 +6,6 @@ import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeState;
-import io.tidemark.server.metadata.MetadataLocator;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -199,7 +198,7 @@ public final class Catalog {
           chooseFirstOffset(creation)), creation.token(), creation.foundingNonces());
       case CatalogRecord.ClusterFounded founding -> {
         formatVersion = Math.max(formatVersion, founding.formatVersion());
-        createLog(MetadataLocator.describeMetadataLog(Membership.createInitial(founding.metadataVoters())), 0,
+        createLog(MetadataLogDefinition.createDescriptor(Membership.createInitial(founding.metadataVoters())), 0,
             List.of());
       }
       case CatalogRecord.LogDeleted deletion -> {

@@ -6,7 +6,7 @@ import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.catalog.CatalogRecord;
-import io.tidemark.server.request.MetadataService;
+import io.tidemark.server.metadata.CatalogFailures;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -42,7 +42,7 @@ final class ClientCommands {
       return CompletableFuture.completedFuture(answer.get() instanceof Failure ? answer.get() : describeSuccess.get());
     }
     CompletableFuture<Response> result = CompletableFuture.completedFuture(start).thenCompose(Supplier::get)
-        .exceptionally(MetadataService::convertToFailure).thenCompose(response -> recordAnswer(token, response));
+        .exceptionally(CatalogFailures::convertToFailure).thenCompose(response -> recordAnswer(token, response));
     runningByToken.put(token, result);
     result.whenComplete((_, _) -> runningByToken.remove(token));
     return result;

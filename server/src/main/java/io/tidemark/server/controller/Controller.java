@@ -9,7 +9,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.server.catalog.Catalog;
 import io.tidemark.server.catalog.CatalogRecord;
 import io.tidemark.server.catalog.LogMetadata;
-import io.tidemark.server.metadata.MetadataLocator;
+import io.tidemark.server.catalog.MetadataLogDefinition;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +65,7 @@ final class Controller {
     if (context.catalog.findById(LogDescriptor.METADATA_LOG_ID).isEmpty()) {
       nodes.addFounders();
       founded = context.appendRecord(new CatalogRecord.ClusterFounded(
-          MetadataLocator.describeMetadataLog(context.config.nodes()).voters(), context.ownFormatVersion));
+          MetadataLogDefinition.createDescriptor(context.config.nodes()).voters(), context.ownFormatVersion));
     } else {
       founded = CompletableFuture.completedFuture(epoch);
     }

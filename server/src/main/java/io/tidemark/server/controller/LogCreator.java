@@ -3,19 +3,16 @@ package io.tidemark.server.controller;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.core.placement.CopysetPlacement;
 import io.tidemark.core.placement.PlacedLog;
-import io.tidemark.core.retention.SnapshotCatalog;
-import io.tidemark.core.space.Budget;
 import io.tidemark.core.space.SpaceDivision;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
-import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.server.catalog.CatalogRecord;
+import io.tidemark.server.catalog.CreateLogParser;
 import io.tidemark.server.catalog.LogMetadata;
 import io.tidemark.server.catalog.NodeEntry;
-import io.tidemark.server.metadata.MetadataLocator;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -35,8 +32,6 @@ public final class LogCreator {
    * the election timeout, and their retries would do the same to every successor.
    */
   public static final int MAX_ACTIVE_COUNT = 64;
-  /** Leaves as many offsets again that are exact in the floating-point numbers of JSON. */
-  private static final long MAX_FIRST_OFFSET = 1L << 52;
 
   private record Creation(long token, CompletableFuture<LogMetadata> result) {}
 
@@ -55,25 +50,8 @@ public final class LogCreator {
     this.budgets = budgets;
   }
 
-  /** Returns the settings of the log, or throws {@link IllegalArgumentException} if the request is invalid. */
-  public static LogSettings parseSettings(NodeRequest.CreateLog request) {
-    if (Names.requireValidLogName("log name", request.name()).equals(MetadataLocator.METADATA_LOG_NAME)) {
-      throw new IllegalArgumentException("log name '" + request.name() + "' is reserved; choose another");
-    }
-    long firstOffset = request.firstOffset().orElse(0L);
-    if (firstOffset < 0 || firstOffset > MAX_FIRST_OFFSET) {
-      throw new IllegalArgumentException("first offset " + firstOffset + " is outside [0, " + MAX_FIRST_OFFSET + "]");
-    }
-    LogSettings settings = LogSettings.DEFAULTS.withChanges(request.settings());
-    if (settings.maxBytes() > Budget.MAX_BYTES) {
-      throw new IllegalArgumentException("max-bytes=" + settings.maxBytes() + " exceeds " + Budget.MAX_BYTES);
-    }
-    settings.snapshotKinds().forEach(SnapshotCatalog::requireValidKind);
-    return settings;
-  }
-
   CompletableFuture<LogMetadata> createLog(NodeRequest.CreateLog request) {
-    LogSettings settings = parseSettings(request);
+    LogSettings settings = CreateLogParser.parseSettings(request);
     if (request.firstOffset().orElse(0L) > 0 && context.catalog.getFormatVersion() < FormatVersion.V3) {
       throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION, "log '" + request.name() + "' cannot start at offset "
           + request.firstOffset().orElseThrow() + " until every node is upgraded");

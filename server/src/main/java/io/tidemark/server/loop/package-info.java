@@ -1,4 +1,4 @@
-/** What the replicas of one event loop share: connections to other nodes. */
+/** The event loops of a node with their connections, and the services that all loops share. */
 @NullMarked
 package io.tidemark.server.loop;
 

@@ -6,6 +6,7 @@ import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.catalog.Catalog;
+import io.tidemark.server.catalog.MetadataLogDefinition;
 import io.tidemark.server.cluster.ClusterIdentity;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.loop.EventLoopContext;
@@ -68,7 +69,7 @@ public final class ClusterFounding {
   /** Marks the empty data directory of a founder as formatted. Blocks. */
   public static void formatDirectory(NodeConfig config, StorageContext storage, DataDirectory directory)
       throws IOException {
-    LogDescriptor metadataLog = MetadataLocator.describeMetadataLog(config.nodes());
+    LogDescriptor metadataLog = MetadataLogDefinition.createDescriptor(config.nodes());
     if (metadataLog.voters().contains(config.nodeId())) {
       boolean hasOtherFounders = config.nodes().size() > 1;
       openFile(config, storage)
@@ -123,7 +124,7 @@ public final class ClusterFounding {
 
   /** Every voter must answer. The other founders are asked once they have, and need not run. */
   private void askVoters() {
-    List<Integer> voters = MetadataLocator.describeMetadataLog(config.nodes()).voters();
+    List<Integer> voters = MetadataLogDefinition.createDescriptor(config.nodes()).voters();
     askFounders(voters, answers -> {
       if (answers.size() == voters.size()) {
         askFounders(config.nodes().stream().map(NodeInfo::nodeId).filter(id -> !voters.contains(id)).toList(),
@@ -174,7 +175,7 @@ public final class ClusterFounding {
         if (!dataDirectory.listLogIds().contains(LogDescriptor.METADATA_LOG_ID)) {
           // An earlier cluster with the same cluster-id may have left one.
           replicas.deleteDurabilityMarker(LogDescriptor.METADATA_LOG_ID);
-          dataDirectory.createReplica(MetadataLocator.describeMetadataLog(config.nodes()), HardState.FOUNDING);
+          dataDirectory.createReplica(MetadataLogDefinition.createDescriptor(config.nodes()), HardState.FOUNDING);
         }
         file.writeValue(state);
         loop.eventLoop().execute(() -> {

@@ -13,9 +13,10 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.catalog.Catalog;
 import io.tidemark.server.catalog.CatalogRecord;
+import io.tidemark.server.catalog.CreateLogParser;
 import io.tidemark.server.catalog.LogMetadata;
+import io.tidemark.server.catalog.MetadataLogDefinition;
 import io.tidemark.server.cluster.NodeDirectory;
-import io.tidemark.server.controller.LogCreator;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +37,7 @@ public final class LogAdministration {
 
   /** Completes once the log has a leader. */
   public CompletableFuture<LogMetadata> createLog(NodeRequest.CreateLog request) {
-    LogCreator.parseSettings(request);
+    CreateLogParser.parseSettings(request);
     return metadataLog.callController(request, STEP_TIMEOUT).thenCompose(response -> {
       long logId = ((Response.LogLocation) response).logId();
       return MetadataLog.afterFirstStep(metadataLog.awaitOffset(LogDescriptor.getCreationVersion(logId), STEP_TIMEOUT))
@@ -51,7 +52,7 @@ public final class LogAdministration {
   /** The log itself decides, in its own order, whether a consumer is registered; only then is it removed. */
   public CompletableFuture<Catalog> deleteLog(NodeRequest.DeleteLog request) {
     if (request.logId() == LogDescriptor.METADATA_LOG_ID) {
-      throw new IllegalArgumentException("log '" + MetadataLocator.METADATA_LOG_NAME + "' cannot be deleted");
+      throw new IllegalArgumentException("log '" + MetadataLogDefinition.NAME + "' cannot be deleted");
     }
     return metadataLog.readCurrentCatalog(STEP_TIMEOUT).thenCompose(catalog -> {
       Optional<LogMetadata> log = catalog.findById(request.logId());

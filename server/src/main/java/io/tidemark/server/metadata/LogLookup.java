@@ -7,6 +7,7 @@ import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.catalog.Catalog;
 import io.tidemark.server.catalog.LogMetadata;
+import io.tidemark.server.catalog.MetadataLogDefinition;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.transport.EventLoop;
@@ -52,7 +53,7 @@ public final class LogLookup {
    * without it is marked as unconfirmed, so that the client compares it with those of other nodes.
    */
   public CompletableFuture<Response> resolveLog(String name, boolean requiresConfirmation) {
-    if (name.equals(MetadataLocator.METADATA_LOG_NAME) && locator.getMembership().isPresent()) {
+    if (name.equals(MetadataLogDefinition.NAME) && locator.getMembership().isPresent()) {
       return CompletableFuture.completedFuture(locator.getAdvertisedLocation());
     }
     if (requiresConfirmation) {
@@ -114,7 +115,7 @@ public final class LogLookup {
         ? Failure.of(ErrorCode.UNKNOWN_LOG,
             "log '" + name + "' does not exist; see 'log list', or create it with 'log create " + name + "'")
         : Failure.of(ErrorCode.REPLICA_UNAVAILABLE, "node " + replicas.getConfig().nodeId() + " knows no log '" + name
-            + "', and cannot confirm that with a majority of log " + MetadataLocator.METADATA_LOG_NAME)
+            + "', and cannot confirm that with a majority of log " + MetadataLogDefinition.NAME)
             .withUnconfirmedVersion(catalog.getNextOffset() + 1);
   }
 

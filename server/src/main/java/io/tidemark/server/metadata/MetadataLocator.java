@@ -1,17 +1,16 @@
 package io.tidemark.server.metadata;
 
 import io.tidemark.core.log.LogDescriptor;
-import io.tidemark.core.placement.RackAwarePlacement;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Address;
-import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.catalog.Catalog;
 import io.tidemark.server.catalog.LogMetadata;
+import io.tidemark.server.catalog.MetadataLogDefinition;
 import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.loop.EventLoopContext;
@@ -19,7 +18,6 @@ import io.tidemark.server.replica.FoundingProof;
 import io.tidemark.server.replica.ReplicaManager;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -32,11 +30,7 @@ import org.slf4j.LoggerFactory;
  * node's own replica, the catalog, and other nodes; the newest answer wins. Runs on the metadata log's event loop.
  */
 public final class MetadataLocator {
-  public static final String METADATA_LOG_NAME = "tidemark.metadata";
-
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataLocator.class);
-  private static final long BUDGET_BYTES = 256 << 20;
-  private static final LogSettings SETTINGS = LogSettings.DEFAULTS.withChanges(Map.of("segment-bytes", "1MiB"));
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final long SEARCH_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   /** A node that was cut off while every replica moved learns of that only from another node. */
@@ -50,8 +44,9 @@ public final class MetadataLocator {
   private final AddressQuarantine quarantine;
   private Runnable onMoved = () -> {};
   private @Nullable Membership membership;
-  private Response.LogLocation location = new Response.LogLocation(LogDescriptor.METADATA_LOG_ID, METADATA_LOG_NAME,
-      List.of(), 0, List.of(), -1);
+  private Response.LogLocation location =
+      new Response.LogLocation(LogDescriptor.METADATA_LOG_ID, MetadataLogDefinition.NAME,
+          List.of(), 0, List.of(), -1);
   private long lastQueryNanos;
   private boolean verifying;
   private String lastProblem = "";
@@ -65,17 +60,8 @@ public final class MetadataLocator {
     peers = new PeerLocator(loop, () -> onMoved.run());
     lastQueryNanos = loop.eventLoop().getNanoTime() - (config.nodes().isEmpty() ? SEARCH_INTERVAL_NANOS : 0);
     if (!config.nodes().isEmpty()) {
-      acceptEntry(LogMetadata.of(describeMetadataLog(config.nodes())));
+      acceptEntry(LogMetadata.of(MetadataLogDefinition.createDescriptor(config.nodes())));
     }
-  }
-
-  /** Returns the metadata log of a cluster with these founders. Every founder computes the same. */
-  public static LogDescriptor describeMetadataLog(List<NodeInfo> founders) {
-    return describeMetadataLog(Membership.createInitial(RackAwarePlacement.chooseVoters(founders)));
-  }
-
-  public static LogDescriptor describeMetadataLog(Membership membership) {
-    return new LogDescriptor(LogDescriptor.METADATA_LOG_ID, METADATA_LOG_NAME, membership, SETTINGS, BUDGET_BYTES, 0);
   }
 
   public void setListener(Runnable listener) {
@@ -123,7 +109,7 @@ public final class MetadataLocator {
   /** Starts this node's replica without the catalog, which cannot be read if the log needs that replica's vote. */
   public void startOwnReplica() {
     if (membership != null && isLocalReplica() && !directory.getIdentity().getState().founding()) {
-      replicas.startReplica(describeMetadataLog(membership), FoundingProof.NONE);
+      replicas.startReplica(MetadataLogDefinition.createDescriptor(membership), FoundingProof.NONE);
     }
   }
 

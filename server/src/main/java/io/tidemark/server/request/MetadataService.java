@@ -1,7 +1,6 @@
 package io.tidemark.server.request;
 
 import io.netty.buffer.ByteBuf;
-import io.tidemark.client.TidemarkException;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
@@ -19,6 +18,7 @@ import io.tidemark.protocol.record.RecordCursor;
 import io.tidemark.server.catalog.Catalog;
 import io.tidemark.server.catalog.CatalogRecord;
 import io.tidemark.server.catalog.LogMetadata;
+import io.tidemark.server.catalog.MetadataLogDefinition;
 import io.tidemark.server.catalog.NodeEntry;
 import io.tidemark.server.catalog.NodeSummaries;
 import io.tidemark.server.cluster.NodeDirectory;
@@ -27,6 +27,7 @@ import io.tidemark.server.controller.ControllerHost;
 import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.metadata.AddressQuarantine;
 import io.tidemark.server.metadata.AdoptionReporter;
+import io.tidemark.server.metadata.CatalogFailures;
 import io.tidemark.server.metadata.CatalogFile;
 import io.tidemark.server.metadata.ClusterFounding;
 import io.tidemark.server.metadata.DiskProbe;
@@ -53,7 +54,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -160,7 +160,7 @@ public final class MetadataService {
     for (RecordCursor cursor = new RecordCursor(batch.nioBuffer()); cursor.advance();) {
       if (cursor.getValueLength() < 0 || cursor.getValueLength() > Limits.MAX_REQUEST_MESSAGE_BYTES) {
         throw new MalformedDataException("a value of length " + cursor.getValueLength() + " is not a record of log "
-            + MetadataLocator.METADATA_LOG_NAME);
+            + MetadataLogDefinition.NAME);
       }
       CatalogRecord.CODEC.decode(Objects.requireNonNull(cursor.copyValue()));
     }
@@ -250,7 +250,8 @@ public final class MetadataService {
 
   private void respondWith(Supplier<CompletableFuture<Response>> handler, Responder responder) {
     CompletableFuture.supplyAsync(handler, eventLoop).thenCompose(response -> response)
-        .whenComplete((response, error) -> responder.respond(error == null ? response : convertToFailure(error)));
+        .whenComplete(
+            (response, error) -> responder.respond(error == null ? response : CatalogFailures.convertToFailure(error)));
   }
 
   private CompletableFuture<Response> handleRequest(NodeRequest request) {
@@ -329,20 +330,5 @@ public final class MetadataService {
     nodeDirectory.putNode(entry.node());
     nodeDirectory.setDrained(entry.getNodeId(), entry.state() != NodeState.ACTIVE);
     return !previous.equals(Optional.of(entry.node().address()));
-  }
-
-  /** Every change of the catalog has a token, so a step that found no majority is reported as retriable. */
-  public static Failure convertToFailure(Throwable error) {
-    Throwable cause = error instanceof CompletionException ? Objects.requireNonNull(error.getCause()) : error;
-    return switch (cause) {
-      case IllegalArgumentException e -> Failure.of(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
-      case TidemarkException e when e.getFailure().conclusive() -> e.getFailure();
-      case TidemarkException e -> switch (e.getCode()) {
-        case OUTCOME_UNKNOWN -> Failure.of(ErrorCode.NOT_LEADER, e.getFailure().message());
-        case NO_QUORUM, UNREACHABLE, CLOSED -> Failure.of(ErrorCode.REPLICA_UNAVAILABLE, e.getFailure().message());
-        default -> e.getFailure();
-      };
-      default -> Failure.of(ErrorCode.INTERNAL_ERROR, cause.toString());
-    };
   }
 }

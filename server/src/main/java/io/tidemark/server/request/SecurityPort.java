@@ -10,8 +10,9 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.server.catalog.Catalog;
 import io.tidemark.server.catalog.CatalogRecord;
 import io.tidemark.server.catalog.LogMetadata;
+import io.tidemark.server.catalog.MetadataLogDefinition;
+import io.tidemark.server.metadata.CatalogFailures;
 import io.tidemark.server.metadata.LogAdministration;
-import io.tidemark.server.metadata.MetadataLocator;
 import io.tidemark.server.metadata.MetadataLog;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
@@ -44,7 +45,7 @@ record SecurityPort(MetadataService service, MetadataLog metadataLog, ReplicaMan
         ? CompletableFuture.completedFuture(catalog)
         : metadataLog.readCurrentCatalog(BARRIER_TIMEOUT))
         .thenApply(_ -> logId == LogDescriptor.METADATA_LOG_ID
-            ? Optional.of(MetadataLocator.METADATA_LOG_NAME)
+            ? Optional.of(MetadataLogDefinition.NAME)
             : catalog.findById(logId).map(LogMetadata::getName)));
   }
 
@@ -83,7 +84,7 @@ record SecurityPort(MetadataService service, MetadataLog metadataLog, ReplicaMan
 
   @Override
   public Failure describeError(Throwable error) {
-    return MetadataService.convertToFailure(error);
+    return CatalogFailures.convertToFailure(error);
   }
 
   private <T> CompletableFuture<T> callOnEventLoop(Supplier<CompletableFuture<T>> call) {

@@ -2,7 +2,7 @@ package io.tidemark.server.warmup;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.tidemark.protocol.codec.FrameCodec;
+import io.tidemark.protocol.frame.FrameCodec;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.transport.Connection;

@@ -10,7 +10,7 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.codec.FrameCodec;
+import io.tidemark.protocol.frame.FrameCodec;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.Message;

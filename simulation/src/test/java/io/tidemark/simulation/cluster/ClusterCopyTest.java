@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
-import io.tidemark.server.metadata.MetadataLocator;
+import io.tidemark.server.catalog.MetadataLogDefinition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +77,7 @@ class ClusterCopyTest extends RestoreScenario {
   private Response.LogLocation startClusterWithLog(int founderCount) {
     startCluster(founderCount, 9);
     cluster.runFor(Duration.ofSeconds(20));
-    moveLog(resolveLog(MetadataLocator.METADATA_LOG_NAME), FOUNDER_IDS);
+    moveLog(resolveLog(MetadataLogDefinition.NAME), FOUNDER_IDS);
     moveLog(createLog("payments"), VOTER_IDS);
     Response.LogLocation log = resolveLog("payments");
     appendValue(log, "original");

@@ -14,7 +14,7 @@ import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
-import io.tidemark.server.metadata.MetadataLocator;
+import io.tidemark.server.catalog.MetadataLogDefinition;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -239,7 +239,7 @@ class IdentityTest extends RestoreScenario {
   @ValueSource(booleans = {false, true})
   void recoversEmptiedFounderOfGrownClusterButNotFormattedOne(boolean isFormatted) {
     startCluster(1, 5);
-    cluster.pollUntil("five voters", () -> resolveLog(MetadataLocator.METADATA_LOG_NAME).replicas().size() == 5
+    cluster.pollUntil("five voters", () -> resolveLog(MetadataLogDefinition.NAME).replicas().size() == 5
         && ((Response.MoveList) cluster.callAnyNode(new NodeRequest.ListMoves())).moves().isEmpty());
     Response.LogLocation log = createLog("payments");
     appendValue(log, "payment");
@@ -301,7 +301,7 @@ class IdentityTest extends RestoreScenario {
     startCluster(5, 8);
     Response.LogLocation log = createLog("payments");
     moveLog(log, List.of(4, 5, 6, 7, 8));
-    moveLog(resolveLog(MetadataLocator.METADATA_LOG_NAME), List.of(4, 5, 6, 7, 8));
+    moveLog(resolveLog(MetadataLogDefinition.NAME), List.of(4, 5, 6, 7, 8));
     cluster.runFor(Duration.ofSeconds(1));
 
     for (int nodeId : List.of(6, 7, 8)) {

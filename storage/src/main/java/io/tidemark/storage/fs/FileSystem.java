@@ -20,6 +20,9 @@ public interface FileSystem {
   /** The unit of position and length for the I/O of a handle that bypasses the page cache. */
   int BLOCK_BYTES = 4096;
 
+  /** A disk with less free space counts as full. */
+  long MIN_FREE_BYTES = 1 << 20;
+
   /** How a file is opened. */
   enum OpenOption {
     /** Permits changes through the handle. */

@@ -1,6 +1,5 @@
 package io.tidemark.storage.recovery;
 
-import io.tidemark.storage.DataDirectory;
 import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.fs.FileSystem;
 import io.tidemark.storage.fs.FileSystem.OpenOption;
@@ -38,7 +37,7 @@ record FullDiskRecovery(FileSystem fileSystem, LogDirectory directory) {
 
   private boolean isDiskFull(long checkpointIndex) throws IOException {
     return !fileSystem.hasCapacity(directory.getPath(),
-        DataDirectory.MIN_FREE_BYTES + directory.getCheckpointBytes(checkpointIndex));
+        FileSystem.MIN_FREE_BYTES + directory.getCheckpointBytes(checkpointIndex));
   }
 
   private void omitCheckpoints(long checkpointIndex) throws IOException {

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
-import io.tidemark.protocol.codec.FrameCodec;
+import io.tidemark.protocol.frame.FrameCodec;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.RawFrameListener;
 import java.util.function.IntSupplier;

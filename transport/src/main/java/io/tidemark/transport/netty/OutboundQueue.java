@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.tidemark.protocol.Limits;
-import io.tidemark.protocol.codec.FrameCodec;
+import io.tidemark.protocol.frame.FrameCodec;
 import io.tidemark.protocol.message.Message;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -11,7 +11,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.codec.FrameCodec;
+import io.tidemark.protocol.frame.FrameCodec;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.transport.tls.TlsContext;

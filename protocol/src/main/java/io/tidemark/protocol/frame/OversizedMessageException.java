@@ -1,4 +1,4 @@
-package io.tidemark.protocol.codec;
+package io.tidemark.protocol.frame;
 
 import io.tidemark.protocol.Limits;
 

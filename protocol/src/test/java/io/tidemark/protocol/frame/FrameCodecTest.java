@@ -1,4 +1,4 @@
-package io.tidemark.protocol.codec;
+package io.tidemark.protocol.frame;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,7 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
-import io.tidemark.protocol.codec.FrameCodec.Frame;
+import io.tidemark.protocol.frame.FrameCodec.Frame;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;

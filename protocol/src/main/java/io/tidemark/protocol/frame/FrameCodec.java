@@ -1,10 +1,12 @@
-package io.tidemark.protocol.codec;
+package io.tidemark.protocol.frame;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.codec.Codec;
+import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.PeerMessage;

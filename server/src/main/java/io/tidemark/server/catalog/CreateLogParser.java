@@ -1,0 +1,32 @@
+package io.tidemark.server.catalog;
+
+import io.tidemark.core.retention.SnapshotCatalog;
+import io.tidemark.core.space.Budget;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.model.LogSettings;
+
+/** Validates a request to create a log, on the node that receives it and on the controller. */
+public final class CreateLogParser {
+  /** Leaves as many offsets again that are exact in the floating-point numbers of JSON. */
+  private static final long MAX_FIRST_OFFSET = 1L << 52;
+
+  private CreateLogParser() {}
+
+  /** Returns the settings of the log, or throws {@link IllegalArgumentException} if the request is invalid. */
+  public static LogSettings parseSettings(NodeRequest.CreateLog request) {
+    if (Names.requireValidLogName("log name", request.name()).equals(MetadataLogDefinition.NAME)) {
+      throw new IllegalArgumentException("log name '" + request.name() + "' is reserved; choose another");
+    }
+    long firstOffset = request.firstOffset().orElse(0L);
+    if (firstOffset < 0 || firstOffset > MAX_FIRST_OFFSET) {
+      throw new IllegalArgumentException("first offset " + firstOffset + " is outside [0, " + MAX_FIRST_OFFSET + "]");
+    }
+    LogSettings settings = LogSettings.DEFAULTS.withChanges(request.settings());
+    if (settings.maxBytes() > Budget.MAX_BYTES) {
+      throw new IllegalArgumentException("max-bytes=" + settings.maxBytes() + " exceeds " + Budget.MAX_BYTES);
+    }
+    settings.snapshotKinds().forEach(SnapshotCatalog::requireValidKind);
+    return settings;
+  }
+}
