@@ -1,5 +1,10 @@
 package io.tidemark.core.consensus;
 
+import io.tidemark.core.consensus.ActivationState.Active;
+import io.tidemark.core.consensus.ActivationState.Proven;
+import io.tidemark.core.consensus.ActivationState.Recovering;
+import io.tidemark.core.consensus.ActivationState.Revoked;
+import io.tidemark.core.consensus.ActivationState.Trusted;
 import io.tidemark.core.log.DurabilityMarker;
 import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.core.log.Entry;
@@ -23,33 +28,31 @@ import org.jspecify.annotations.Nullable;
 final class RestartGuard {
   private static final long NONE = Long.MAX_VALUE;
 
+  /**
+   * What the markers showed about the disk when this run started.
+   *
+   * @param removed whether the log had left this node, or gained voters that the disk lacks
+   * @param ofOtherActivation whether the disk's entries are not from the node's last activation
+   */
+  private record MarkerEvidence(boolean removed, boolean ofOtherActivation) {}
+
   private final ConsensusConfig config;
   private final ReplicaHost host;
   private final ReplicaLog log;
   private final ActivationTable activations;
   private final DurabilityMarkerStore durabilityMarkerStore;
 
-  private boolean active;
-  /** Set once this run must end. It then sends nothing more. */
-  private boolean revoked;
-  /**
-   * Whether the durability or persistent marker showed that the log had left this node, or gained voters that the disk
-   * lacks.
-   */
-  private boolean removed;
-  /** Whether the durability marker showed that the disk's entries are not from the node's last activation. */
-  private boolean ofOtherActivation;
+  private ActivationState activationState = new Recovering();
+  private MarkerEvidence evidence = new MarkerEvidence(false, false);
   /**
    * Whether a durability marker or a leader has shown that the entries of a read replica are of the current history.
    */
   private boolean historyConfirmed;
-  /** The proof that the replica has. It becomes active once its disk no longer marks it as faulty. */
-  private @Nullable ReplicaEvent proof;
   /** The nonce of this run, or of the earlier one whose activation it has inherited. */
   private long activationNonce;
-  /** Present while an operator's word is the only proof. No durability marker carries that into the next run. */
-  private @Nullable DiskTrust trust;
+  /** The index of the first {@code TERM_START} entry that names this run. It is a proof once it is durable. */
   private long unanimousEntryIndex = NONE;
+  /** The index of the first applied {@code REJOIN} entry that names this run. */
   private long committedRejoinIndex = NONE;
   private LogPosition markedCommit = LogPosition.START;
   private @Nullable DurabilityMarker writtenDurabilityMarker;
@@ -83,7 +86,7 @@ final class RestartGuard {
   }
 
   boolean isActive() {
-    return active;
+    return activationState instanceof Active || activationState instanceof Trusted;
   }
 
   /** Returns whether the replica's votes say nothing about what was committed. */
@@ -96,7 +99,7 @@ final class RestartGuard {
    * disprove that change, because it may have been restored too.
    */
   boolean isRemoved() {
-    return removed && !active;
+    return evidence.removed() && !isActive();
   }
 
   /**
@@ -104,15 +107,19 @@ final class RestartGuard {
    * evidence depends on no clock.
    */
   boolean mayBeOfOtherHistory() {
-    return ofOtherActivation && !active && proof == null && unanimousEntryIndex == NONE;
+    return evidence.ofOtherActivation() && lacksProof() && unanimousEntryIndex == NONE;
   }
 
   boolean isRevoked() {
-    return revoked;
+    return activationState instanceof Revoked;
   }
 
   boolean hasProof(ReplicaEvent event) {
-    return proof == event;
+    return activationState.getProof() == event;
+  }
+
+  private boolean lacksProof() {
+    return !isActive() && activationState.getProof() == null;
   }
 
   /** Returns what the replica's peers compare with their {@link ActivationTable}. */
@@ -122,16 +129,18 @@ final class RestartGuard {
   }
 
   Optional<LogRequest.Control> getTrustDecision() {
-    return trust == null ? Optional.empty() : Optional.of(trust.getDecision());
+    return Optional.ofNullable(activationState.getTrust()).map(DiskTrust::getDecision);
   }
 
   /** Returns false if the replica is trusted, and knows of a voter with a more complete log than the candidate's. */
   boolean permitsCandidate(LogPosition candidateLast) {
+    DiskTrust trust = activationState.getTrust();
     return trust == null || trust.isSatisfiedBy(candidateLast);
   }
 
   /** Records that a voter's log ends at {@code last}. */
   void onVoterPosition(LogPosition last) {
+    DiskTrust trust = activationState.getTrust();
     if (trust != null) {
       trust.raiseRequiredPosition(last);
     }
@@ -139,7 +148,7 @@ final class RestartGuard {
 
   /** Returns whether only missing snapshots keep the replica from becoming active. */
   boolean isWaitingForSnapshots() {
-    return !active && proof == null && log.getWatermarks().getDurable().getIndex() >= committedRejoinIndex;
+    return lacksProof() && log.getWatermarks().getDurable().getIndex() >= committedRejoinIndex;
   }
 
   /** Must precede the append, so that a disk which holds the entry also holds its activations. */
@@ -150,7 +159,7 @@ final class RestartGuard {
     }
     ActivationPayload list = ActivationPayload.decode(entry);
     writeInactiveDurabilityMarker(0);
-    if (!active && list.nonces().contains(config.nonce())) {
+    if (!isActive() && list.nonces().contains(config.nonce())) {
       // A leader of release 1 names only the nonce.
       storeOwnActivation(entry.header().getPosition());
       if (type == EntryType.TERM_START) {
@@ -168,7 +177,7 @@ final class RestartGuard {
    * leader, which lacks a membership that a later term has committed.
    */
   private void replaceMembershipIfDiscarded(Entry entry) {
-    if (!revoked && log.getMemberships().isAnnouncedDiscarded(entry.header().term())) {
+    if (!isRevoked() && log.getMemberships().isAnnouncedDiscarded(entry.header().term())) {
       ActivationPayload.decode(entry).membership().filter(log.getMemberships().getCommitted()::isNewerThan)
           .ifPresent(this::replaceMembership);
     }
@@ -192,7 +201,7 @@ final class RestartGuard {
     if (entry.header().type() == EntryType.TERM_START || entry.header().type() == EntryType.REJOIN) {
       replaceMembershipIfDiscarded(entry);
     }
-    if (!active && entry.header().type() == EntryType.REJOIN
+    if (!isActive() && entry.header().type() == EntryType.REJOIN
         && ActivationPayload.decode(entry).nonces().contains(config.nonce())) {
       committedRejoinIndex = Math.min(committedRejoinIndex, entry.getIndex());
     }
@@ -214,17 +223,21 @@ final class RestartGuard {
    * Activates the replica if it has its proof, and updates the durability marker. Must precede any report of a flush.
    */
   void refresh() {
-    if (revoked) {
-      return;
+    switch (activationState) {
+      case Active _ -> {
+        forgetRollbackIfCommitted();
+        writeDurabilityMarker();
+      }
+      case Trusted trusted -> endTrustIfSettled(trusted.trust());
+      case Proven proven -> acceptProof(proven.proof());
+      case Recovering _ -> acceptEntryProofIfDurable();
+      case Revoked _ -> {
+      }
     }
-    if (trust != null) {
-      endTrustIfSettled(trust);
-    } else if (active) {
-      forgetRollbackIfCommitted();
-      writeDurabilityMarker();
-    } else if (proof != null) {
-      acceptProof(proof);
-    } else if (log.getWatermarks().getDurable().getIndex() >= unanimousEntryIndex) {
+  }
+
+  private void acceptEntryProofIfDurable() {
+    if (log.getWatermarks().getDurable().getIndex() >= unanimousEntryIndex) {
       acceptEntryProof(ReplicaEvent.ACTIVE_BY_UNANIMOUS_ELECTION);
     } else if (isWaitingForSnapshots() && host.holdsRequiredSnapshots()) {
       acceptEntryProof(ReplicaEvent.ACTIVE_BY_REJOIN);
@@ -259,15 +272,17 @@ final class RestartGuard {
 
   /** Activates the replica on an operator's word, or replaces the {@code requiredPosition} of an earlier call. */
   void trustDisk(LogRequest.Control decision, LogPosition requiredPosition) {
+    DiskTrust trust = activationState.getTrust();
     if (trust != null) {
       trust.setRequiredPosition(requiredPosition);
-    } else if (!active && !revoked) {
-      trust = new DiskTrust(decision, requiredPosition);
-      activate(ReplicaEvent.ACTIVE_BY_TRUST);
+    } else if (!isActive() && !isRevoked()) {
+      activate(new Trusted(new DiskTrust(decision, requiredPosition), activationState.getProof()),
+          ReplicaEvent.ACTIVE_BY_TRUST);
     }
   }
 
   void onTrustRecorded() {
+    DiskTrust trust = activationState.getTrust();
     if (trust != null) {
       trust.markRecorded();
       host.requestDrain();
@@ -276,29 +291,31 @@ final class RestartGuard {
 
   /** Ends the replica's part in quorums and reads for the rest of this run, and keeps the next from inheriting it. */
   void revokeActivation() {
-    if (active && trust == null) {
+    if (activationState instanceof Active) {
       durabilityMarkerStore.writeDurabilityMarker(DurabilityMarker.UNPROVEN);
     }
-    active = false;
-    revoked = true;
+    if (!isRevoked()) {
+      activationState = new Revoked(activationState);
+    }
   }
 
   private void restartIfSuperseded() {
-    if (active && trust == null && log.getHardState().getActivation(config.nodeId()).nonce() != activationNonce) {
+    if (activationState instanceof Active
+        && log.getHardState().getActivation(config.nodeId()).nonce() != activationNonce) {
       revokeActivation();
       host.restartReplica("a later run of this node has rejoined the log; the replica must rejoin too");
     }
   }
 
   private void writeInactiveDurabilityMarker(long nonce) {
-    if (!active && !revoked && proof == null && !ofOtherActivation) {
+    if (activationState instanceof Recovering && !evidence.ofOtherActivation()) {
       storeDurabilityMarker(createInactiveDurabilityMarker(log.getHardState().rollback(), nonce));
     }
   }
 
   /** Returns a durability marker that activates no disk, and keeps the evidence of a rollback or removal. */
   private DurabilityMarker createInactiveDurabilityMarker(Optional<LogPosition> rollback, long nonce) {
-    return rollback.map(end -> DurabilityMarker.createRollback(end, nonce, removed))
+    return rollback.map(end -> DurabilityMarker.createRollback(end, nonce, evidence.removed()))
         .orElse(new DurabilityMarker(0, false, LogPosition.START, LogPosition.START, nonce,
             DurabilityMarker.State.UNPROVEN));
   }
@@ -315,7 +332,7 @@ final class RestartGuard {
         .filter(durabilityMarker -> durabilityMarker.state() != DurabilityMarker.State.UNPROVEN)
         .map(durabilityMarker -> durabilityMarker.durable().chooseNewer(state.rollback().orElse(LogPosition.START)))
         .or(state::rollback);
-    removed = durabilityMarkerStore.readDurabilityMarker()
+    boolean removed = durabilityMarkerStore.readDurabilityMarker()
         .filter(durabilityMarker -> durabilityMarker.state() == DurabilityMarker.State.REMOVED).isPresent();
     Optional<PersistentMarker> marker = durabilityMarkerStore.readPersistentMarker()
         .filter(stored -> stored.isAheadOf(state.term(), log.getTail().position()));
@@ -328,8 +345,9 @@ final class RestartGuard {
         .filter(durabilityMarker -> log.getTail().getIndex() > 0
             && !(state.lost() && durabilityMarker.state() == DurabilityMarker.State.ACTIVE))
         .map(DurabilityMarker::activationNonce).orElse(0L);
-    ofOtherActivation =
+    boolean ofOtherActivation =
         lastNonce != 0 && lastNonce != state.getActivation(config.nodeId()).nonce() && lastNonce != hashActivations();
+    evidence = new MarkerEvidence(removed, ofOtherActivation);
     historyConfirmed = log.getTail().getIndex() == 0 || lastNonce == hashActivations();
     durabilityMarkerStore.writeDurabilityMarker(createInactiveDurabilityMarker(rollback, lastNonce));
     if (!rollback.equals(state.rollback())) {
@@ -365,7 +383,7 @@ final class RestartGuard {
     }
     clearFault();
     if (log.getHardState().equals(log.getDurableHardState())) {
-      trust = null;
+      activationState = new Active(activationState.getProof());
       restartIfSuperseded();
       writeDurabilityMarker();
     }
@@ -390,10 +408,10 @@ final class RestartGuard {
    * lost again after a crash, in addition to the minority of voters that may be faulty.
    */
   private void acceptProof(ReplicaEvent event) {
-    proof = event;
+    activationState = new Proven(event);
     clearFault();
     if (!log.getDurableHardState().isFaulty()) {
-      activate(event);
+      activate(new Active(event), event);
     }
   }
 
@@ -403,10 +421,10 @@ final class RestartGuard {
     }
   }
 
-  private void activate(ReplicaEvent event) {
-    active = true;
+  private void activate(ActivationState nextState, ReplicaEvent event) {
+    activationState = nextState;
     restartIfSuperseded();
-    if (revoked) {
+    if (isRevoked()) {
       return;
     }
     writeDurabilityMarker();
@@ -427,7 +445,7 @@ final class RestartGuard {
   }
 
   private void writeDurabilityMarker() {
-    if (!active || trust != null) {
+    if (!(activationState instanceof Active)) {
       return;
     }
     LogPosition durable = log.getWatermarks().getDurable().position();
