@@ -9,6 +9,7 @@ import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.log.RecoveredLog;
 import io.tidemark.core.log.SegmentTable;
+import io.tidemark.core.watermark.LocalFloor;
 import io.tidemark.core.watermark.Watermarks;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.LogRequest;
@@ -143,11 +144,10 @@ public final class RaftReplica {
     return leader != null ? 0 : context.getNanoTime() - leaderContactNanos;
   }
 
-  /** After a restart or an install, the applied floor can be below the first stored offset until replay catches up. */
+  /** After a restart or an install, the applied floor can be below the local floor until replay catches up. */
   public boolean canServeReads() {
     return (guard.isActive() || (context.isReadReplica() && guard.isHistoryConfirmed())) && !guard.isRevoked()
-        && !guard.mayBeOfOtherHistory()
-        && getSegments().getFirstStart().getEndOffset() <= getWatermarks().getFloor().offset();
+        && !guard.mayBeOfOtherHistory() && LocalFloor.of(getSegments()).covers(getWatermarks().getFloor());
   }
 
   /** Returns whether the durability marker has shown that the disk is not from the replica's last activation. */

@@ -12,6 +12,7 @@ import io.tidemark.core.log.RecoveredLog;
 import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.watermark.CommitPoint;
 import io.tidemark.core.watermark.DurablePoint;
+import io.tidemark.core.watermark.LocalFloor;
 import io.tidemark.core.watermark.Watermarks;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
@@ -257,7 +258,7 @@ final class ReplicaLog {
 
   /** Returns false if records above the floor may be missing: the first checkpoint would remove a peer's copies. */
   boolean canOfferCheckpoint() {
-    return storage.isStartVerified() || segments.getFirstStart().getEndOffset() <= watermarks.getFloor().offset();
+    return storage.isStartVerified() || LocalFloor.of(segments).covers(watermarks.getFloor());
   }
 
   boolean isCached(ReadTarget target) {

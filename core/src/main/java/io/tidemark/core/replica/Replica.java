@@ -17,6 +17,7 @@ import io.tidemark.core.state.LeaderEpochIndex;
 import io.tidemark.core.state.LogState;
 import io.tidemark.core.state.LogTimes;
 import io.tidemark.core.state.Proposal;
+import io.tidemark.core.watermark.LocalFloor;
 import io.tidemark.core.watermark.Watermarks;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
@@ -173,7 +174,7 @@ public final class Replica {
         problem.isEmpty() ? raft.getReportedState() : ReplicaStatus.State.FAILED, raft.getTerm(),
         raft.getLeaderId(),
         watermarks.getDurable().position().endOffset(), watermarks.getCommit().position().endOffset(),
-        watermarks.getVisible().getOffset(), watermarks.getFloor().offset(), first.getEndOffset(),
+        watermarks.getVisible().getOffset(), watermarks.getFloor().offset(), LocalFloor.of(raft.getSegments()).offset(),
         raft.getTail().bytePosition() - first.bytePosition(), problem.isEmpty() ? describeWait() : problem,
         raft.getMembershipStatus(), Optional.of(raft.getTail().position()), watermarks.getDurable().getIndex(),
         watermarks.getCommit().getIndex(), listSilentFollowers());

@@ -1,4 +1,4 @@
-/** The four watermarks. Each is its own type, so that the compiler rejects one in place of another. */
+/** The watermarks. Each is its own type, so that the compiler rejects one in place of another. */
 @NullMarked
 package io.tidemark.core.watermark;
 

@@ -10,6 +10,7 @@ import io.tidemark.core.replica.Replica;
 import io.tidemark.core.state.DataEntries;
 import io.tidemark.core.state.LogTimes;
 import io.tidemark.core.state.TimestampIndex;
+import io.tidemark.core.watermark.LocalFloor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Failure;
@@ -130,7 +131,7 @@ final class TimestampLookup {
   private void scanRecords(long toOffset, Runnable onNoMatch) {
     if (nextOffset >= toOffset) {
       onNoMatch.run();
-    } else if (nextOffset < raft.getSegments().getFirstStart().getEndOffset()) {
+    } else if (nextOffset < LocalFloor.of(raft.getSegments()).offset()) {
       failAtOffset(nextOffset);
     } else {
       raft.readVisibleEntries(new ReadTarget(ReadTarget.Key.OFFSET, nextOffset), READ_BYTES, entries -> {

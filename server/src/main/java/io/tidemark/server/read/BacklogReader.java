@@ -1,16 +1,9 @@
 package io.tidemark.server.read;
 
-import io.tidemark.core.consensus.RaftReplica;
-import io.tidemark.core.log.Entry;
-import io.tidemark.core.log.EntryType;
-import io.tidemark.core.log.ReadTarget;
-import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.server.read.DiskReadQueue.Policy;
 import io.tidemark.server.read.DiskReadQueue.Request;
-import io.tidemark.server.runtime.CatchUpBudget;
-import io.tidemark.server.service.ReplicaContext;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
@@ -20,26 +13,22 @@ import java.util.Set;
 
 /**
  * Reads for the subscriptions that are behind: at once from the tail cache, and otherwise from disk within the node's
- * budget. Disk reads never enter the tail cache. Used on the replica's event loop.
+ * budget. Disk reads never enter the tail cache. Used on the source's event loop.
  */
 final class BacklogReader {
   static final int MIN_READ_BYTES = 256 << 10;
   static final int MAX_READ_BYTES = 4 << 20;
 
-  private final ReplicaContext context;
-  private final Replica replica;
-  private final RaftReplica raft;
-  private final CatchUpBudget budget;
+  private final RecordSource source;
+  private final ReadContext context;
   private final DiskReadQueue<Subscription> queue = new DiskReadQueue<>();
   /** The policies that have a read in progress, or wait for the budget after one. */
   private final Set<Policy> busyPolicies = EnumSet.noneOf(Policy.class);
   private final Map<Policy, Long> readStartNanos = new EnumMap<>(Policy.class);
 
-  BacklogReader(ReplicaContext context, CatchUpBudget budget) {
+  BacklogReader(RecordSource source, ReadContext context) {
+    this.source = source;
     this.context = context;
-    this.budget = budget;
-    replica = context.replica();
-    raft = replica.getRaft();
   }
 
   /** Ends in one call of {@link Subscription#onReadCompleted} or {@link Subscription#fail}. */
@@ -48,8 +37,8 @@ final class BacklogReader {
       return;
     }
     var request = new Request<>(subscription, offset, Math.clamp(creditBytes, MIN_READ_BYTES, MAX_READ_BYTES));
-    if (raft.isCached(createTarget(request))) {
-      raft.readVisibleEntries(createTarget(request), request.maxBytes(), entries -> deliverRecords(request, entries));
+    if (source.isCached(offset)) {
+      source.readRecords(offset, request.maxBytes(), result -> deliverRecords(request, result.chunks()));
     } else {
       queue.addRequest(request);
       for (Policy policy : Policy.values()) {
@@ -60,7 +49,7 @@ final class BacklogReader {
 
   /** Fails the subscription if it may not read {@code offset}, and returns whether it may. */
   boolean checkOffset(Subscription subscription, long offset) {
-    Optional<Failure> failure = replica.getRetention().checkRead(offset, subscription.getRequest().consumerName());
+    Optional<Failure> failure = source.checkRead(offset, subscription.getRequest().consumerName());
     failure.ifPresent(subscription::fail);
     return failure.isEmpty();
   }
@@ -75,9 +64,9 @@ final class BacklogReader {
 
   /** Sends the waiting readers elsewhere if the disk is blocked. */
   void checkTimeout(long nowNanos) {
-    long timeoutNanos = context.config().leaderStallTimeout().toNanos();
+    long timeoutNanos = context.readTimeout().toNanos();
     if (readStartNanos.values().stream().anyMatch(startNanos -> nowNanos - startNanos > timeoutNanos)) {
-      queue.removeAllRequests().forEach(request -> request.reader().fail(replica.createUnavailableFailure()));
+      queue.removeAllRequests().forEach(request -> request.reader().fail(source.createUnavailableFailure()));
     }
   }
 
@@ -88,40 +77,35 @@ final class BacklogReader {
     queue.startRead(policy).ifPresent(request -> {
       busyPolicies.add(policy);
       readStartNanos.put(policy, context.eventLoop().getNanoTime());
-      raft.readVisibleEntries(createTarget(request), request.maxBytes(), entries -> completeDiskRead(policy, entries));
+      source.readRecords(request.offset(), request.maxBytes(), result -> completeDiskRead(policy, result));
     });
   }
 
-  private void completeDiskRead(Policy policy, List<Entry> entries) {
+  private void completeDiskRead(Policy policy, RecordSource.ReadResult result) {
     readStartNanos.remove(policy);
-    long endOffset = entries.isEmpty() ? 0 : entries.getLast().header().getEndOffset();
-    queue.completeRead(policy, endOffset).forEach(request -> deliverRecords(request, entries));
-    long delayNanos = budget.chargeRead(entries.stream().mapToLong(Entry::getSize).sum(),
-        context.eventLoop().getNanoTime());
+    List<RecordChunk> chunks = result.chunks();
+    long endOffset = chunks.isEmpty() ? 0 : chunks.getLast().endOffset();
+    queue.completeRead(policy, endOffset).forEach(request -> deliverRecords(request, chunks));
+    long delayNanos = context.catchUpBudget().chargeRead(result.readBytes(), context.eventLoop().getNanoTime());
     context.eventLoop().schedule(delayNanos, () -> context.guardedExecutor().execute(() -> {
       busyPolicies.remove(policy);
       startDiskRead(policy);
     }));
   }
 
-  private void deliverRecords(Request<Subscription> request, List<Entry> entries) {
+  private void deliverRecords(Request<Subscription> request, List<RecordChunk> readChunks) {
     Subscription subscription = request.reader();
     if (!checkOffset(subscription, request.offset())) {
       return;
     }
-    List<RecordChunk> chunks = entries.stream()
-        .filter(entry -> entry.header().type() == EntryType.DATA && entry.header().getEndOffset() > request.offset())
-        .map(entry -> RecordChunk.retainFrom(entry, request.offset(), replica.getHistory())).toList();
+    List<RecordChunk> chunks = readChunks.stream().filter(chunk -> chunk.endOffset() > request.offset())
+        .map(chunk -> chunk.retainFrom(request.offset())).toList();
     if (chunks.isEmpty()) {
-      // The record exists but is damaged or not stored here, so another replica must serve it.
-      subscription.fail(replica.createUnavailableFailure());
+      // The record exists but is damaged or not stored here, so another source must serve it.
+      subscription.fail(source.createUnavailableFailure());
     } else {
-      ReadResponse.Records header = FanOut.createRecordsHeader(raft);
+      ReadResponse.Records header = FanOut.createRecordsHeader(source);
       subscription.getEventLoop().execute(() -> subscription.onReadCompleted(chunks, header));
     }
-  }
-
-  private static ReadTarget createTarget(Request<Subscription> request) {
-    return new ReadTarget(ReadTarget.Key.OFFSET, request.offset());
   }
 }

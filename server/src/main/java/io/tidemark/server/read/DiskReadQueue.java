@@ -11,7 +11,7 @@ import java.util.SequencedMap;
 import java.util.stream.Stream;
 
 /**
- * The readers of one replica that wait for records from disk. One read serves every waiting reader whose offset it
+ * The readers of one source that wait for records from disk. One read serves every waiting reader whose offset it
  * covers. Of the two concurrent reads, one takes the readers in turn and the other serves the lowest offset, so readers
  * converge on common offsets and then cost no more than one (journal/decisions/41-catch-up.md).
  */

@@ -1,16 +1,10 @@
 package io.tidemark.server.read;
 
-import io.tidemark.core.consensus.RaftReplica;
-import io.tidemark.core.log.Entry;
-import io.tidemark.core.log.EntryType;
-import io.tidemark.core.replica.Replica;
 import io.tidemark.core.state.LeaderEpochIndex;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReadResponse;
-import io.tidemark.server.runtime.CatchUpBudget;
-import io.tidemark.server.service.ReplicaContext;
 import io.tidemark.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,8 +14,8 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The replica's side of its subscriptions. It hands new records once to each event loop that has subscribers, and reads
- * for those that are behind. Used on the replica's event loop, except where noted.
+ * The subscriptions to one {@link RecordSource}. It hands new records once to each event loop that has subscribers, and
+ * reads for those that are behind. Used on the source's event loop, except where noted.
  */
 public final class FanOut {
   /**
@@ -35,11 +29,9 @@ public final class FanOut {
   private static final int MAX_UNPUBLISHED_BYTES = 512 << 10;
   private static final int READER_LINGER_TICKS = 50;
 
-  private final ReplicaContext context;
-  private final Replica replica;
-  private final RaftReplica raft;
+  private final RecordSource source;
+  private final ReadContext context;
   private final Map<EventLoop, SubscriberGroup> groups = new LinkedHashMap<>();
-  private final CatchUpBudget budget;
   private final BacklogReader backlog;
   private List<RecordChunk> unpublished = new ArrayList<>();
   private long unpublishedBytes;
@@ -48,26 +40,19 @@ public final class FanOut {
   private long publishedOffset;
   private long nextPublishNanos;
   private boolean publishScheduled;
-  private long lastVisibleIndex;
-  private boolean wasBehindCommit;
-  /** When the visible point last advanced, or had nothing committed to advance to. */
-  private long lastProgressNanos;
 
-  public FanOut(ReplicaContext context, CatchUpBudget budget) {
+  public FanOut(RecordSource source, ReadContext context) {
+    this.source = source;
     this.context = context;
-    this.budget = budget;
-    backlog = new BacklogReader(context, budget);
-    replica = context.replica();
-    raft = replica.getRaft();
+    backlog = new BacklogReader(source, context);
     nextPublishNanos = context.eventLoop().getNanoTime();
-    lastProgressNanos = context.eventLoop().getNanoTime();
   }
 
   public void openSubscription(Subscription subscription) {
     if (subscription.getRequest().local()) {
-      startSubscription(subscription, raft.canServeReads());
+      startSubscription(subscription, source.canServeReads());
     } else {
-      raft.addReadBarrier(passed -> startSubscription(subscription, passed));
+      source.addReadBarrier(passed -> startSubscription(subscription, passed));
     }
   }
 
@@ -76,20 +61,24 @@ public final class FanOut {
     return subscriptionCount > 0 || remainingReaderTicks > 0;
   }
 
-  public void onEntryApplied(Entry entry) {
-    if (entry.header().type() != EntryType.DATA) {
-      return;
-    }
-    budget.recordAppend(entry.getSize(), raft.getUnflushedBytes(), context.eventLoop().getNanoTime());
-    if (!groups.isEmpty()) {
-      unpublished.add(RecordChunk.retainFrom(entry, 0, replica.getHistory()));
-      unpublishedBytes += entry.getSize();
-    }
+  /** Returns whether any subscription is open; otherwise {@link #addRecords} can be skipped. */
+  public boolean hasSubscriptions() {
+    return !groups.isEmpty();
+  }
+
+  /**
+   * Queues committed records for {@link #publishRecords}, and takes over one reference to {@code chunk}.
+   *
+   * @param retainedBytes the memory that the reference keeps allocated
+   */
+  public void addRecords(RecordChunk chunk, int retainedBytes) {
+    unpublished.add(chunk);
+    unpublishedBytes += retainedBytes;
   }
 
   /** Hands over the records that became visible since the last call. */
   public void publishRecords() {
-    long visibleOffset = raft.getWatermarks().getVisible().getOffset();
+    long visibleOffset = source.getVisibleOffset();
     if (visibleOffset == publishedOffset) {
       return;
     }
@@ -112,27 +101,19 @@ public final class FanOut {
     List<RecordChunk> chunks = unpublished;
     unpublished = new ArrayList<>();
     for (SubscriberGroup group : groups.values()) {
-      group.publish(chunks, createRecordsHeader(raft));
+      group.publish(chunks, createRecordsHeader(source));
     }
     RecordChunk.releaseAll(chunks);
   }
 
   /**
-   * Sends readers elsewhere when this replica cannot tell whether it is current, or when a blocked disk keeps it from
+   * Sends readers elsewhere when the source cannot tell whether it is current, or when a blocked disk keeps it from
    * supplying their records. The node still answers pings then, so their clients would wait indefinitely.
    */
   public void onTick() {
     long now = context.eventLoop().getNanoTime();
-    long visibleIndex = raft.getWatermarks().getVisible().getIndex();
-    // An idle log has no ticks, so a wait is measured from the first tick that sees it.
-    if (visibleIndex != lastVisibleIndex || !wasBehindCommit) {
-      lastVisibleIndex = visibleIndex;
-      lastProgressNanos = now;
-    }
-    wasBehindCommit = visibleIndex != raft.getWatermarks().getCommit().getIndex();
-    long staleNanos = Math.max(raft.getLeaderSilenceNanos(), now - lastProgressNanos);
-    if (staleNanos > 2 * context.config().electionTimeout().toNanos()) {
-      Failure failure = replica.createUnavailableFailure();
+    if (source.measureStalenessNanos(now) > context.stalenessTimeout().toNanos()) {
+      Failure failure = source.createUnavailableFailure();
       groups.values().forEach(group -> group.failSubscriptions(failure, false));
     }
     backlog.checkTimeout(now);
@@ -145,7 +126,7 @@ public final class FanOut {
   }
 
   public void close() {
-    Failure failure = replica.createUnavailableFailure();
+    Failure failure = source.createUnavailableFailure();
     groups.values().forEach(group -> group.failSubscriptions(failure, true));
     groups.clear();
     RecordChunk.releaseAll(unpublished);
@@ -169,38 +150,38 @@ public final class FanOut {
     });
   }
 
-  static ReadResponse.Records createRecordsHeader(RaftReplica raft) {
-    return new ReadResponse.Records(raft.getWatermarks().getVisible().getOffset(), raft.getLeader() != null);
+  static ReadResponse.Records createRecordsHeader(RecordSource source) {
+    return new ReadResponse.Records(source.getVisibleOffset(), source.isLeader());
   }
 
   private void startSubscription(Subscription subscription, boolean canServe) {
     if (!canServe) {
-      subscription.fail(replica.createUnavailableFailure());
+      subscription.fail(source.createUnavailableFailure());
       return;
     }
     LogRequest.Subscribe request = subscription.getRequest();
-    long endOffset = raft.getWatermarks().getVisible().getOffset();
+    long endOffset = source.getVisibleOffset();
     long startOffset = request.fromOffset() == LogRequest.FROM_END ? endOffset : request.fromOffset();
     if (startOffset == LogRequest.FROM_FLOOR) {
-      startOffset = raft.getWatermarks().getFloor().offset();
+      startOffset = source.getFloor().offset();
     }
     if (startOffset < 0 || (startOffset > endOffset && !request.local())) {
       subscription.fail(Failure.of(ErrorCode.OFFSET_OUT_OF_RANGE, "offset " + startOffset + " is outside log "
-          + context.descriptor().name() + "; read from an offset between " + raft.getWatermarks().getFloor().offset()
+          + context.logName() + "; read from an offset between " + source.getFloor().offset()
           + " and " + endOffset));
     } else if (startOffset > endOffset && request.leaderEpochId() != LeaderEpochIndex.UNKNOWN) {
-      subscription.fail(Failure.of(ErrorCode.REPLICA_UNAVAILABLE, "node " + context.config().nodeId() + " has log "
-          + context.descriptor().name() + " only up to offset " + endOffset + ", not up to " + startOffset));
-    } else if (replica.getHistory().hasDiverged(startOffset, request.leaderEpochId())) {
-      subscription.fail(Failure.of(ErrorCode.HISTORY_DIVERGED, "the records of log " + context.descriptor().name()
+      subscription.fail(Failure.of(ErrorCode.REPLICA_UNAVAILABLE, context.serverName() + " has log "
+          + context.logName() + " only up to offset " + endOffset + ", not up to " + startOffset));
+    } else if (source.hasDiverged(startOffset, request.leaderEpochId())) {
+      subscription.fail(Failure.of(ErrorCode.HISTORY_DIVERGED, "the records of log " + context.logName()
           + " below offset " + startOffset + " are not those that were read: the log was restored from an older copy."
           + " Discard what was built from them, and read it again"));
     } else if (backlog.checkOffset(subscription, startOffset)) {
       subscriptionCount++;
       groups.computeIfAbsent(subscription.getEventLoop(), loop -> new SubscriberGroup(this, loop))
           .addSubscription(subscription, new ReadResponse.Subscribed(startOffset, endOffset,
-              startOffset > endOffset ? LeaderEpochIndex.UNKNOWN : replica.getHistory().findLeaderEpochId(startOffset),
-              Optional.of(replica.getVersion())));
+              startOffset > endOffset ? LeaderEpochIndex.UNKNOWN : source.findLeaderEpochId(startOffset),
+              Optional.of(source.getVersion())));
     }
   }
 }

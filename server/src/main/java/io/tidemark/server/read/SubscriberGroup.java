@@ -7,13 +7,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** The subscriptions to one replica whose connections share an event loop. */
+/** The subscriptions to one source whose connections share an event loop. */
 final class SubscriberGroup {
   private final FanOut fanOut;
   private final EventLoop eventLoop;
   /** Owned by {@code eventLoop}. */
   private final Set<Subscription> subscriptions = new LinkedHashSet<>();
-  /** Owned by the replica's event loop, which calls the other methods unless noted. */
+  /** Owned by the source's event loop, which calls the other methods unless noted. */
   private int memberCount;
 
   SubscriberGroup(FanOut fanOut, EventLoop eventLoop) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One reader's position and credit, owned by its connection's event loop. A reader at the end of the log is sent the
- * buffers that all such readers share; one that is behind asks the replica for records until it has caught up.
+ * buffers that all such readers share; one that is behind asks the source for records until it has caught up.
  */
 public final class Subscription {
   private static final int MAX_MESSAGE_BYTES = 1 << 20;

@@ -2,6 +2,8 @@ package io.tidemark.server.repair;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.core.watermark.Floor;
+import io.tidemark.core.watermark.LocalFloor;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
@@ -52,14 +54,14 @@ public final class GapService implements ReplicaService {
       return;
     }
     nextQueryNanos = nowNanos + QUERY_INTERVAL.toNanos();
-    long storedOffset = raft.getSegments().getFirstStart().getEndOffset();
+    LocalFloor localFloor = LocalFloor.of(raft.getSegments());
     // The client's own order would always begin with the same nodes, whose refusals can take the whole timeout.
     List<NodeInfo> peers = context.listPeers();
     NodeInfo peer = peers.get(Math.floorMod(queryCount++, peers.size()));
     var query = new LogRequest.Inspect(context.descriptor().logId(), new Query.GetOffsets());
     context.client().callNode(peer, query, QUERY_INTERVAL).thenAcceptAsync(response -> {
-      if (response instanceof Response.Offsets offsets && offsets.floorOffset() < storedOffset) {
-        discardReplica.accept("the files for offsets [" + offsets.floorOffset() + ", " + storedOffset
+      if (response instanceof Response.Offsets offsets && !localFloor.covers(new Floor(offsets.floorOffset()))) {
+        discardReplica.accept("the files for offsets [" + offsets.floorOffset() + ", " + localFloor.offset()
             + ") are missing; copying the log from its peers");
       }
     }, context.guardedExecutor());

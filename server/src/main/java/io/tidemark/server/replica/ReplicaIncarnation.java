@@ -9,6 +9,7 @@ import io.tidemark.core.consensus.ReplicationMemory;
 import io.tidemark.core.consensus.Timeouts;
 import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.message.ConsensusMessage;
@@ -25,6 +26,7 @@ import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.peer.RackRelay;
 import io.tidemark.server.read.FanOut;
+import io.tidemark.server.read.ReadContext;
 import io.tidemark.server.read.Subscription;
 import io.tidemark.server.repair.GapService;
 import io.tidemark.server.repair.RepairService;
@@ -68,6 +70,7 @@ final class ReplicaIncarnation implements ReplicaHost {
   private final SpaceService space;
   private final List<ReplicaService> services;
   private final LeaderSampler sampler;
+  private final ReplicaRecordSource recordSource;
   private final FanOut fanOut;
   private final ReplicaRequests requests;
   private final RackRelay relay;
@@ -111,7 +114,10 @@ final class ReplicaIncarnation implements ReplicaHost {
         new TrustService(context), new UnreachableLeaderService(context),
         new SlowLeaderService(context, setup.loop().getPeerLatencies()), new StatusService(context),
         new OutageReporter(context));
-    fanOut = new FanOut(context, setup.services().catchUpBudget());
+    recordSource = new ReplicaRecordSource(replica);
+    fanOut = new FanOut(recordSource,
+        new ReadContext("node " + config.nodeId(), descriptor.name(), eventLoop, context.guardedExecutor(),
+            setup.services().catchUpBudget(), config.electionTimeout().multipliedBy(2), config.leaderStallTimeout()));
     requests = new ReplicaRequests(context, services);
     nextTickNanos = eventLoop.getNanoTime();
     lingerEndNanos = nextTickNanos;
@@ -286,7 +292,13 @@ final class ReplicaIncarnation implements ReplicaHost {
 
   @Override
   public void onEntryApplied(Entry entry) {
-    fanOut.onEntryApplied(entry);
+    if (entry.header().type() == EntryType.DATA) {
+      setup.services().catchUpBudget().recordAppend(entry.getSize(), replica.getRaft().getUnflushedBytes(),
+          eventLoop.getNanoTime());
+      if (fanOut.hasSubscriptions()) {
+        fanOut.addRecords(recordSource.retainChunk(entry), entry.getSize());
+      }
+    }
     for (ReplicaService service : services) {
       service.onEntryApplied(entry.header());
     }
