@@ -1,5 +1,24 @@
 package io.tidemark.cli;
 
+import io.tidemark.cli.admin.ConsumerCommands;
+import io.tidemark.cli.admin.LogCommands;
+import io.tidemark.cli.admin.NodeCommands;
+import io.tidemark.cli.admin.RetentionCommands;
+import io.tidemark.cli.admin.SessionCommands;
+import io.tidemark.cli.admin.SnapshotCommands;
+import io.tidemark.cli.bench.BenchCommand;
+import io.tidemark.cli.bench.DemoCommand;
+import io.tidemark.cli.bench.RetentionDayCommand;
+import io.tidemark.cli.bench.ScaleCommands;
+import io.tidemark.cli.bench.StallShimCommand;
+import io.tidemark.cli.cluster.ClusterCommands;
+import io.tidemark.cli.cluster.FormatCommand;
+import io.tidemark.cli.cluster.ServerCommand;
+import io.tidemark.cli.security.AccessCommands;
+import io.tidemark.cli.security.CertificateCommands;
+import io.tidemark.cli.security.TokenCommands;
+import io.tidemark.cli.stream.AppendCommand;
+import io.tidemark.cli.stream.ReadCommand;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -9,6 +28,28 @@ import picocli.CommandLine.Model.CommandSpec;
 
 /** Builds only the commands that a command line names, because picocli inspects each one by reflection. */
 final class CommandTree {
+  static final List<Class<?>> TOP_LEVEL_COMMANDS = List.of(
+      ClusterCommands.class,
+      FormatCommand.class,
+      ServerCommand.class,
+      NodeCommands.class,
+      LogCommands.class,
+      AppendCommand.class,
+      ReadCommand.class,
+      SessionCommands.class,
+      ConsumerCommands.class,
+      SnapshotCommands.class,
+      RetentionCommands.class,
+      AccessCommands.class,
+      TokenCommands.class,
+      CertificateCommands.class,
+      BenchCommand.class,
+      StallShimCommand.class,
+      ScaleCommands.class,
+      RetentionDayCommand.class,
+      DemoCommand.class,
+      CompletionCommand.class);
+
   private CommandTree() {}
 
   /**

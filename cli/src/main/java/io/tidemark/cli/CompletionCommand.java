@@ -1,6 +1,8 @@
 package io.tidemark.cli;
 
 import io.tidemark.api.JsonObject;
+import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.cli.command.RootCommand;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -12,7 +14,7 @@ final class CompletionCommand extends BaseCommand {
   @Override
   protected void run() {
     var root = new CommandLine(new RootCommand(getOutput()));
-    RootCommand.SUBCOMMANDS.forEach(root::addSubcommand);
+    CommandTree.TOP_LEVEL_COMMANDS.forEach(root::addSubcommand);
     String script = AutoComplete.bash("tidemark", root);
     getOutput().printResult(new JsonObject().put("script", script), script);
   }

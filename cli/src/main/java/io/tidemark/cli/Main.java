@@ -1,5 +1,10 @@
 package io.tidemark.cli;
 
+import io.tidemark.cli.command.BlockingStreams;
+import io.tidemark.cli.command.FailureReporter;
+import io.tidemark.cli.command.Output;
+import io.tidemark.cli.command.Preloader;
+import io.tidemark.cli.command.RootCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.util.ArrayList;
@@ -47,7 +52,7 @@ public final class Main {
           Stream.concat(Arrays.stream(arguments).skip(1), Stream.of("--help")).toArray(String[]::new));
     }
     var commandLine = new CommandLine(new RootCommand(output));
-    CommandTree.addNamedCommands(commandLine, RootCommand.SUBCOMMANDS, listWords(arguments));
+    CommandTree.addNamedCommands(commandLine, CommandTree.TOP_LEVEL_COMMANDS, listWords(arguments));
     var reporter = new FailureReporter(output);
     return commandLine
         .setExpandAtFiles(false)

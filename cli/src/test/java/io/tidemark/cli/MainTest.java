@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.JsonObject;
+import io.tidemark.cli.command.Output;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.DecisionChain;
 import io.tidemark.protocol.model.SnapshotInfo;

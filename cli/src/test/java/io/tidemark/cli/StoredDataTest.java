@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.tidemark.cli.command.Output;
 import io.tidemark.client.AppendSession;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.server.config.NodeConfig;

@@ -2,7 +2,7 @@ package io.tidemark.cli.admin;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import io.tidemark.cli.CommandFailure;
+import io.tidemark.cli.command.CommandFailure;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.model.Decision;

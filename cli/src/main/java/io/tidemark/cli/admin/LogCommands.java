@@ -2,12 +2,12 @@ package io.tidemark.cli.admin;
 
 import io.tidemark.api.JsonObject;
 import io.tidemark.api.Results;
-import io.tidemark.cli.ClientCommand;
-import io.tidemark.cli.Converters;
-import io.tidemark.cli.LogCommand;
-import io.tidemark.cli.Output;
-import io.tidemark.cli.PositionOptions;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.command.ClientCommand;
+import io.tidemark.cli.command.Converters;
+import io.tidemark.cli.command.LogCommand;
+import io.tidemark.cli.command.Output;
+import io.tidemark.cli.command.PositionOptions;
+import io.tidemark.cli.command.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Response;

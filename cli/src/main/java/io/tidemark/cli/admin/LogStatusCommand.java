@@ -1,8 +1,8 @@
 package io.tidemark.cli.admin;
 
 import io.tidemark.api.Results;
-import io.tidemark.cli.LogCommand;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.command.LogCommand;
+import io.tidemark.cli.command.Table;
 import io.tidemark.client.LogStatus;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.Units;

@@ -2,11 +2,11 @@ package io.tidemark.cli.admin;
 
 import io.tidemark.api.ClusterResults;
 import io.tidemark.api.JsonObject;
-import io.tidemark.cli.ClientCommand;
-import io.tidemark.cli.CommandFailure;
-import io.tidemark.cli.Converters;
-import io.tidemark.cli.Formats;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.command.ClientCommand;
+import io.tidemark.cli.command.CommandFailure;
+import io.tidemark.cli.command.Converters;
+import io.tidemark.cli.command.Formats;
+import io.tidemark.cli.command.Table;
 import io.tidemark.client.ClusterAdmin;
 import io.tidemark.client.LogProblem;
 import io.tidemark.client.TidemarkClient;

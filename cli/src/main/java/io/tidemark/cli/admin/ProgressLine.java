@@ -1,6 +1,6 @@
 package io.tidemark.cli.admin;
 
-import io.tidemark.cli.Output;
+import io.tidemark.cli.command.Output;
 import io.tidemark.client.ProgressListener;
 import io.tidemark.protocol.Units;
 import java.util.concurrent.TimeUnit;

@@ -1,8 +1,8 @@
 package io.tidemark.cli.admin;
 
 import io.tidemark.api.ClusterResults;
-import io.tidemark.cli.CommandFailure;
-import io.tidemark.cli.Converters;
+import io.tidemark.cli.command.CommandFailure;
+import io.tidemark.cli.command.Converters;
 import io.tidemark.client.ClusterAdmin;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.Units;

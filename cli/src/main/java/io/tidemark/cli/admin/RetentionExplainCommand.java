@@ -2,10 +2,10 @@ package io.tidemark.cli.admin;
 
 import io.tidemark.api.JsonObject;
 import io.tidemark.api.Results;
-import io.tidemark.cli.ClientCommand;
-import io.tidemark.cli.Converters;
-import io.tidemark.cli.Formats;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.command.ClientCommand;
+import io.tidemark.cli.command.Converters;
+import io.tidemark.cli.command.Formats;
+import io.tidemark.cli.command.Table;
 import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.Units;

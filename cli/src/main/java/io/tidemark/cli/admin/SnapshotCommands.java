@@ -1,11 +1,11 @@
 package io.tidemark.cli.admin;
 
 import io.tidemark.api.JsonObject;
-import io.tidemark.cli.Converters;
-import io.tidemark.cli.Formats;
-import io.tidemark.cli.LogCommand;
-import io.tidemark.cli.PositionOptions;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.command.Converters;
+import io.tidemark.cli.command.Formats;
+import io.tidemark.cli.command.LogCommand;
+import io.tidemark.cli.command.PositionOptions;
+import io.tidemark.cli.command.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.model.SnapshotInfo;

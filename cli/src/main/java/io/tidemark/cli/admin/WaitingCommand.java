@@ -1,9 +1,9 @@
 package io.tidemark.cli.admin;
 
-import io.tidemark.cli.ClientCommand;
-import io.tidemark.cli.CommandFailure;
-import io.tidemark.cli.Formats;
-import io.tidemark.cli.Output;
+import io.tidemark.cli.command.ClientCommand;
+import io.tidemark.cli.command.CommandFailure;
+import io.tidemark.cli.command.Formats;
+import io.tidemark.cli.command.Output;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Units;

@@ -10,7 +10,7 @@ import io.tidemark.bench.run.Benchmark;
 import io.tidemark.bench.run.ExistingCluster;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.bench.workload.WorkloadParser;
-import io.tidemark.cli.CommandFailure;
+import io.tidemark.cli.command.CommandFailure;
 import io.tidemark.protocol.Names;
 import java.io.IOException;
 import java.io.Writer;

@@ -2,7 +2,7 @@ package io.tidemark.cli.bench;
 
 import io.tidemark.bench.cluster.ClusterOptions;
 import io.tidemark.bench.demo.Demo;
-import io.tidemark.cli.CommandFailure;
+import io.tidemark.cli.command.CommandFailure;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;

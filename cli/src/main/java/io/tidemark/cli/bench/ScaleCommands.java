@@ -6,7 +6,7 @@ import io.tidemark.bench.cluster.HostLayout;
 import io.tidemark.bench.cluster.HostNodes;
 import io.tidemark.bench.cluster.LocalNode;
 import io.tidemark.bench.scale.WriteProbe;
-import io.tidemark.cli.BaseCommand;
+import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.protocol.model.NodeInfo;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.tidemark.cli.bench;
 
 import io.tidemark.bench.fault.FlushStallShim;
-import io.tidemark.cli.BaseCommand;
+import io.tidemark.cli.command.BaseCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.tidemark.cli.bench;
 
 import io.tidemark.bench.fault.TemporaryCluster;
-import io.tidemark.cli.BaseCommand;
+import io.tidemark.cli.command.BaseCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;

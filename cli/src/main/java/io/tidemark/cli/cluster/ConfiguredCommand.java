@@ -1,8 +1,8 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.api.JsonObject;
-import io.tidemark.cli.BaseCommand;
-import io.tidemark.cli.CommandFailure;
+import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.cli.command.CommandFailure;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSetting;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.tidemark.cli.security;
 
 import io.tidemark.api.JsonObject;
-import io.tidemark.cli.BaseCommand;
-import io.tidemark.cli.Converters;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.cli.command.Converters;
+import io.tidemark.cli.command.Table;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.server.security.CertificateAuthority;

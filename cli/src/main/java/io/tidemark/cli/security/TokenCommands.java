@@ -1,9 +1,9 @@
 package io.tidemark.cli.security;
 
 import io.tidemark.api.JsonObject;
-import io.tidemark.cli.ClientCommand;
-import io.tidemark.cli.Converters;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.command.ClientCommand;
+import io.tidemark.cli.command.Converters;
+import io.tidemark.cli.command.Table;
 import io.tidemark.client.AccessAdmin;
 import io.tidemark.client.TidemarkClient;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.tidemark.cli.stream;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tidemark.cli.BlockingStreams;
+import io.tidemark.cli.command.BlockingStreams;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;

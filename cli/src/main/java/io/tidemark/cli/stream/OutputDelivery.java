@@ -1,6 +1,7 @@
 package io.tidemark.cli.stream;
 
-import io.tidemark.cli.Output;
+import io.tidemark.cli.command.Output;
+import io.tidemark.cli.command.StandardOutputCalls;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.tidemark.cli.stream;
 
 import io.tidemark.api.TextArguments;
-import io.tidemark.cli.Converters;
-import io.tidemark.cli.LogCommand;
-import io.tidemark.cli.Output;
-import io.tidemark.cli.PositionOptions;
+import io.tidemark.cli.command.Converters;
+import io.tidemark.cli.command.LogCommand;
+import io.tidemark.cli.command.Output;
+import io.tidemark.cli.command.PositionOptions;
 import io.tidemark.client.LogConsumer;
 import io.tidemark.client.LogReader;
 import io.tidemark.client.LogRecord;

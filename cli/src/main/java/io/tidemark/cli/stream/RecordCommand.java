@@ -1,8 +1,8 @@
 package io.tidemark.cli.stream;
 
 import io.tidemark.api.JsonObject;
-import io.tidemark.cli.CommandFailure;
-import io.tidemark.cli.Output;
+import io.tidemark.cli.command.CommandFailure;
+import io.tidemark.cli.command.Output;
 import io.tidemark.protocol.Names;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,7 +1,7 @@
 package io.tidemark.cli.stream;
 
 import io.tidemark.api.RecordJson;
-import io.tidemark.cli.Output;
+import io.tidemark.cli.command.Output;
 import io.tidemark.client.LogRecord;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;

@@ -2,8 +2,8 @@ package io.tidemark.faulttests.run;
 
 import io.tidemark.bench.cluster.ClusterOptions;
 import io.tidemark.bench.fault.TemporaryCluster;
-import io.tidemark.cli.Converters;
-import io.tidemark.cli.CredentialOptions;
+import io.tidemark.cli.command.Converters;
+import io.tidemark.cli.command.CredentialOptions;
 import io.tidemark.faulttests.history.History;
 import io.tidemark.faulttests.history.HistoryChecker;
 import io.tidemark.faulttests.history.Report;

@@ -1,4 +1,4 @@
-package io.tidemark.cli.stream;
+package io.tidemark.cli.command;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -34,7 +34,7 @@ public final class StandardOutputCalls {
   private StandardOutputCalls() {}
 
   /** poll(2) reports POLLERR if a pipe's read end is closed, or a Unix socket's peer closed with unread data. */
-  static boolean hasError() throws IOException {
+  public static boolean hasError() throws IOException {
     return hasEvent(POLLERR);
   }
 
@@ -43,7 +43,7 @@ public final class StandardOutputCalls {
     return hasEvent(POLLERR | POLLHUP);
   }
 
-  static boolean isTerminal() throws IOException {
+  public static boolean isTerminal() throws IOException {
     return callFunction(ISATTY, STDOUT_FILENO) == 1;
   }
 
@@ -56,7 +56,7 @@ public final class StandardOutputCalls {
   }
 
   /** Returns 0 once the peer of a Unix socket has read everything. */
-  static int getSendQueueBytes() throws IOException {
+  public static int getSendQueueBytes() throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment byteCount = arena.allocate(JAVA_INT);
       callFunction(IOCTL, STDOUT_FILENO, SIOCOUTQ, byteCount);
@@ -64,7 +64,7 @@ public final class StandardOutputCalls {
     }
   }
 
-  static boolean isUnixSocket() throws IOException {
+  public static boolean isUnixSocket() throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment domain = arena.allocate(JAVA_INT);
       callFunction(GETSOCKOPT, STDOUT_FILENO, SOL_SOCKET, SO_DOMAIN, domain,

@@ -1,4 +1,4 @@
-package io.tidemark.cli;
+package io.tidemark.cli.command;
 
 import io.tidemark.api.JsonObject;
 import java.io.Console;
@@ -44,7 +44,7 @@ public final class Output {
     }
   }
 
-  Output(OutputStream standardOutput, PrintStream standardError, boolean json) {
+  public Output(OutputStream standardOutput, PrintStream standardError, boolean json) {
     this.standardOutput = standardOutput;
     this.standardError = standardError;
     this.json = json;

@@ -1,6 +1,5 @@
-package io.tidemark.cli;
+package io.tidemark.cli.command;
 
-import io.tidemark.cli.stream.StandardOutputCalls;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -30,7 +29,7 @@ public final class BlockingStreams {
   }
 
   /** Returns a stream that waits while standard output is full. Only its {@code channel} reports a partial write. */
-  static OutputStream createOutput(WritableByteChannel channel) {
+  public static OutputStream createOutput(WritableByteChannel channel) {
     return new OutputStream() {
       @Override
       public void write(int value) throws IOException {

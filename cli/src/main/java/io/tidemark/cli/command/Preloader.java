@@ -1,4 +1,4 @@
-package io.tidemark.cli;
+package io.tidemark.cli.command;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -41,7 +41,7 @@ import picocli.CommandLine.Option;
  * Initializes the network and TLS classes on other threads while the main thread parses the command line
  * (journal/measurements/80-tls-start-time.md and 82). Only the main thread may call it.
  */
-final class Preloader {
+public final class Preloader {
   /** A command has one event loop, and needs neither a second allocator nor Flight Recorder events. */
   private static final Map<String, String> NETTY_PROPERTIES = Map.of("io.netty.allocator.type", "pooled",
       "io.netty.allocator.numDirectArenas", "2", "io.netty.allocator.numHeapArenas", "2", "io.netty.jfr.enabled",
@@ -56,7 +56,7 @@ final class Preloader {
   private Preloader() {}
 
   /** Starts the threads. A wrong guess about the use of TLS costs only time. */
-  static void startLoading(List<String> arguments) {
+  public static void startLoading(List<String> arguments) {
     int valueIndex = arguments.indexOf("--cluster") + 1;
     Optional<String> clusterDirectory = valueIndex > 0 && valueIndex < arguments.size()
         ? Optional.of(arguments.get(valueIndex))
@@ -94,7 +94,7 @@ final class Preloader {
    * Waits for the threads that initialize Netty. Call it before using Netty, and before exiting, which could leave an
    * extracted native library in the temporary directory.
    */
-  static void awaitCompletion() throws InterruptedException {
+  public static void awaitCompletion() throws InterruptedException {
     for (Thread thread : NETTY_THREADS) {
       thread.join();
     }

@@ -1,27 +1,7 @@
-package io.tidemark.cli;
+package io.tidemark.cli.command;
 
-import io.tidemark.cli.admin.ConsumerCommands;
-import io.tidemark.cli.admin.LogCommands;
-import io.tidemark.cli.admin.NodeCommands;
-import io.tidemark.cli.admin.RetentionCommands;
-import io.tidemark.cli.admin.SessionCommands;
-import io.tidemark.cli.admin.SnapshotCommands;
-import io.tidemark.cli.bench.BenchCommand;
-import io.tidemark.cli.bench.DemoCommand;
-import io.tidemark.cli.bench.RetentionDayCommand;
-import io.tidemark.cli.bench.ScaleCommands;
-import io.tidemark.cli.bench.StallShimCommand;
-import io.tidemark.cli.cluster.ClusterCommands;
-import io.tidemark.cli.cluster.FormatCommand;
-import io.tidemark.cli.cluster.ServerCommand;
-import io.tidemark.cli.security.AccessCommands;
-import io.tidemark.cli.security.CertificateCommands;
-import io.tidemark.cli.security.TokenCommands;
-import io.tidemark.cli.stream.AppendCommand;
-import io.tidemark.cli.stream.ReadCommand;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -33,29 +13,7 @@ import picocli.CommandLine.ScopeType;
 @Command(name = "tidemark", versionProvider = RootCommand.VersionProvider.class, synopsisSubcommandLabel = "COMMAND",
     description = "A durable replicated log that deletes old entries only when that is provably safe.",
     footer = "%nExit status: 0 success, 1 failure, 2 usage error.")
-final class RootCommand {
-  static final List<Class<?>> SUBCOMMANDS = List.of(
-      ClusterCommands.class,
-      FormatCommand.class,
-      ServerCommand.class,
-      NodeCommands.class,
-      LogCommands.class,
-      AppendCommand.class,
-      ReadCommand.class,
-      SessionCommands.class,
-      ConsumerCommands.class,
-      SnapshotCommands.class,
-      RetentionCommands.class,
-      AccessCommands.class,
-      TokenCommands.class,
-      CertificateCommands.class,
-      BenchCommand.class,
-      StallShimCommand.class,
-      ScaleCommands.class,
-      RetentionDayCommand.class,
-      DemoCommand.class,
-      CompletionCommand.class);
-
+public final class RootCommand {
   private final Output output;
 
   @Option(names = "--json", scope = ScopeType.INHERIT, description = "Print one JSON object per line.")
@@ -86,7 +44,7 @@ final class RootCommand {
   @Option(names = "--version", versionHelp = true, description = "Print the version.")
   boolean versionRequested;
 
-  RootCommand(Output output) {
+  public RootCommand(Output output) {
     this.output = output;
   }
 

@@ -1,4 +1,4 @@
-package io.tidemark.cli;
+package io.tidemark.cli.command;
 
 import io.tidemark.api.OperationFailure;
 import io.tidemark.client.TidemarkException;
@@ -17,20 +17,20 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Prints a command's failure as text on standard error or as JSON on standard output, and picks the exit status. */
-final class FailureReporter {
+public final class FailureReporter {
   private final Output output;
 
-  FailureReporter(Output output) {
+  public FailureReporter(Output output) {
     this.output = output;
   }
 
-  int reportUsageError(ParameterException failure) {
+  public int reportUsageError(ParameterException failure) {
     printFailure("USAGE", failure.getMessage() + describeAlternatives(failure) + ". See '"
         + failure.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
     return ExitCode.USAGE;
   }
 
-  int reportFailure(Throwable failure) {
+  public int reportFailure(Throwable failure) {
     String message = String.valueOf(failure.getMessage());
     switch (failure) {
       case Output.ClosedPipeException _ -> {

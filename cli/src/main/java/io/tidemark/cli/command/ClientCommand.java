@@ -1,4 +1,4 @@
-package io.tidemark.cli;
+package io.tidemark.cli.command;
 
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
