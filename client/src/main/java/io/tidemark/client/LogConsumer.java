@@ -86,6 +86,10 @@ public final class LogConsumer implements AutoCloseable {
     return reader.getHistory();
   }
 
+  boolean isAboveRestore(long offset) {
+    return reader.isAboveRestore(offset);
+  }
+
   /** See {@link LogReader#getEndOffset()}. */
   public long getEndOffset() {
     return reader.getEndOffset();

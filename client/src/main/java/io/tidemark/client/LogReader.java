@@ -115,6 +115,10 @@ public final class LogReader implements AutoCloseable {
     return leaderEpochId;
   }
 
+  boolean isAboveRestore(long offset) {
+    return offset > subscription.findVersion().flatMap(LogVersion::restoredEndOffset).orElse(Long.MAX_VALUE);
+  }
+
   /** Returns the highest end of the log that a replica has reported to this reader. */
   public long getEndOffset() {
     return queue.getEndOffset();

@@ -78,8 +78,11 @@ final class ProjectionConsumer {
   private ConsumerInfo takeOver(Response.LogLocation location, long checkpointOffset) {
     boolean wasHolder = epoch != 0;
     try {
-      calls.commitCommand(location, new ConsumerCommand.RegisterConsumer(options.consumerName(), checkpointOffset,
-          options.evictable(), options.snapshotKind(), options.owner()), Response.class);
+      // The offset is that of a listed snapshot, or ProjectionHistory has verified it.
+      calls.withToken(PositionToken.ANY).commitCommand(location,
+          new ConsumerCommand.RegisterConsumer(options.consumerName(), checkpointOffset,
+              options.evictable(), options.snapshotKind(), options.owner()),
+          Response.class);
     } catch (TidemarkException e) {
       if (e.getCode() != ErrorCode.CONSUMER_EXISTS) {
         epoch = e.getCode() == ErrorCode.OUTCOME_UNKNOWN ? 0 : epoch;

@@ -12,6 +12,7 @@ final class ProjectionHistory {
   private final Projection projection;
   /** That of the applied records, or empty if it is unknown. */
   private String history = "";
+  private boolean mayBeStale;
 
   ProjectionHistory(TidemarkClient client, ProjectionOptions options, Projection projection) {
     this.client = client;
@@ -26,6 +27,7 @@ final class ProjectionHistory {
 
   /** Call it before the projection takes records or a snapshot of that history. */
   void setHistory(String newHistory) {
+    mayBeStale = false;
     if (!newHistory.equals(history)) {
       history = newHistory;
       projection.setHistory(newHistory);
@@ -35,6 +37,11 @@ final class ProjectionHistory {
   /** Returns whether records of {@code newHistory} would be the first of that history, and it would not be stored. */
   boolean isUnstoredChange(String newHistory) {
     return !newHistory.equals(history) && projection.getDurableHistory().isEmpty();
+  }
+
+  /** Returns whether a snapshot must replace the state, because a restore may have discarded its records. */
+  boolean mayBeStale() {
+    return mayBeStale;
   }
 
   /** Returns the id of the applied records' history, or 0. */
@@ -47,8 +54,11 @@ final class ProjectionHistory {
     return readHistory(ReadOptions.fromOffset(offset).positionToken(PositionToken.ANY));
   }
 
-  /** Throws with the code HISTORY_DIVERGED if the log's records below {@code nextOffset} are not the applied ones. */
-  void verifyHistory(long nextOffset, long firstOffset) {
+  /**
+   * Throws with the code HISTORY_DIVERGED if the log's records below {@code nextOffset} are not the applied ones, or if
+   * that is unknown and the snapshot at {@code snapshotOffset} does not cover them.
+   */
+  void verifyHistory(long nextOffset, long firstOffset, long snapshotOffset) {
     if (nextOffset == 0 || nextOffset == firstOffset && history.isEmpty() && projection.getDurableOffset() == 0) {
       return;
     }
@@ -65,9 +75,13 @@ final class ProjectionHistory {
             + " with an empty state");
       }
       if (e.getCode() == ErrorCode.HISTORY_DIVERGED && history.isEmpty()) {
+        mayBeStale = true;
+        if (nextOffset <= snapshotOffset) {
+          return;
+        }
         throw TidemarkException.of(ErrorCode.HISTORY_DIVERGED, "log " + Names.quote(options.logName())
             + " was restored below the projection's offset " + nextOffset + ", and the projection stores no history;"
-            + " implement setHistory and getDurableHistory, and start it with an empty state");
+            + " start it with an empty state, and implement setHistory and getDurableHistory so that it can resume");
       }
       // Below the floor, a snapshot replaces the state, or the consumer reports that none can.
       if (e.getCode() != ErrorCode.BELOW_FLOOR) {

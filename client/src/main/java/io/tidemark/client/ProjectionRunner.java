@@ -132,9 +132,9 @@ public final class ProjectionRunner {
   /** Returns the consumer at a checkpoint that holds what a restart needs, with the projection at or beyond it. */
   private LogConsumer openConsumer(ProjectionConsumer registration, boolean follow) {
     loadDurableOffset();
-    Response.LogLocation location = checkLogIdentity();
     Optional<SnapshotInfo> snapshot = snapshots.findNewest();
     snapshotOffset = snapshot.map(SnapshotInfo::offset).orElse(0L);
+    Response.LogLocation location = checkLogIdentity();
     long recoverableOffset = location.resolveOffset(getRecoverableOffset());
     // After an eviction the state in memory may be all that is left; the next snapshot makes it recoverable again.
     long checkpointOffset = recoverableOffset >= admin.getOffsets(options.logName()).floorOffset()
@@ -144,10 +144,10 @@ public final class ProjectionRunner {
     try {
       // The previous instance ran until the takeover, which an outage may have delayed.
       if (loadDurableOffset()) {
-        history.verifyHistory(nextOffset, location.firstOffset());
+        history.verifyHistory(nextOffset, location.firstOffset(), snapshotOffset);
       }
       nextOffset = location.resolveOffset(nextOffset);
-      if (snapshot.isPresent() && snapshotOffset > nextOffset) {
+      if (snapshot.isPresent() && (snapshotOffset > nextOffset || history.mayBeStale())) {
         LOGGER.info("Projection {} restores snapshot {} at offset {}", options.consumerName(),
             snapshot.get().snapshotId(), snapshotOffset);
         String snapshotHistory = history.findHistory(snapshotOffset);
@@ -184,6 +184,9 @@ public final class ProjectionRunner {
     }
     if (consumer.isAtEnd()) {
       publishSnapshot();
+    } else if (consumer.isAboveRestore(projection.getDurableOffset()) && projection.getDurableHistory().isEmpty()) {
+      // The next run cannot verify the stored state, so it needs a snapshot that covers it.
+      publishPeriodicSnapshot();
     }
     moveCheckpoint(consumer);
   }
@@ -247,7 +250,7 @@ public final class ProjectionRunner {
           + " was deleted and created again; start the projection with an empty state");
     }
     logId = OptionalLong.of(currentId);
-    history.verifyHistory(nextOffset, location.firstOffset());
+    history.verifyHistory(nextOffset, location.firstOffset(), snapshotOffset);
     return location;
   }
 

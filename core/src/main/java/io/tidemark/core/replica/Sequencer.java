@@ -287,7 +287,10 @@ final class Sequencer {
   }
 
   private Optional<Failure> checkHistory(LogRequest.Control request) {
-    return new HistoryCheck(state.getHistory(), leader.getTail().getEndOffset(), request).findFailure();
+    // A command that has taken effect gets its stored answer.
+    return state.remembersToken(request.token()) ? Optional.empty()
+        : new HistoryCheck(state.getHistory(), state.getRetention(), leader.getTail().getEndOffset(), request)
+            .findFailure();
   }
 
   /** The id is not part of the applied answer, because replicas may remember different parts of the history. */

@@ -8,6 +8,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ConsumerResponse;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
@@ -27,9 +28,9 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
       SnapshotCommands.validateKind(command.snapshotKind());
     }
     ConsumerRecord existing = data.consumers.get(name);
-    if (existing != null && existing.isRegistered()) {
-      throw new RefusedException(ErrorCode.CONSUMER_EXISTS, describeConsumer(data, name) + " is already registered at "
-          + "checkpoint " + existing.getCheckpointOffset() + "; open, rewind or unregister it");
+    Optional<Failure> conflict = checkNotRegistered(data, name);
+    if (conflict.isPresent()) {
+      throw new RefusedException(conflict.get());
     }
     if (existing == null && data.consumers.size() >= MAX_CONSUMER_COUNT) {
       throw new RefusedException(ErrorCode.LIMIT_EXCEEDED, "log '" + data.getLogName() + "' has the maximum of "
@@ -46,6 +47,12 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     return storeConsumer(mayHaveReader
         ? keepPossibleRestore(takeOver(consumer, Ownership.Holder.NONE, EpochUse.EXCLUSIVE), restoredEndOffset)
         : consumer);
+  }
+
+  static Optional<Failure> checkNotRegistered(RetentionData data, String name) {
+    return Optional.ofNullable(data.consumers.get(name)).filter(ConsumerRecord::isRegistered)
+        .map(existing -> Failure.of(ErrorCode.CONSUMER_EXISTS, describeConsumer(data, name) + " is already registered "
+            + "at checkpoint " + existing.getCheckpointOffset() + "; open, rewind or unregister it"));
   }
 
   Response openConsumer(ConsumerCommand.OpenConsumer command) {

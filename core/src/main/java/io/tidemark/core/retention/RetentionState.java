@@ -288,6 +288,11 @@ public final class RetentionState {
         consumer.flatMap(ConsumerRecord::kafkaMetadata));
   }
 
+  /** Returns the refusal of another registration of {@code consumerName}, if it is registered. */
+  public Optional<Failure> checkNotRegistered(String consumerName) {
+    return ConsumerCommands.checkNotRegistered(data, consumerName);
+  }
+
   /**
    * Returns why a reader may not read at {@code offset}, if it may not.
    *

@@ -1,6 +1,7 @@
 package io.tidemark.core.state;
 
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
@@ -16,7 +17,8 @@ import java.util.Optional;
  *
  * @param endOffset the end of the leader's log
  */
-public record HistoryCheck(LeaderEpochIndex history, long endOffset, LogRequest.Control request) {
+public record HistoryCheck(LeaderEpochIndex history, RetentionState retention, long endOffset,
+    LogRequest.Control request) {
   public Optional<Failure> findFailure() {
     long leaderEpochId = request.precondition().map(Precondition::leaderEpochId).orElse(LeaderEpochIndex.UNKNOWN);
     return switch (request.command()) {
@@ -28,8 +30,10 @@ public record HistoryCheck(LeaderEpochIndex history, long endOffset, LogRequest.
       case ConsumerCommand.Checkpoint checkpoint -> checkLeaderEpochId(checkpoint.offset(), checkpoint.leaderEpochId());
       case SnapshotCommand.BeginSnapshot begin -> checkOffset(begin.offset(), begin.leaderEpochId());
       case SnapshotCommand.PublishExternalSnapshot publish -> checkOffset(publish.offset(), leaderEpochId);
+      // A program may register at each start, and ignore only CONSUMER_EXISTS.
       case ConsumerCommand.RegisterConsumer register when register.fromOffset() > 0 ->
-          checkOffset(register.fromOffset(), leaderEpochId);
+          checkOffset(register.fromOffset(), leaderEpochId)
+              .map(failure -> retention.checkNotRegistered(register.name()).orElse(failure));
       case PolicyCommand.Trim trim when trim.toOffset() != Long.MAX_VALUE ->
           checkOffset(Math.min(trim.toOffset(), endOffset), leaderEpochId);
       default -> Optional.empty();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.ReadResponse;
@@ -13,6 +14,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.Precondition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -37,6 +39,10 @@ class RestoredOffsetTest extends RestoreScenario {
 
     assertThat(getVersion(log).restoredEndOffset()).contains(1L);
     assertThat(countRecordsFrom(log, 1)).isEqualTo(2);
+    // A projection of release 0.2.0 registers at each start, and continues only after this refusal.
+    assertThatThrownBy(
+        () -> commitCommand(log, new ConsumerCommand.RegisterConsumer("ledger", 2, false, "", ""), Optional.empty()))
+        .hasMessageContaining("is already registered");
     assertThatThrownBy(() -> countRecordsFrom(log, 2)).hasMessageContaining("restored to offset 1");
     assertThatThrownBy(() -> commitCommand(log, new SnapshotCommand.BeginSnapshot(2, "state", 1), Optional.empty()))
         .hasMessageContaining("restored to offset 1");
@@ -62,6 +68,24 @@ class RestoredOffsetTest extends RestoreScenario {
     COMMANDS_AT_OFFSET_2.forEach(command -> commitCommand(log, command, Optional.empty()));
   }
 
+  @Test
+  void lateCopyOfACommittedTrimIsNotRefusedAfterTheNextLeadersRecords() {
+    Response.LogLocation log = startWithOneRecord();
+    List<LogRequest.Control> attempts = new ArrayList<>();
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.message() instanceof LogRequest.Control control && control.command() instanceof PolicyCommand.Trim) {
+        attempts.add(control);
+      }
+    });
+    Response answer = commitCommand(log, new PolicyCommand.Trim(100), getPrecondition(log));
+    rebootAllHosts();
+    appendValue(log, "second");
+
+    assertThat(cluster.getNodes())
+        .map(node -> awaitResult(cluster.client.sendRequest(node, attempts.getLast(), TIMEOUT)))
+        .contains(answer);
+  }
+
   private Response.LogLocation startWithOneRecord() {
     startCluster(5, 5);
     Response.LogLocation log = createLog("payments");
@@ -84,7 +108,7 @@ class RestoredOffsetTest extends RestoreScenario {
         .size();
   }
 
-  private void commitCommand(Response.LogLocation log, Command command, Optional<Precondition> precondition) {
-    awaitResult(cluster.client.getAsyncClient().commitCommand(log, command, precondition, TIMEOUT));
+  private Response commitCommand(Response.LogLocation log, Command command, Optional<Precondition> precondition) {
+    return awaitResult(cluster.client.getAsyncClient().commitCommand(log, command, precondition, TIMEOUT));
   }
 }
