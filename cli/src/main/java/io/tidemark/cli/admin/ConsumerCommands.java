@@ -106,7 +106,7 @@ public final class ConsumerCommands {
     protected void run(TidemarkClient client) {
       ConsumerInfo consumer = client.getAdmin().rewindConsumer(logName, consumerName, offset);
       getOutput().printResult(Results.convertRewind(logName, consumer),
-          "Rewound " + consumerName + " to offset " + offset + "." + consumer.kafkaSuspension()
+          "Rewound " + consumerName + " to offset " + consumer.checkpointOffset() + "." + consumer.kafkaSuspension()
               .map(suspension -> "\nThe " + suspension.formatDescription(logName, consumerName) + ".").orElse(""));
     }
   }

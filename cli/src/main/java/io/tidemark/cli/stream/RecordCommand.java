@@ -4,10 +4,13 @@ import io.tidemark.api.JsonObject;
 import io.tidemark.cli.command.CommandFailure;
 import io.tidemark.cli.command.Output;
 import io.tidemark.protocol.Names;
+import java.io.FileInputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /** The shell command of {@code read --exec}, which receives records on its standard input. */
@@ -22,6 +25,8 @@ final class RecordCommand {
         exit 1
       fi
       """;
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
   private final String command;
   private final Output output;
@@ -42,6 +47,10 @@ final class RecordCommand {
       Output input = output.redirectTo(pipe);
       try {
         printRecords.accept(input);
+        // A command such as head takes a whole buffer and uses a part. It reads again only if it needs the last record.
+        input.flushExceptLastByte();
+        pipe.flush();
+        waitUntilInputIsRead(process);
       } finally {
         // After a failed read, the input must not end within a record.
         input.flush();
@@ -53,6 +62,17 @@ final class RecordCommand {
       process.waitFor();
     }
     requireSuccess(process);
+  }
+
+  private static void waitUntilInputIsRead(Process process) throws IOException, InterruptedException {
+    try (var pipe = new FileInputStream("/proc/" + process.pid() + "/fd/0")) {
+      boolean hasExited = false;
+      while (!hasExited && pipe.available() > 0) {
+        hasExited = process.waitFor(POLL_INTERVAL);
+      }
+    } catch (FileNotFoundException _) {
+      // The process has exited, or the system is not Linux.
+    }
   }
 
   private void requireSuccess(Process process) throws InterruptedException {

@@ -147,10 +147,11 @@ class RecordCommandsTest {
 
     cluster.runCommand(command, "(cat >/dev/null; exit 3) | cat", "--json").expectError("COMMAND_FAILED");
     cluster.runCommand(command, "head -n 1 >/dev/null", "--json").expectError("COMMAND_FAILED");
+    cluster.runCommand(command, "head -n 1 >/dev/null", "--json", "--limit=2").expectError("COMMAND_FAILED");
     cluster.runCommand(command, "true", "--json", "--limit=1").expectError("COMMAND_FAILED");
     assertThat(getCheckpoint("executed")).isZero();
 
-    assertThat(cluster.runCommand(command, "cat", "--follow", "--limit=2").expectSuccess())
+    assertThat(cluster.runCommand(command, "head -n 2", "--follow", "--limit=2").expectSuccess())
         .isEqualTo("record-0\nrecord-1\n");
     assertThat(cluster.runCommand(command, "wc -l").expectSuccess()).isEqualTo("99998\n");
     assertThat(getCheckpoint("executed")).isEqualTo(100_000);
