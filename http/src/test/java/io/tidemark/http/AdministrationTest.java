@@ -29,7 +29,8 @@ class AdministrationTest {
     JsonNode session = api.get(log + "/sessions").getJson().get(0);
     assertThat(session.get("last_number").asLong()).isEqualTo(1);
     assertThat(session.get("owner").asString()).isNotEmpty();
-    String deletion = log + "/sessions/import?reason=retired&session_id=";
+    String deletion =
+        log + "/sessions/import?reason=retired&position_token=" + api.getPositionToken(logName, "") + "&session_id=";
     long sessionId = session.get("session_id").asLong();
 
     api.send("DELETE", log + "/sessions/import?reason=retired", "").assertFailure(400, "INVALID_ARGUMENT");

@@ -39,6 +39,24 @@ class StaleRequestTest {
   }
 
   @Test
+  void lateSessionDeletionSparesANewLogOfTheName() {
+    String append = log + "/records?session=import&first_number=0";
+    api.sendWithToken("DELETE", consumer, "").assertSuccess();
+    String oldToken = api.getPositionToken(logName, "");
+    api.sendWithToken("DELETE", log, "").assertSuccess();
+    api.createLog(logName);
+    api.send("POST", append, "{}").assertSuccess();
+    // A session id is the index of an entry, so the old log may have had the same one.
+    String deletion = log + "/sessions/import?reason=retired&session_id="
+        + api.get(log + "/sessions").getJson().at("/0/session_id").asLong();
+
+    assertNamesSource(api.send("DELETE", deletion, ""));
+    api.send("DELETE", deletion + "&position_token=" + oldToken, "").assertFailure(404, "UNKNOWN_LOG");
+
+    assertThat(api.get(log + "/sessions").getJson()).hasSize(1);
+  }
+
+  @Test
   void fencesAReplacedReaderAfterItsSuccessorHasReadAsFar() {
     String replacedCheckpoint = readAndFormatCheckpoint("consumer=audit");
     api.send("POST", consumer + "/rewind", "{'offset':0}").assertSuccess();

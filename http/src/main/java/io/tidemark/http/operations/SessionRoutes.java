@@ -14,7 +14,7 @@ public final class SessionRoutes {
   public static List<Route> listRoutes() {
     return List.of(Route.of("GET /api/v1/logs/{log}/sessions", SessionRoutes::listSessions),
         Route.of("DELETE /api/v1/logs/{log}/sessions/{name}", SessionRoutes::deleteSession)
-            .withQuery("reason", "session_id"));
+            .withQuery("reason", "session_id", "position_token", "log_id"));
   }
 
   private static void listSessions(Call call) {
@@ -27,7 +27,8 @@ public final class SessionRoutes {
         () -> new IllegalArgumentException("a positive session_id is required, so that a late request spares a name "
             + "that was opened since; take it from GET /api/v1/logs/" + call.getLogName() + "/sessions"));
     call.sendObject(Results.convertSessionDeletion(call.getLogName(),
-        call.getAdmin().deleteSession(call.getLogName(), arguments.requireName("name"),
+        call.getClient().getAdmin(ExpectedState.requireLog(call)).deleteSession(call.getLogName(),
+            arguments.requireName("name"),
             arguments.requireValue("reason", reason -> reason), sessionId)));
   }
 }
