@@ -82,6 +82,7 @@ final class Recorder {
     workers.put("offsets", Readers.createOffsetQuery());
     workers.put("scanner", Readers.createScanner(replicas));
     workers.put("lagging", new LaggingConsumer());
+    workers.put("rewound", new RewoundConsumer());
     workers.put("restoring", new RestoringConsumer(replicas));
     workers.put("operator", operator);
     addWorkers(workers);

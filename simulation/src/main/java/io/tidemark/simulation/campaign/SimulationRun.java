@@ -57,6 +57,9 @@ public final class SimulationRun {
       if (isManaged) {
         workload.startNodeOperator();
       }
+      if (seed % 7 < 2) {
+        workload.startPositionTokenUser();
+      }
       if (seed % 3 == 0) {
         workload.startLateSender(new SeededRandom(~seed));
       }

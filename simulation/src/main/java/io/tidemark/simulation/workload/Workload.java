@@ -45,6 +45,12 @@ public final class Workload {
     operator.scheduleStep(operator::start);
   }
 
+  /** Starts a user whose commands carry current and stale position tokens. */
+  public void startPositionTokenUser() {
+    Actor user = new PositionTokenUser(context);
+    user.scheduleStep(user::start);
+  }
+
   /** Makes some of the users' commands arrive a second time, up to seconds later. */
   public void startLateSender(SeededRandom random) {
     context.cluster().getNetwork().addObserver(new LateSender(context.cluster(), random, () -> stopped)::recordFrame);

@@ -33,7 +33,7 @@ class SimulationRunTest {
         ReplicaEvent.ACTIVE_BY_UNANIMOUS_ELECTION, ReplicaEvent.SUFFIX_TRUNCATED, ReplicaEvent.CHECKPOINT_INSTALLED,
         ReplicaEvent.SEGMENTS_DELETED, RarePath.DUPLICATE_BATCH, RarePath.APPEND_ABSENT, RarePath.BELOW_FLOOR,
         RarePath.CONSUMER_EVICTED, RarePath.SNAPSHOT_STORED, RarePath.CRASH_WITHIN_DISK_TASK,
-        RarePath.POWER_LOSS_DURING_UPGRADE, RarePath.POWER_LOSS_AFTER_UPGRADE));
+        RarePath.POWER_LOSS_DURING_UPGRADE, RarePath.POWER_LOSS_AFTER_UPGRADE, RarePath.STALE_TOKEN_REFUSED));
     assertThat(expectedPaths).filteredOn(path -> report.getRunCount(path) == 0).as("paths that no run reached")
         .isEmpty();
   }
