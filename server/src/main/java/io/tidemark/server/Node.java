@@ -12,7 +12,6 @@ import io.tidemark.server.replica.NodeSampler;
 import io.tidemark.server.replica.PersistentMarkerService;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.replica.ShutdownHandover;
-import io.tidemark.server.request.ClientConnection;
 import io.tidemark.server.request.MetadataService;
 import io.tidemark.server.request.RequestRouter;
 import io.tidemark.server.runtime.FetchRanges;
@@ -40,6 +39,7 @@ public final class Node {
   private final NodeServices services;
   private final ReplicaManager replicas;
   private final MetadataService metadata;
+  private final RequestRouter router;
   private final Network network;
   private final NodeSecurity security;
 
@@ -49,10 +49,10 @@ public final class Node {
     List<LogDescriptor> storedLogs = dataDirectory.listReplicas();
     replicas = new ReplicaManager(config, environment, dataDirectory, services);
     metadata = new MetadataService(replicas, environment, dataDirectory, storedLogs);
+    router = new RequestRouter(replicas, metadata);
     network = environment.network();
-    security = new NodeSecurity(config, network, metadata.getAccessStore(), metadata.getMetadataPort(),
+    security = new NodeSecurity(config, network, metadata.getAccessStore(), router.createMetadataPort(),
         services.resources(), services.clock()::getTimeMillis);
-    RequestRouter router = new RequestRouter(replicas, metadata);
     network.listen(config.listenAddress(),
         connection -> security.guardConnection(connection, router.acceptConnection(connection),
             services.nodeDirectory().getIdentity()));
@@ -126,7 +126,7 @@ public final class Node {
 
   /** Returns a handler for one client's requests. To check rights, wrap it in {@link NodeSecurity#guardRequests}. */
   public ConnectionListener createClientListener() {
-    return new ClientConnection(replicas, metadata);
+    return router.createClientListener();
   }
 
   public NodeSampler getSampler() {

@@ -1,33 +1,22 @@
 package io.tidemark.server.request;
 
-import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.Limits;
-import io.tidemark.protocol.MalformedDataException;
-import io.tidemark.protocol.Names;
-import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.NodeState;
-import io.tidemark.protocol.record.RecordCursor;
 import io.tidemark.server.catalog.Catalog;
-import io.tidemark.server.catalog.CatalogRecord;
 import io.tidemark.server.catalog.LogMetadata;
-import io.tidemark.server.catalog.MetadataLogDefinition;
 import io.tidemark.server.catalog.NodeEntry;
-import io.tidemark.server.catalog.NodeSummaries;
 import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.controller.ControllerHost;
 import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.metadata.AddressQuarantine;
 import io.tidemark.server.metadata.AdoptionReporter;
-import io.tidemark.server.metadata.CatalogFailures;
 import io.tidemark.server.metadata.CatalogFile;
 import io.tidemark.server.metadata.ClusterFounding;
 import io.tidemark.server.metadata.DiskProbe;
@@ -44,18 +33,15 @@ import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.runtime.WarmUpControl;
 import io.tidemark.server.security.AccessStore;
-import io.tidemark.server.security.MetadataPort;
 import io.tidemark.storage.DataDirectory;
 import io.tidemark.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -67,7 +53,6 @@ public final class MetadataService {
   private static final Duration ADOPTION_DELAY = Duration.ofSeconds(10);
   private static final Duration MISSING_LOG_BARRIER_TIMEOUT = Duration.ofMillis(250);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
-  private static final Duration LIST_NODES_TIMEOUT = Duration.ofSeconds(2);
 
   private final NodeConfig config;
   private final NodeDirectory nodeDirectory;
@@ -82,7 +67,7 @@ public final class MetadataService {
   private final MetadataLocator locator;
   private final MetadataLog metadataLog;
   private final AccessStore accessStore;
-  private final MetadataPort metadataPort;
+  private final ResponseExecutor executor;
   private final CatalogFile catalogFile;
   private final ClusterFounding founding;
   private final DuplicateCheck duplicateCheck;
@@ -135,7 +120,7 @@ public final class MetadataService {
     duplicateCheck = new DuplicateCheck(loop, catalog, config.getOwnNode(), processNonce, onFatalError);
     controllerHost = new ControllerHost(replicas, metadataLog, environment);
     diskProbe = new DiskProbe(environment.storage(), config.dataDirectory(), eventLoop);
-    metadataPort = new SecurityPort(this, metadataLog, replicas);
+    executor = new ResponseExecutor(eventLoop);
   }
 
   /** Only for use on the metadata log's event loop. */
@@ -147,23 +132,8 @@ public final class MetadataService {
     return accessStore;
   }
 
-  public MetadataPort getMetadataPort() {
-    return metadataPort;
-  }
-
-  /**
-   * Checks a valid batch for the metadata log. One record that no node can decode would block every node's catalog.
-   *
-   * @throws MalformedDataException if a value is not a catalog record
-   */
-  public static void validateCatalogRecords(ByteBuf batch) {
-    for (RecordCursor cursor = new RecordCursor(batch.nioBuffer()); cursor.advance();) {
-      if (cursor.getValueLength() < 0 || cursor.getValueLength() > Limits.MAX_REQUEST_MESSAGE_BYTES) {
-        throw new MalformedDataException("a value of length " + cursor.getValueLength() + " is not a record of log "
-            + MetadataLogDefinition.NAME);
-      }
-      CatalogRecord.CODEC.decode(Objects.requireNonNull(cursor.copyValue()));
-    }
+  MetadataLog getMetadataLog() {
+    return metadataLog;
   }
 
   public void start() {
@@ -188,14 +158,10 @@ public final class MetadataService {
     }, eventLoop).thenCompose(stored -> stored);
   }
 
-  /** Passes a request to the controller, if this node runs it. May be called from any thread. */
-  public void submitControllerRequest(ControllerRequest request, Responder responder) {
-    respondWith(() -> controllerHost.handleRequest(request), responder);
-  }
-
-  /** May be called from any thread. */
-  public void submitRequest(NodeRequest request, Responder responder) {
-    respondWith(() -> handleRequest(request), responder);
+  void registerHandlers(RequestTable.Builder table) {
+    new NodeStatusHandlers(executor, this::describeCluster, this::describeNode, diskProbe).registerHandlers(table);
+    new CatalogHandlers(executor, logLookup, administration).registerHandlers(table);
+    new ControllerHandlers(executor, metadataLog, controllerHost).registerHandlers(table);
   }
 
   /** Reports the address that a connecting peer has stated. May be called from any thread. */
@@ -216,7 +182,7 @@ public final class MetadataService {
   public void explainMissingReplica(long logId, Responder responder) {
     Failure unavailable = Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
         "node " + config.nodeId() + " has no replica of the log with id " + logId);
-    respondWith(() -> {
+    executor.respondWith(() -> {
       Catalog known = metadataLog.getCatalog();
       if (logId == LogDescriptor.METADATA_LOG_ID || known.findById(logId).isPresent()) {
         return CompletableFuture.completedFuture(unavailable);
@@ -225,6 +191,17 @@ public final class MetadataService {
       return metadataLog.readCurrentCatalog(MISSING_LOG_BARRIER_TIMEOUT)
           .handle((_, error) -> explainUnlistedLog(logId, error == null).orElse(unavailable));
     }, responder);
+  }
+
+  /** Runs {@code action}, on any thread, unless the catalog denies the log; {@code responder} then gets the denial. */
+  void runIfLogExists(long logId, Responder responder, Runnable action) {
+    explainMissingReplica(logId, (response, _) -> {
+      if (response instanceof Failure failure && failure.code() == ErrorCode.REPLICA_UNAVAILABLE) {
+        action.run();
+      } else {
+        responder.respond(response);
+      }
+    });
   }
 
   /** Only a confirmed record of the deletion is proof. Any other denial is marked, so clients ask other replicas. */
@@ -248,39 +225,15 @@ public final class MetadataService {
     return eventLoop.getNanoTime() - firstUnlistedNanos.getAsLong() >= ADOPTION_DELAY.toNanos();
   }
 
-  private void respondWith(Supplier<CompletableFuture<Response>> handler, Responder responder) {
-    CompletableFuture.supplyAsync(handler, eventLoop).thenCompose(response -> response)
-        .whenComplete(
-            (response, error) -> responder.respond(error == null ? response : CatalogFailures.convertToFailure(error)));
+  private Response describeCluster() {
+    return new Response.ClusterDescription(config.clusterId(), config.nodeId(), nodeDirectory.listNodes(), processNonce,
+        capacityBytes);
   }
 
-  private CompletableFuture<Response> handleRequest(NodeRequest request) {
-    return switch (request) {
-      case NodeRequest.Ping _ -> CompletableFuture.completedFuture(Response.DONE);
-      case NodeRequest.DescribeCluster _ -> CompletableFuture.completedFuture(new Response.ClusterDescription(
-          config.clusterId(), config.nodeId(), nodeDirectory.listNodes(), processNonce, capacityBytes));
-      case NodeRequest.DescribeNode describe when describe.probesDisk() -> diskProbe.probeDisk()
-          .thenCompose(error -> error.isEmpty()
-              ? handleRequest(new NodeRequest.DescribeNode())
-              : CompletableFuture.completedFuture(Failure.of(ErrorCode.REPLICA_UNAVAILABLE, error)));
-      case NodeRequest.DescribeNode _ -> CompletableFuture.completedFuture(new StatusResponse.NodeDescription(
-          config.clusterId(), config.getOwnNode(), processNonce, capacityBytes, locator.getAdvertisedLocation(),
-          locator.getMembership(), warmUp.isRunning(), formatVersion, founding.describeFounding(),
-          nodeDirectory.getIdentity().suggestUuid(), bootNonce));
-      case NodeRequest.ResolveLog resolve ->
-          logLookup.resolveLog(Names.requireValidLogName("log name", resolve.name()), resolve.requiresConfirmation());
-      case NodeRequest.ListLogs list -> logLookup.listLogs(list);
-      case NodeRequest.CreateLog create -> administration.createLog(create).thenApply(logLookup::locateLog);
-      case NodeRequest.DeleteLog delete -> administration.deleteLog(delete).thenApply(_ -> Response.DONE);
-      case NodeRequest.ListNodes list -> metadataLog.callController(list, LIST_NODES_TIMEOUT)
-          .exceptionallyCompose(error -> metadataLog.getCatalog().getNodes().isEmpty()
-              ? CompletableFuture.failedFuture(error)
-              : CompletableFuture.completedFuture(
-                  new Response.NodeList(0, NodeSummaries.summarizeCatalog(metadataLog.getCatalog()))));
-      case NodeRequest.SetNodeState change -> metadataLog.callController(change, LogAdministration.STEP_TIMEOUT);
-      case NodeRequest.ListMoves list -> metadataLog.callController(list, LogAdministration.STEP_TIMEOUT);
-      case NodeRequest.ChangeReplicas change -> metadataLog.callController(change, LogAdministration.STEP_TIMEOUT);
-    };
+  private Response describeNode() {
+    return new StatusResponse.NodeDescription(config.clusterId(), config.getOwnNode(), processNonce, capacityBytes,
+        locator.getAdvertisedLocation(), locator.getMembership(), warmUp.isRunning(), formatVersion,
+        founding.describeFounding(), nodeDirectory.getIdentity().suggestUuid(), bootNonce);
   }
 
   private void runTick() {

@@ -103,20 +103,9 @@ final class RequestForwarder {
       }
       callbacks.forEach(waiting -> waiting.accept(response));
     });
-    runIfLogExists(logId, finishLookup,
+    metadata.runIfLogExists(logId, finishLookup,
         () -> loop.client().callLeader(location, new ReplicaRequest.DescribeReplica(logId), LOOKUP_TIMEOUT)
             .exceptionally(Failures::unwrapFailure).thenAccept(result -> finishLookup.respond(toRetriable(result))));
-  }
-
-  /** Runs {@code action}, on any thread, unless the catalog denies the log; {@code responder} then gets the denial. */
-  void runIfLogExists(long logId, Responder responder, Runnable action) {
-    metadata.explainMissingReplica(logId, (response, _) -> {
-      if (response instanceof Failure failure && failure.code() == ErrorCode.REPLICA_UNAVAILABLE) {
-        action.run();
-      } else {
-        responder.respond(response);
-      }
-    });
   }
 
   private void sendRequest(int leaderId, LogRequest request, ByteBuf payload, Responder responder) {

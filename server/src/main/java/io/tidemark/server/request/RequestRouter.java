@@ -6,6 +6,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.server.replica.ReplicaManager;
+import io.tidemark.server.security.MetadataPort;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.MemoryQuota;
@@ -24,11 +25,28 @@ public final class RequestRouter {
   }
   private final ReplicaManager replicas;
   private final MetadataService metadata;
+  private final RequestTable requests;
   private final Map<Lane, Connection> peerConnections = new ConcurrentHashMap<>();
 
   public RequestRouter(ReplicaManager replicas, MetadataService metadata) {
     this.replicas = replicas;
     this.metadata = metadata;
+    var table = new RequestTable.Builder();
+    metadata.registerHandlers(table);
+    AppendHandlers.registerHandlers(table);
+    ReplicaHandlers.registerHandlers(table);
+    new SubscriptionHandlers(replicas, metadata).registerHandlers(table);
+    new SnapshotHandlers(replicas.getResources()).registerHandlers(table);
+    requests = table.build();
+  }
+
+  /** Returns a listener for one client's requests, which checks no rights. */
+  public ConnectionListener createClientListener() {
+    return new ClientConnection(requests, replicas, metadata);
+  }
+
+  public MetadataPort createMetadataPort() {
+    return new SecurityPort(metadata, metadata.getMetadataLog(), replicas, requests);
   }
 
   /** Returns a listener that lets the first message decide whether a client or a node has connected. */
@@ -43,7 +61,7 @@ public final class RequestRouter {
           return;
         }
         if (delegate == null) {
-          delegate = new ClientConnection(replicas, metadata);
+          delegate = createClientListener();
         }
         delegate.onMessage(connection, requestId, message, payload);
       }

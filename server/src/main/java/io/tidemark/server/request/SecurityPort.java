@@ -25,7 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Gives the security layer its access to the metadata log. */
-record SecurityPort(MetadataService service, MetadataLog metadataLog, ReplicaManager replicas) implements MetadataPort {
+record SecurityPort(MetadataService service, MetadataLog metadataLog, ReplicaManager replicas,
+    RequestTable requests) implements MetadataPort {
 
   @Override
   public CompletableFuture<?> readCommittedRecords(Duration timeout) {
@@ -69,7 +70,7 @@ record SecurityPort(MetadataService service, MetadataLog metadataLog, ReplicaMan
 
   @Override
   public void submitRequest(NodeRequest request, Responder responder) {
-    service.submitRequest(request, responder);
+    requests.submitNodeRequest(request, responder);
   }
 
   @Override

@@ -99,6 +99,21 @@ class HostileRequestTest {
     }
   }
 
+  /** A node starts only if each request type has exactly one handler; see {@code RequestTableTest}. */
+  @Test
+  void startsWithACompleteHandlerTableAndRejectsOtherMessages() throws IOException {
+    NodeConfig config = TestNode.formatCluster(directory);
+    try (TestNode node = new TestNode(config);
+        Socket socket = new Socket(config.listenAddress().host(), config.listenAddress().port())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+
+      assertThat(callNode(socket, Response.DONE, Unpooled.EMPTY_BUFFER))
+          .isEqualTo(Failure.of(ErrorCode.MALFORMED_REQUEST, "Done is not a client request"));
+      assertThat(callNode(socket, new NodeRequest.Ping(), Unpooled.EMPTY_BUFFER)).isEqualTo(Response.DONE);
+      assertThat(node.getFatalError()).isNotDone();
+    }
+  }
+
   @Test
   void refusesARecordThatIsNotACatalogRecordInTheMetadataLog() throws IOException {
     NodeConfig config = TestNode.formatCluster(directory);

@@ -1,0 +1,66 @@
+package io.tidemark.server.request;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.StreamControl;
+import io.tidemark.server.read.Subscription;
+import io.tidemark.server.replica.LogReplica;
+import io.tidemark.transport.Connection;
+import io.tidemark.transport.MemoryQuota;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The subscriptions of one connection, by request id. */
+final class ClientSubscriptions {
+  private static final int MAX_SUBSCRIPTIONS = 16_384;
+
+  private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
+  private final Map<Long, ForwardedSubscription> forwardedSubscriptions = new LinkedHashMap<>();
+
+  /** Returns whether a replica of this node serves any of them. */
+  boolean hasLocalSubscriptions() {
+    return !subscriptions.isEmpty();
+  }
+
+  void openSubscription(LogReplica replica, Connection connection, long requestId,
+      LogRequest.Subscribe request, MemoryQuota readQuota) {
+    if (subscriptions.size() >= MAX_SUBSCRIPTIONS || subscriptions.containsKey(requestId)) {
+      connection.send(requestId, Failure.of(ErrorCode.LIMIT_EXCEEDED, "request id " + requestId
+          + " is in use, or the connection has " + MAX_SUBSCRIPTIONS + " subscriptions; close some"));
+      return;
+    }
+    Subscription subscription = new Subscription(connection, requestId, request,
+        readQuota, () -> subscriptions.remove(requestId));
+    subscriptions.put(requestId, subscription);
+    replica.submitSubscription(subscription);
+  }
+
+  void addForwardedSubscription(long requestId, ForwardedSubscription subscription) {
+    forwardedSubscriptions.put(requestId, subscription);
+  }
+
+  void controlSubscription(long requestId, StreamControl control) {
+    ForwardedSubscription forwarded = forwardedSubscriptions.get(requestId);
+    if (forwarded != null && control instanceof StreamControl.AddCredit credit) {
+      forwarded.addCredit(credit.creditBytes());
+    } else if (forwarded != null) {
+      forwardedSubscriptions.remove(requestId);
+      forwarded.close();
+    }
+    Subscription subscription = subscriptions.get(requestId);
+    if (subscription == null) {
+      return;
+    }
+    switch (control) {
+      case StreamControl.AddCredit credit -> subscription.addCredit(credit.creditBytes());
+      case StreamControl.Unsubscribe _ -> subscription.close();
+    }
+  }
+
+  void close() {
+    List.copyOf(subscriptions.values()).forEach(Subscription::close);
+    forwardedSubscriptions.values().forEach(ForwardedSubscription::close);
+  }
+}

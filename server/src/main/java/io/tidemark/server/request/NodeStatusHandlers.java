@@ -1,0 +1,28 @@
+package io.tidemark.server.request;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.server.metadata.DiskProbe;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Answers pings at once, and describes the node and its cluster on the metadata log's event loop. */
+record NodeStatusHandlers(ResponseExecutor executor, Supplier<Response> clusterDescription,
+    Supplier<Response> nodeDescription, DiskProbe diskProbe) {
+  void registerHandlers(RequestTable.Builder table) {
+    table.addUncountedHandler(NodeRequest.Ping.class, (_, context) -> context.responder().respond(Response.DONE));
+    table.addNodeHandler(NodeRequest.DescribeCluster.class,
+        executor.wrapHandler(_ -> CompletableFuture.completedFuture(clusterDescription.get())));
+    table.addNodeHandler(NodeRequest.DescribeNode.class, executor.wrapHandler(this::describeNode));
+  }
+
+  private CompletableFuture<Response> describeNode(NodeRequest.DescribeNode request) {
+    if (!request.probesDisk()) {
+      return CompletableFuture.completedFuture(nodeDescription.get());
+    }
+    return diskProbe.probeDisk()
+        .thenApply(error -> error.isEmpty() ? nodeDescription.get() : Failure.of(ErrorCode.REPLICA_UNAVAILABLE, error));
+  }
+}
