@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** ArchUnit fails a rule that selects no class, so a module that is missing from the class path fails its test. */
 class ModuleDependencyTest {
-  private static final JavaClasses PRODUCTION_CLASSES = new ClassFileImporter()
+  static final JavaClasses PRODUCTION_CLASSES = new ClassFileImporter()
       .withImportOption(new ImportOption.DoNotIncludeTests())
       .importPackages("io.tidemark");
 

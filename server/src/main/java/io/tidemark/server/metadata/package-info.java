@@ -1,6 +1,4 @@
-/**
- * The catalog of logs, which every node derives from the records of the metadata log, and the requests that change it.
- */
+/** A node's use of the metadata log: founding, following the catalog, reports, and requests that change it. */
 @NullMarked
 package io.tidemark.server.metadata;
 
