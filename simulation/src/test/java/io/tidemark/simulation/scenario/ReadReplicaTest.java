@@ -112,7 +112,10 @@ class ReadReplicaTest extends MoveScenario {
     });
   }
 
-  /** No state checkpoint follows the promotion, so the rebooted voter starts as a read replica again. */
+  /**
+   * No state checkpoint follows the promotion, and stalled reads delay its replay. The rebooted voter therefore writes
+   * the durability marker of a read replica again, once the leader has confirmed its history.
+   */
   @ParameterizedTest
   @ValueSource(ints = {7, 8, 9, 10, 11, 12, 13})
   void acceptsOwnDiskWhenKilledDuringVoteAfterPromotion(int operationCount) {
@@ -125,7 +128,11 @@ class ReadReplicaTest extends MoveScenario {
     startMove(replaceVoters(nodeB));
     awaitPlacement();
     cluster.awaitConvergence(logId);
-    cluster.getNodes().forEach(SimulatedNode::losePower);
+    readReplica.losePower();
+    readReplica.start();
+    readReplica.stallReads();
+    cluster.runFor(ofMillis(1000));
+    cluster.getNodes().stream().filter(node -> !node.equals(readReplica)).forEach(SimulatedNode::losePower);
     MessageRule heldRequests = filter.holdMessages(ConsensusMessage.PreVoteRequest.class, _ -> true);
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.runFor(ofMillis(5000));
