@@ -2,6 +2,7 @@ package io.tidemark.server;
 
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.loop.NodeServices;
@@ -63,24 +64,19 @@ public final class Node {
   /**
    * Prepares an empty data directory as a founding member of a new cluster. A node that starts on an empty directory
    * without this step takes itself to have lost its data, and so does a formatted one that finds the cluster founded.
-   * An only founder has no peer to ask, so it consults {@code markerStore}.
+   *
+   * @return the former peers that an only founder will ask, according to {@code markerStore}
    */
-  public static void format(NodeConfig config, StorageContext storage, PersistentMarkerStore markerStore)
+  public static List<NodeInfo> format(NodeConfig config, StorageContext storage, PersistentMarkerStore markerStore)
       throws IOException {
     try (DataDirectory directory = openDataDirectory(config, storage)) {
       if (!directory.wasEmpty()) {
         throw new IOException("data directory " + config.dataDirectory() + " is already in use by node "
             + config.nodeId() + "; a cluster is formatted once. Start the node with 'tidemark server'");
       }
-      if (PersistentMarkerService.hasFoundedLargerCluster(config, markerStore)) {
-        LOGGER
-            .warn("the marker shows that node {} has already founded cluster {}, which other nodes have joined,"
-                + " so the node will recover from them as after the loss of its disk. To found a new cluster instead,"
-                + " empty {} and format it with another cluster-id", config.nodeId(), config.clusterId(),
-                config.dataDirectory());
-        return;
-      }
-      ClusterFounding.formatDirectory(config, storage, directory);
+      List<NodeInfo> formerPeers = PersistentMarkerService.listFormerPeers(config, markerStore);
+      ClusterFounding.formatDirectory(config, storage, directory, formerPeers);
+      return formerPeers;
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,8 +53,11 @@ public final class FileMarkerStore implements PersistentMarkerStore {
   public Optional<NodeMarker> readPersistentMarker() {
     return CompletableFuture.supplyAsync(this::readFile, THREAD_PER_TASK)
         .orTimeout(READ_TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(error -> {
-          LOGGER.warn("cannot read the marker within {}s, so a restore of the data directory before the last reboot "
-              + "stays undetected; check marker-directory: {}", READ_TIMEOUT_SECONDS, error.toString());
+          String reason = error instanceof TimeoutException
+              ? "timed out after " + READ_TIMEOUT_SECONDS + "s"
+              : error.getMessage();
+          LOGGER.warn("cannot read the marker, so a restore of the data directory before the last reboot stays "
+              + "undetected; check marker-directory: {}", reason);
           return Optional.empty();
         }).join();
   }

@@ -3,7 +3,9 @@ package io.tidemark.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.log.PersistentMarker;
+import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.NodeInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class FileMarkerStoreTest {
-  private static final NodeMarker MARKER = new NodeMarker("uuid", "/data", "node-1:7400", true,
+  private static final NodeMarker MARKER = new NodeMarker("uuid", "/data", "node-1:7400",
+      List.of(new NodeInfo(2, "rack-b", Address.parse("node-2:7400"))),
       List.of(new NodeMarker.LogMarker(7, PersistentMarker.createRemoval(new LogPosition(10, 3, 0)))));
 
   private final Path markerDirectory;

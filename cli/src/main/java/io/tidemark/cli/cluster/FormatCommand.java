@@ -1,19 +1,32 @@
 package io.tidemark.cli.cluster;
 
+import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.process.NodeProcess;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code tidemark format}. */
 @Command(name = "format", description = "Prepare a node's empty data directory, once, when founding a cluster. Never "
     + "format a replacement disk: start the server on it, and it recovers from its peers.")
 public final class FormatCommand extends ConfiguredCommand {
+  @Option(names = "--new-cluster", description = "For an only founder: confirm that its previous cluster is deleted, "
+      + "so that it does not wait for that cluster's other nodes.")
+  private boolean isNewCluster;
+
   @Override
   protected void run() throws IOException {
     // Formatting opens no socket, so the listen address needs no consent.
     NodeConfig config = loadConfig(true);
-    NodeProcess.format(config);
+    List<Integer> formerPeerIds = NodeProcess.format(config, isNewCluster).stream().map(NodeInfo::nodeId).toList();
+    if (!formerPeerIds.isEmpty()) {
+      getOutput().printNotice("tidemark: this node has already founded cluster " + config.clusterId() + ", which nodes "
+          + formerPeerIds + " joined. It will recover from them, or found a new cluster once they all run with empty "
+          + "data directories. If they no longer exist, empty " + config.dataDirectory()
+          + " and format it with --new-cluster");
+    }
     getOutput().printResult(describeNode(config), "Formatted " + config.dataDirectory() + " for node "
         + config.nodeId() + " of cluster " + config.clusterId() + ".");
   }

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.tidemark.bench.cluster.ClusterOptions;
+import io.tidemark.bench.cluster.DirectoryTrees;
 import io.tidemark.bench.cluster.LocalCluster;
 import io.tidemark.bench.cluster.LocalNode;
 import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.storage.FileMarkerStore;
+import io.tidemark.storage.NodeMarker;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -14,7 +18,9 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +57,31 @@ class NodeCommandsTest {
       assertThat(expectIoError("server --config", writeConfig("first", 1, port)))
           .contains("cannot listen on 127.0.0.1:" + port);
     }
+  }
+
+  @Test
+  void formatNamesFormerPeersOfOnlyFounderUnlessClusterIsDeclaredNew() throws IOException {
+    Path config = Files.writeString(directory.resolve("founder.properties"), """
+        cluster-id=first
+        node-id=1
+        nodes=1@rack-a@127.0.0.1:7400
+        data-directory=data
+        marker-directory=markers
+        """);
+    Path dataDirectory = directory.resolve("data");
+    var marker = new NodeMarker("uuid", dataDirectory.toString(), "127.0.0.1:7400",
+        List.of(new NodeInfo(2, "rack-b", Address.parse("127.0.0.1:7410"))), List.of());
+    new FileMarkerStore(Optional.of(directory.resolve("markers")), "first", 1).writePersistentMarker(() -> marker)
+        .join();
+
+    CommandResult result = cluster.runCommand("format --config", config);
+    result.expectSuccess();
+    assertThat(result.standardError()).contains("nodes [2]", "--new-cluster");
+    assertThat(dataDirectory.resolve("logs")).isEmptyDirectory();
+
+    DirectoryTrees.delete(dataDirectory);
+    assertThat(cluster.runCommand("format --new-cluster --config", config).standardError()).isEmpty();
+    assertThat(dataDirectory.resolve("logs")).isNotEmptyDirectory();
   }
 
   @Test

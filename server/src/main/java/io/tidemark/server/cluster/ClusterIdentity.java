@@ -3,7 +3,9 @@ package io.tidemark.server.cluster;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.config.NodeConfig;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -19,10 +21,11 @@ public final class ClusterIdentity {
    *
    * @param founding whether the node was formatted and has yet to learn if the cluster is new; {@code uuid} is then
    *        only its proposal
+   * @param formerPeers while an only founder is {@code founding}, the other members of its previous cluster
    */
-  public record State(String uuid, boolean founding) {
+  public record State(String uuid, boolean founding, List<NodeInfo> formerPeers) {
     /** The state of a node without a stored one. */
-    public static final State UNKNOWN = new State("", false);
+    public static final State UNKNOWN = new State("", false, List.of());
   }
 
   private final NodeConfig config;

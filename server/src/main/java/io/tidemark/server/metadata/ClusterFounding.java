@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,15 +67,15 @@ public final class ClusterFounding {
     identity.setState(file.readValue().orElse(ClusterIdentity.State.UNKNOWN));
   }
 
-  /** Marks the empty data directory of a founder as formatted. Blocks. */
-  public static void formatDirectory(NodeConfig config, StorageContext storage, DataDirectory directory)
-      throws IOException {
+  /** Marks the empty data directory of a founder as formatted. {@code formerPeers} must be new too. Blocks. */
+  public static void formatDirectory(NodeConfig config, StorageContext storage, DataDirectory directory,
+      List<NodeInfo> formerPeers) throws IOException {
     LogDescriptor metadataLog = MetadataLogDefinition.createDescriptor(config.nodes());
     if (metadataLog.voters().contains(config.nodeId())) {
-      boolean hasOtherFounders = config.nodes().size() > 1;
+      boolean hasPeers = config.nodes().size() > 1 || !formerPeers.isEmpty();
       openFile(config, storage)
-          .writeValue(new ClusterIdentity.State(ClusterIdentity.drawUuid(storage.random()), hasOtherFounders));
-      if (!hasOtherFounders) {
+          .writeValue(new ClusterIdentity.State(ClusterIdentity.drawUuid(storage.random()), hasPeers, formerPeers));
+      if (!hasPeers) {
         directory.createReplica(metadataLog, HardState.FOUNDING);
       }
     }
@@ -117,24 +118,28 @@ public final class ClusterFounding {
     }
     String uuid = catalog.getClusterUuid();
     if (identity.getUuid().isEmpty() && !uuid.isEmpty()) {
-      storeState(new ClusterIdentity.State(uuid, false));
+      storeState(new ClusterIdentity.State(uuid, false, List.of()));
     }
     return uuid.isEmpty() || uuid.equals(identity.getUuid());
   }
 
-  /** Every voter must answer. The other founders are asked once they have, and need not run. */
+  /** Every voter and former peer must answer. The other founders are asked once they have, and need not run. */
   private void askVoters() {
     List<Integer> voters = MetadataLogDefinition.createDescriptor(config.nodes()).voters();
-    askFounders(voters, answers -> {
-      if (answers.size() == voters.size()) {
-        askFounders(config.nodes().stream().map(NodeInfo::nodeId).filter(id -> !voters.contains(id)).toList(),
+    List<NodeInfo> requiredNodes =
+        Stream.concat(loop.nodeDirectory().listNodes(voters).stream(), identity.getState().formerPeers().stream())
+            .toList();
+    askNodes(requiredNodes, answers -> {
+      if (answers.size() == requiredNodes.size()) {
+        askNodes(config.nodes().stream().filter(node -> !voters.contains(node.nodeId())).toList(),
             _ -> foundCluster(answers.getFirst()));
         return;
       }
       if (++roundCount == ROUNDS_BEFORE_WARNING) {
         LOGGER.warn(
             "this node was formatted, and founds a cluster once the nodes {} run and are new too; only {} answer",
-            voters, answers.stream().map(answer -> answer.node().nodeId()).toList());
+            requiredNodes.stream().map(NodeInfo::nodeId).toList(),
+            answers.stream().map(answer -> answer.node().nodeId()).toList());
       }
       loop.eventLoop().schedule(RETRY_DELAY_NANOS, () -> {
         if (isUndecided()) {
@@ -145,17 +150,16 @@ public final class ClusterFounding {
   }
 
   /** Passes on the answers of the nodes that are new, in order, unless one knows of a cluster. */
-  private void askFounders(List<Integer> nodeIds, Consumer<List<StatusResponse.NodeDescription>> onAnswered) {
+  private void askNodes(List<NodeInfo> nodes, Consumer<List<StatusResponse.NodeDescription>> onAnswered) {
     List<CompletableFuture<Optional<StatusResponse.NodeDescription>>> calls =
-        replicas.getNodeDirectory().listNodes(nodeIds)
-            .stream().map(node -> loop.describeNode(node, TIMEOUT).thenApply(answer -> {
-              if (isUndecided()
-                  && answer.filter(found -> found.founding() == StatusResponse.NodeDescription.Founding.FOUNDED)
-                      .isPresent()) {
-                joinFoundedCluster("node " + node.nodeId());
-              }
-              return answer.filter(found -> found.founding() == StatusResponse.NodeDescription.Founding.NEW);
-            })).toList();
+        nodes.stream().map(node -> loop.describeNode(node, TIMEOUT).thenApply(answer -> {
+          if (isUndecided()
+              && answer.filter(found -> found.founding() == StatusResponse.NodeDescription.Founding.FOUNDED)
+                  .isPresent()) {
+            joinFoundedCluster("node " + node.nodeId());
+          }
+          return answer.filter(found -> found.founding() == StatusResponse.NodeDescription.Founding.NEW);
+        })).toList();
     CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new)).thenRun(() -> {
       if (isUndecided()) {
         onAnswered.accept(calls.stream().flatMap(call -> call.join().stream()).toList());
@@ -169,7 +173,7 @@ public final class ClusterFounding {
 
   /** All voters take the proposal of the first. If that was not formatted, the first controller draws a UUID. */
   private void foundCluster(StatusResponse.NodeDescription firstVoter) {
-    var state = new ClusterIdentity.State(firstVoter.clusterUuid(), false);
+    var state = new ClusterIdentity.State(firstVoter.clusterUuid(), false, List.of());
     lastWrite = lastWrite.thenRunAsync(() -> {
       try {
         if (!dataDirectory.listLogIds().contains(LogDescriptor.METADATA_LOG_ID)) {

@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.util.internal.PlatformDependent;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.Node;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.runtime.NodeEnvironment;
@@ -12,6 +13,7 @@ import io.tidemark.server.runtime.WarmUpControl;
 import io.tidemark.server.security.NodeTls;
 import io.tidemark.storage.FileMarkerStore;
 import io.tidemark.storage.MappedDurabilityMarkerStore;
+import io.tidemark.storage.PersistentMarkerStore;
 import io.tidemark.transport.Credentials;
 import io.tidemark.transport.Network;
 import io.tidemark.transport.netty.NettyNetwork;
@@ -20,6 +22,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -53,9 +56,14 @@ public final class NodeProcess implements AutoCloseable {
 
   /** Prepares the empty data directory of a founding node; see {@link Node#format}. */
   public static void format(NodeConfig config) throws IOException {
+    format(config, false);
+  }
+
+  /** Returns the former peers that an only founder will wait for. With {@code isNewCluster}, it waits for none. */
+  public static List<NodeInfo> format(NodeConfig config, boolean isNewCluster) throws IOException {
     try (var pools = new StoragePools("tidemark-format", failure -> haltProcess(config, failure))) {
-      Node.format(config, pools.createContext(config, UnpooledByteBufAllocator.DEFAULT, createRandom()),
-          createMarkerStore(config));
+      return Node.format(config, pools.createContext(config, UnpooledByteBufAllocator.DEFAULT, createRandom()),
+          isNewCluster ? PersistentMarkerStore.NONE : createMarkerStore(config));
     }
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.server.replica;
 import io.tidemark.core.log.DurabilityMarker;
 import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.core.log.PersistentMarker;
+import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.loop.EventLoopContext;
@@ -10,6 +11,7 @@ import io.tidemark.storage.NodeMarker;
 import io.tidemark.storage.PersistentMarkerStore;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -54,14 +56,16 @@ public final class PersistentMarkerService {
     lastWriteNanos = eventLoop.getNanoTime() - WRITE_INTERVAL_NANOS;
     // A copy that runs beside its original has both another data directory and another address.
     stored = store.readPersistentMarker().filter(marker -> hasSameDataDirectory(marker, config)
-        || marker.address().equals(config.getOwnNode().address().toString()));
+        || hasSameAddress(marker, config));
     stored.ifPresent(marker -> marker.logs().forEach(log -> storedMarkers.put(log.logId(), log.marker())));
   }
 
-  /** Returns whether the node's data directory has held the only founder of a cluster that other nodes have joined. */
-  public static boolean hasFoundedLargerCluster(NodeConfig config, PersistentMarkerStore store) {
-    return config.nodes().size() == 1 && store.readPersistentMarker()
-        .filter(marker -> marker.onlyFounderWithPeers() && hasSameDataDirectory(marker, config)).isPresent();
+  /** Returns the other members of the cluster that an only founder last had in its data directory. Blocks. */
+  public static List<NodeInfo> listFormerPeers(NodeConfig config, PersistentMarkerStore store) {
+    return config.nodes().size() != 1
+        ? List.of()
+        : store.readPersistentMarker().filter(marker -> hasSameDataDirectory(marker, config))
+            .map(NodeMarker::joinedNodes).orElse(List.of());
   }
 
   /** Returns {@code durabilityMarkerStore} extended by the log's marker, for one run of its replica. */
@@ -133,27 +137,43 @@ public final class PersistentMarkerService {
     }, eventLoop);
   }
 
-  /** A node without a cluster UUID, as on an emptied disk, keeps the stored marker until it has learned one. */
+  /**
+   * Completes with false if the write must be repeated, as it must once the node has a cluster UUID. A node with
+   * neither a UUID nor an active replica, as on an emptied disk, keeps the stored marker.
+   */
   private CompletableFuture<Boolean> writeMarkers() {
     dirty = false;
-    return directory.getIdentity().getUuid().isEmpty()
+    boolean hasUuid = !directory.getIdentity().getUuid().isEmpty();
+    return !hasUuid && currentMarkers.isEmpty()
         ? CompletableFuture.completedFuture(false)
-        : store.writePersistentMarker(this::createNodeMarker);
+        : store.writePersistentMarker(this::createNodeMarker).thenApply(isWritten -> isWritten && hasUuid);
   }
 
   private NodeMarker createNodeMarker() {
     Optional<NodeMarker> previous = findStoredMarker();
     Map<Long, PersistentMarker> markers = new TreeMap<>(previous.isPresent() ? storedMarkers : Map.of());
     markers.putAll(currentMarkers);
-    boolean isOnlyFounderWithPeers = previous.filter(NodeMarker::onlyFounderWithPeers).isPresent()
-        || (config.nodes().size() == 1 && directory.listNodes().size() > 1);
+    List<NodeInfo> joinedNodes = config.nodes().size() != 1
+        ? List.of()
+        : directory.listNodes().stream().filter(node -> node.nodeId() != config.nodeId()).toList();
+    if (joinedNodes.isEmpty()) {
+      joinedNodes = previous.map(NodeMarker::joinedNodes).orElse(List.of());
+    }
     return new NodeMarker(directory.getIdentity().getUuid(), config.dataDirectory().toString(),
-        config.getOwnNode().address().toString(), isOnlyFounderWithPeers,
+        config.getOwnNode().address().toString(), joinedNodes,
         markers.entrySet().stream().map(entry -> new NodeMarker.LogMarker(entry.getKey(), entry.getValue())).toList());
   }
 
+  /** A backup of release 0.1.0 has no cluster UUID, so both its data directory and its address must match instead. */
   private Optional<NodeMarker> findStoredMarker() {
-    return stored.filter(marker -> marker.clusterUuid().equals(directory.getIdentity().getUuid()));
+    String uuid = directory.getIdentity().getUuid();
+    return stored.filter(marker -> uuid.isEmpty()
+        ? hasSameDataDirectory(marker, config) && hasSameAddress(marker, config)
+        : marker.clusterUuid().equals(uuid));
+  }
+
+  private static boolean hasSameAddress(NodeMarker marker, NodeConfig config) {
+    return marker.address().equals(config.getOwnNode().address().toString());
   }
 
   private static boolean hasSameDataDirectory(NodeMarker marker, NodeConfig config) {

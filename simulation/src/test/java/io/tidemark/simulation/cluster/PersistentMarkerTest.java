@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
@@ -72,6 +73,28 @@ class PersistentMarkerTest extends RestoreScenario {
     assertThat(readValues(resolveLog("payments"))).containsExactly("kept");
   }
 
+  @Test
+  void resumesMovedLogByTrustAfterAllDisksAreRestoredAndRebooted() {
+    startCluster(5, 7);
+    Response.LogLocation log = createLog("payments");
+    moveLog(log, FOUNDER_IDS);
+    appendValue(resolveLog("payments"), "kept");
+    backUpNodes(IntStream.rangeClosed(1, 7).boxed().toList());
+    moveLog(log, List.of(1, 2, 3, 6, 7));
+    appendValue(resolveLog("payments"), "discarded");
+    cluster.runFor(Duration.ofSeconds(2));
+    restoreDisksAndReboot();
+    FOUNDER_IDS.forEach(nodeId -> cluster.getNetwork().resetConnections(cluster.client.getHostId(), nodeId));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    trustDisks(log, FOUNDER_IDS);
+    appendValue(resolveLog("payments"), "current");
+    cluster.runFor(Duration.ofSeconds(2));
+    rebootAllHosts();
+
+    assertThat(readValues(resolveLog("payments"), 5)).containsExactly("kept", "current");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 5})
   void electsNoLeaderAmongRestoredAndRebootedFormerVoters(int replacedCount) {
@@ -105,6 +128,46 @@ class PersistentMarkerTest extends RestoreScenario {
 
     cluster.runUntil("the rejoin of the founder", () -> cluster.getNode(1).isActive(log.logId()));
     assertThat(readValues(log, 1)).containsExactly("payment");
+  }
+
+  @Test
+  void foundsNewClusterWhenOnlyFounderIsFormattedAndAllPeersAreEmpty() {
+    startCluster(1, 3);
+    appendValue(createLog("payments"), "payment");
+    cluster.runFor(Duration.ofSeconds(20));
+    cluster.getNodes().forEach(SimulatedNode::eraseDisk);
+    formatFounder();
+    cluster.getNode(2).start();
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getNode(1).isActive(LogDescriptor.METADATA_LOG_ID)).as("before node 3 answers").isFalse();
+
+    cluster.getNode(3).start();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.getNodes()).allMatch(node -> node.isActive(LogDescriptor.METADATA_LOG_ID));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsRestoredAndRebootedBackupsWithoutClusterUuid(boolean completesUpgrade) {
+    startClusterWithoutUuid();
+    Response.LogLocation log = createLog("payments");
+    appendValue(log, "first");
+    backUpNodes(MAJORITY_IDS);
+    if (completesUpgrade) {
+      cluster.getNodes().forEach(node -> node.setFormatVersion(FormatVersion.CURRENT));
+      cluster.getNodes().forEach(SimulatedNode::kill);
+      cluster.getNodes().forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(10));
+      assertThat(cluster.getNodes()).allMatch(node -> node.getClusterFormat() == FormatVersion.CURRENT);
+    }
+    List.of(4, 5).forEach(nodeId -> cluster.getNode(nodeId).kill());
+    appendValue(log, "second");
+    cluster.runFor(Duration.ofSeconds(2));
+
+    restoreDisksAndReboot();
+
+    assertThat(MAJORITY_IDS).noneMatch(nodeId -> cluster.getNode(nodeId).isActive(log.logId()));
   }
 
   @Test
@@ -152,6 +215,16 @@ class PersistentMarkerTest extends RestoreScenario {
 
     assertThat(awaitResult(cluster.client.readRecords(log, new SubscriptionSpec(0, false, true, 6, "", TIMEOUT))))
         .isNotEmpty();
+  }
+
+  /** Without its first founder's proposal, a cluster of format 1 has no UUID, like one of release 0.1.0. */
+  private void startClusterWithoutUuid() {
+    cluster = new LargeCluster(5, 3, Map.of());
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(node -> node.setFormatVersion(FormatVersion.V1));
+    cluster.getNode(1).eraseDisk();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(10));
   }
 
   private void formatFounder() {
