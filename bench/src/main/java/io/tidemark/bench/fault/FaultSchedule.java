@@ -72,6 +72,7 @@ public final class FaultSchedule {
   public static FaultSchedule forExistingCluster(Optional<StallableNodes> nodes, Workload workload, LoadRun run,
       Consumer<String> notices) throws IOException, InterruptedException {
     FaultSchedule schedule = new FaultSchedule(null, nodes, workload, run, notices);
+    nodes.ifPresent(own -> own.requireClusterId(run.getClient().getAdmin().describeCluster().clusterId()));
     Integer[] ownIds = nodes.map(StallableNodes::getNodeIds).orElse(Set.of()).toArray(Integer[]::new);
     for (Integer[] nodeIds : run.getGroup().exchangeValues("stallable-nodes", ownIds, Integer[].class)) {
       for (Integer nodeId : nodeIds) {

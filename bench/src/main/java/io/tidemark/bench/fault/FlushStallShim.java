@@ -12,9 +12,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Stalls the flushes of chosen processes through {@code flush-stall.c}, which they load with {@code LD_PRELOAD}. The
@@ -24,8 +26,10 @@ public final class FlushStallShim {
   /** The number of slots of a shim for an existing cluster. */
   public static final int MAX_NODE_ID = 1_024;
 
-  // The slot layout of flush-stall.c: the stalled process id or 0, the number of blocked flushes, the controller's id.
-  private static final int SLOT_BYTES = 3 * Long.BYTES;
+  // The slot layout of flush-stall.c: the stalled process id or 0, the number of blocked flushes, the controller's id
+  // and the number of its heartbeats.
+  private static final int SLOT_BYTES = 4 * Long.BYTES;
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
   private static final String LIBRARY_FILE = "flush-stall.so";
   private static final String CONTROL_FILE = "flush-stall.control";
   private static final VarHandle FIELD = ValueLayout.JAVA_LONG.varHandle();
@@ -97,23 +101,34 @@ public final class FlushStallShim {
     }
   }
 
+  /** Blocks the flushes of a node's process until all of its stalls have ended, or this process stops running. */
   FaultInjector.Stall stallFlushes(int nodeId, long pid) {
     long initialCount = getBlockedFlushCount(nodeId);
     beginStall(nodeId, pid);
+    Thread heartbeat = Thread.ofPlatform().daemon().name("stall-heartbeat").start(() -> sendHeartbeats(nodeId));
     return () -> {
+      heartbeat.interrupt();
+      // A stall that the node has ended after a heartbeat timeout has an unknown duration, and does not count.
+      boolean wasActive = (long) FIELD.getVolatile(control, getSlotOffset(nodeId)) != 0;
       endStall(nodeId);
-      return getBlockedFlushCount(nodeId) > initialCount;
+      return wasActive && getBlockedFlushCount(nodeId) > initialCount;
     };
   }
 
-  /** Blocks the flushes of a node's process until each call of this method has its {@link #endStall}. */
-  public synchronized void beginStall(int nodeId, long pid) {
+  private void sendHeartbeats(int nodeId) {
+    while (!Thread.currentThread().isInterrupted()) {
+      FIELD.getAndAdd(control, getSlotOffset(nodeId) + 3 * Long.BYTES, 1L);
+      LockSupport.parkNanos(HEARTBEAT_INTERVAL.toNanos());
+    }
+  }
+
+  private synchronized void beginStall(int nodeId, long pid) {
     openStallCounts[nodeId - 1]++;
     FIELD.setVolatile(control, getSlotOffset(nodeId) + 2 * Long.BYTES, ProcessHandle.current().pid());
     FIELD.setVolatile(control, getSlotOffset(nodeId), pid);
   }
 
-  public synchronized void endStall(int nodeId) {
+  private synchronized void endStall(int nodeId) {
     if (--openStallCounts[nodeId - 1] == 0) {
       FIELD.setVolatile(control, getSlotOffset(nodeId), 0L);
     }

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 public final class StallableNodes {
   private final FlushStallShim shim;
   private final Map<Integer, ProcessHandle> processes = new TreeMap<>();
+  private final Map<Integer, String> clusterIds = new TreeMap<>();
 
   /** Throws {@link IllegalArgumentException} if no node runs under the shim in {@code shimDirectory}. */
   public StallableNodes(Path shimDirectory) throws IOException {
@@ -23,6 +24,16 @@ public final class StallableNodes {
       throw new IllegalArgumentException("no 'tidemark server --config FILE' of this user runs under the shim in "
           + shimDirectory + "; start the nodes with the variables that 'tidemark stall-shim' prints");
     }
+  }
+
+  /** Throws {@link IllegalArgumentException} if a node under the shim has another cluster id. */
+  synchronized void requireClusterId(String expectedId) {
+    clusterIds.forEach((nodeId, clusterId) -> {
+      if (!clusterId.equals(expectedId)) {
+        throw new IllegalArgumentException("node " + nodeId + " under --stall-shim has cluster-id " + clusterId
+            + ", but the benchmark runs on cluster " + expectedId + "; give each cluster its own shim directory");
+      }
+    });
   }
 
   synchronized Set<Integer> getNodeIds() {
@@ -46,7 +57,9 @@ public final class StallableNodes {
         continue;
       }
       Path configFile = Path.of("/proc/" + process.pid() + "/cwd").resolve(arguments.get(optionIndex + 1));
-      int nodeId = NodeConfig.load(configFile).getOwnNode().nodeId();
+      NodeConfig config = NodeConfig.load(configFile);
+      int nodeId = config.getOwnNode().nodeId();
+      clusterIds.put(nodeId, config.clusterId());
       ProcessHandle previous = processes.put(nodeId, process);
       if (nodeId > FlushStallShim.MAX_NODE_ID
           || (previous != null && previous.isAlive() && !previous.equals(process))) {

@@ -12,14 +12,17 @@
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <time.h>
 #include <unistd.h>
 
 #define POLL_INTERVAL_MICROS 200
+#define HEARTBEAT_TIMEOUT_MILLIS 5000
 
 struct slot {
   _Atomic int64_t stalled_pid;
   _Atomic int64_t blocked_flush_count;
   _Atomic int64_t controller_pid;
+  _Atomic int64_t heartbeat_count;
 };
 
 static struct slot *slots;
@@ -46,18 +49,45 @@ __attribute__((constructor)) static void map_control_file(void) {
   close(descriptor);
 }
 
-/* A stall ends with its controller, so that a killed benchmark does not block a node forever. */
+static int64_t get_monotonic_millis(void) {
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return (int64_t)now.tv_sec * 1000 + now.tv_nsec / 1000000;
+}
+
+static void end_stall(struct slot *slot) {
+  int64_t expected_pid = own_pid;
+  atomic_compare_exchange_strong(&slot->stalled_pid, &expected_pid, 0);
+}
+
+/* Clears the slot of a controller that has exited, because another process may get its id. */
 static int is_stalled(struct slot *slot) {
-  return slot->stalled_pid == own_pid && (kill((pid_t)slot->controller_pid, 0) == 0 || errno != ESRCH);
+  if (slot->stalled_pid == own_pid && kill((pid_t)slot->controller_pid, 0) != 0 && errno == ESRCH) {
+    end_stall(slot);
+  }
+  return slot->stalled_pid == own_pid;
+}
+
+/* A controller that is stopped or a zombie keeps its process id, but sends no heartbeat. */
+static void wait_for_stall_end(struct slot *slot) {
+  int64_t heartbeat_count = slot->heartbeat_count;
+  int64_t heartbeat_millis = get_monotonic_millis();
+  while (is_stalled(slot)) {
+    if (slot->heartbeat_count != heartbeat_count) {
+      heartbeat_count = slot->heartbeat_count;
+      heartbeat_millis = get_monotonic_millis();
+    } else if (get_monotonic_millis() - heartbeat_millis > HEARTBEAT_TIMEOUT_MILLIS) {
+      end_stall(slot);
+    }
+    usleep(POLL_INTERVAL_MICROS);
+  }
 }
 
 static void wait_while_stalled(void) {
   for (struct slot *slot = slots; slot < slots + slot_count; slot++) {
     if (is_stalled(slot)) {
       slot->blocked_flush_count++;
-      while (is_stalled(slot)) {
-        usleep(POLL_INTERVAL_MICROS);
-      }
+      wait_for_stall_end(slot);
     }
   }
 }

@@ -72,6 +72,27 @@ class MultiProcessBenchIT {
     assertThat(result.path("clock_uncertainty_ms").asDouble()).isPositive();
   }
 
+  @Test
+  void refusesTheShimOfAnotherCluster() throws Exception {
+    Files.writeString(directory.resolve("workload.json"), "{\"duration_s\": 1, \"rate\": 10}");
+    try (TemporaryCluster measured = new TemporaryCluster(directory);
+        TemporaryCluster other = new TemporaryCluster(directory)) {
+      other.enableFlushStalls(1);
+      for (TemporaryCluster cluster : List.of(measured, other)) {
+        cluster.start(new ClusterOptions(1, 1, TemporaryCluster.findFreeBasePort(1), Map.of("disk-capacity", "256MiB")),
+            false, Duration.ofMinutes(1));
+      }
+      String bootstrap = measured.getCluster().getBootstrap();
+      startProcess(bootstrap, "--stall-shim", other.getCluster().getDirectory().toString());
+      startProcess(bootstrap);
+
+      for (int index = 0; index < processes.size(); index++) {
+        assertThat(processes.get(index).waitFor()).isNotZero();
+        assertThat(readFile("errors", index)).contains("node 1 under --stall-shim has cluster-id");
+      }
+    }
+  }
+
   /** Returns the name of the run's log. */
   private String waitForFirstAppend(TidemarkClient client) throws IOException, InterruptedException {
     while (processes.stream().allMatch(Process::isAlive)) {
