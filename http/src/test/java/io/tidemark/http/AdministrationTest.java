@@ -135,6 +135,16 @@ class AdministrationTest {
   }
 
   @Test
+  void publishesNoSnapshotWithAnEmptyOrWrongChecksum() {
+    String path = log + "/snapshots?position_token=" + api.getPositionToken(logName, "") + "&offset=0&sha256=";
+
+    api.send("POST", path, MediaTypes.BYTES, new byte[1]).assertFailure(400, "INVALID_ARGUMENT");
+    api.send("POST", path + "0".repeat(64), MediaTypes.BYTES, new byte[1]).assertFailure(400, "IO_ERROR");
+
+    assertThat(api.get(log + "/snapshots").getJson()).isEmpty();
+  }
+
+  @Test
   void publishesNoSnapshotOfUnknownLengthOrWithMissingBytes() throws IOException {
     String head = "POST /api/v1/" + log + "/snapshots?position_token=" + api.getPositionToken(logName, "")
         + "&offset=0 HTTP/1.1\nHost: localhost\nConnection: close\n"

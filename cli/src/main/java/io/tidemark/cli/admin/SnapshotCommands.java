@@ -11,6 +11,7 @@ import io.tidemark.protocol.Units;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,20 +47,25 @@ public final class SnapshotCommands {
 
     @Option(names = "--sha256", paramLabel = "HEX", description = "The snapshot's SHA-256, as its writer computed it. "
         + "A --file with other content is refused.")
-    private String sha256 = "";
+    private @Nullable String sha256;
 
     @Mixin
     private PositionOptions position = new PositionOptions();
 
     @Override
     protected void run(TidemarkClient client) {
+      if (file != null && "".equals(sha256)) {
+        throw createUsageError("--sha256 is empty; pass the 64 hexadecimal digits that the file's writer computed");
+      }
+      String expectedSha256 = Objects.requireNonNullElse(sha256, "");
       SnapshotInfo snapshot;
       if (uri != null && file == null) {
         snapshot = position.getSnapshots(client).publishExternalSnapshot(logName, offset, kind, uri, sizeBytes,
-            sha256.toLowerCase(Locale.ROOT));
+            expectedSha256.toLowerCase(Locale.ROOT));
       } else if (file != null && uri == null && sizeBytes == 0) {
         try (var progress = new ProgressLine(getOutput())) {
-          snapshot = position.getSnapshots(client).publishSnapshot(logName, offset, kind, file, sha256, progress);
+          snapshot =
+              position.getSnapshots(client).publishSnapshot(logName, offset, kind, file, expectedSha256, progress);
         }
       } else {
         throw createUsageError("pass either --file, or --uri with an optional --size");

@@ -166,6 +166,9 @@ class RecordCommandsTest {
     SnapshotClient snapshots = cluster.getClient().getSnapshots();
 
     cluster.runCommand(command, Files.writeString(file, "ab")).expectError("IO_ERROR");
+    // A script's variable is empty if the writer exited before it stored the checksum.
+    assertThat(cluster.runCommand("snapshot publish checksummed --json --offset 1 --file", file, "--sha256", "")
+        .parseLines().getLast().toString()).contains("USAGE", "--sha256 is empty");
     for (int sizeBytes : List.of(0, 2)) {
       assertThatThrownBy(() -> snapshots.publishSnapshot("checksummed", 1, "default",
           new ByteArrayInputStream("abc".getBytes(UTF_8)), sizeBytes, sha256OfAbc)).hasMessageContaining(sha256OfAbc);

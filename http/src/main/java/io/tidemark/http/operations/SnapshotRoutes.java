@@ -15,6 +15,7 @@ import io.tidemark.protocol.Units;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Optional;
 
 /** The operations of {@code tidemark snapshot}. Content is streamed in constant memory. */
 public final class SnapshotRoutes {
@@ -49,12 +50,16 @@ public final class SnapshotRoutes {
       throw new HttpFailure(HttpResponseStatus.LENGTH_REQUIRED, ErrorCode.INVALID_ARGUMENT.name(),
           "Content-Length is required, because the log reserves the snapshot's space first; upload a file, not a pipe");
     }
+    Optional<String> sha256 = call.getArguments().findText("sha256");
+    if (sha256.filter(String::isEmpty).isPresent()) {
+      throw new IllegalArgumentException("sha256 is empty; pass the 64 hexadecimal digits that the writer computed");
+    }
     try (MemoryBudget.Reservation reservation = memory.openReservation()) {
       reservation.addBytes(Math.min(sizeBytes, TRANSFER_BYTES));
       SnapshotInfo snapshot =
           call.getClient().getSnapshots(ExpectedState.requireLog(call)).publishSnapshot(call.getLogName(),
               call.getArguments().requireNumber("offset"), getKind(call), exchange.getRequestBody(), sizeBytes,
-              call.getArguments().findText("sha256").orElse(""));
+              sha256.orElse(""));
       call.sendObject(HttpResponseStatus.CREATED, JsonObject.fromRecord(snapshot));
     }
   }
