@@ -1,4 +1,4 @@
-/** Segments, indexes, the flush pipeline, recovery and the snapshot store. */
+/** A node's data directory, and the storage of each replica in it. */
 @NullMarked
 package io.tidemark.storage;
 

@@ -4,7 +4,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.server.Node;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.runtime.NodeEnvironment;
-import io.tidemark.storage.MappedDurabilityMarkerStore;
+import io.tidemark.storage.marker.MappedDurabilityMarkerStore;
 import io.tidemark.transport.Network;
 import io.tidemark.transport.netty.NettyNetwork;
 import java.io.IOException;

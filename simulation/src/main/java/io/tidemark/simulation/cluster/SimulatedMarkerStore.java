@@ -1,8 +1,8 @@
 package io.tidemark.simulation.cluster;
 
 import io.tidemark.simulation.runtime.SimulatedProcess;
-import io.tidemark.storage.NodeMarker;
-import io.tidemark.storage.PersistentMarkerStore;
+import io.tidemark.storage.marker.NodeMarker;
+import io.tidemark.storage.marker.PersistentMarkerStore;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

@@ -1,4 +1,4 @@
-package io.tidemark.storage;
+package io.tidemark.storage.marker;
 
 import io.tidemark.storage.fs.FileSystem;
 import io.tidemark.storage.fs.RealFileSystem;

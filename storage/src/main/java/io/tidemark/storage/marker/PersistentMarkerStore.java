@@ -1,4 +1,4 @@
-package io.tidemark.storage;
+package io.tidemark.storage.marker;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,4 +1,4 @@
-package io.tidemark.storage;
+package io.tidemark.storage.marker;
 
 import io.tidemark.core.log.DurabilityMarker;
 import io.tidemark.core.log.DurabilityMarkerStore;

@@ -1,4 +1,4 @@
-package io.tidemark.storage;
+package io.tidemark.storage.marker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

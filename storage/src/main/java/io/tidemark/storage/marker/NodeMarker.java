@@ -1,4 +1,4 @@
-package io.tidemark.storage;
+package io.tidemark.storage.marker;
 
 import io.tidemark.core.log.PersistentMarker;
 import io.tidemark.protocol.model.NodeInfo;
