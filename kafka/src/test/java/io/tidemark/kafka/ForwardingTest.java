@@ -34,13 +34,17 @@ import org.junit.jupiter.api.io.TempDir;
 /** Requests that reach a node other than the leader of their log. */
 class ForwardingTest {
   private static final int NODE_COUNT = 3;
+  private static final Map<String, String> SETTINGS = Map.of("leader-balance-interval", "off");
 
   private static TestCluster cluster;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
-    cluster = new TestCluster(directory, NODE_COUNT, Map.of("leader-balance-interval", "off"),
-        ClientOptions.builder().build());
+    cluster = startNodes(directory, NODE_COUNT);
+  }
+
+  private static TestCluster startNodes(Path directory, int nodeCount) throws IOException {
+    return new TestCluster(directory, nodeCount, SETTINGS, ClientOptions.builder().build());
   }
 
   @AfterAll
@@ -97,12 +101,19 @@ class ForwardingTest {
 
   @Test
   void servesALogWithoutALocalReplica(@TempDir Path directory) throws IOException {
-    try (TestCluster large = new TestCluster(directory, 6)) {
+    try (TestCluster large = startNodes(directory, 6)) {
       String log = large.createLog(0);
       long logId = large.getAdmin().getLogStatus(log).logId();
       int spareId = TestCluster.repeatUntil(() -> IntStream.rangeClosed(1, 6)
           .filter(id -> !large.getListener(id).cluster().holdsReplica(logId)).toArray(), ids -> ids.length == 1)[0];
       checkAppendsAndReads(large.connectTo(spareId), log);
+
+      int formerId = large.findLeader(log);
+      int successorId = IntStream.rangeClosed(1, 6).filter(id -> id != spareId && id != formerId).min().orElseThrow();
+      moveLeader(large, log, successorId);
+      try (WireClient client = large.connectTo(spareId)) {
+        assertThat(produceBatch(client, log, createBatch(allocateProducerId(client), 0, 0, "a")).errorCode()).isZero();
+      }
     }
   }
 
@@ -165,13 +176,17 @@ class ForwardingTest {
   }
 
   private static void moveLeader(String log, int nodeId) {
-    try (WireClient client = cluster.connectTo(nodeId)) {
+    moveLeader(cluster, log, nodeId);
+  }
+
+  private static void moveLeader(TestCluster target, String log, int nodeId) {
+    try (WireClient client = target.connectTo(nodeId)) {
       waitUntil(() -> Requests.findOffset(client, log, Requests.LATEST).errorCode() == 0);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    cluster.getAdmin().transferLeadership(log, nodeId);
-    waitUntil(() -> cluster.findLeader(log) == nodeId);
+    target.getAdmin().transferLeadership(log, nodeId);
+    waitUntil(() -> target.findLeader(log) == nodeId);
   }
 
   private static List<Integer> listLeaderIds(WireClient client, String... logs) {

@@ -149,12 +149,14 @@ abstract class RetryingCall implements Operation {
     attempt = null;
     if (response instanceof Failure failure) {
       handleFailure(failure);
-    } else if (stampQuery == null) {
-      finish(response, true);
     } else if (response instanceof StatusResponse.ReplicaReport report && !isForwarded()
+        && Objects.requireNonNullElse(stampQuery, getRequest()) instanceof ReplicaRequest.DescribeReplica
         && report.status().leaderId() != report.status().nodeId()) {
+      // Every replica answers DescribeReplica, so only its report shows that the cached leader is outdated.
       handleFailure(new Failure(ErrorCode.NOT_LEADER, "node " + report.status().nodeId() + " does not lead " + subject,
           report.status().leaderId(), Optional.empty()));
+    } else if (stampQuery == null) {
+      finish(response, true);
     } else {
       stampQuery = null;
       request = CommandStamps.addStamp(getRequest(), response, context.createToken());
