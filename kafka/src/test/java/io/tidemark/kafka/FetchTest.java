@@ -224,6 +224,21 @@ class FetchTest {
   }
 
   @Test
+  void countsRefusalsAcrossAResponseThatPrecedesTheTopicsOutcome() {
+    cluster.trimLog(log, 5);
+    FetchRequestData request = createFetch(log, 4, 20_000);
+    // The unknown topic fails before the subscription to the log has a response.
+    request.setTopics(List.of(request.topics().getFirst(), createFetch("missing", 0, 0).topics().getFirst()));
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(fetchRecords(client, log, 4).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());
+      assertThat(Requests.getPartition(client.<FetchResponseData>call(request)).errorCode()).isZero();
+    }
+
+    assertThat(fetchRecords(client, log, 4).errorCode()).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+  }
+
+  @Test
   void reportsEachPartitionOfAFetchSeparately() {
     FetchRequestData request = createFetch(log, 9, 20_000);
     request.setTopics(List.of(createFetch("absent", 0, 0).topics().getFirst(), request.topics().getFirst()));

@@ -207,6 +207,11 @@ public final class FetchHandler {
         totalBytes += batches.readableBytes();
       }
       Partition<FetchRequest.Range> partition = source.partition();
+      if (result.error() == KafkaError.NONE && result.visibleOffset() < 0) {
+        // Another topic has completed the fetch before this one has an outcome, so its refusals keep their count.
+        results.add(partition.withValue(result));
+        continue;
+      }
       KafkaError error = repeatedRefusals.recordOutcome(partition.topic(), partition.value().offset(), result.error());
       repeatsRefusal |= repeatedRefusals.isRepeated(partition.topic());
       results.add(partition.withValue(result.withError(error)));
