@@ -22,6 +22,8 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   private static final int CONTROL_RESERVE_PERCENT = 2;
   private static final long MIN_CONTROL_RESERVE_BYTES = 256 << 10;
   private static final int UPLOAD_LIMIT_PERCENT = 99;
+  /** Below the thresholds of eviction and refusal, so that periodic commits on an idle log cause neither. */
+  private static final int METADATA_LIMIT_PERCENT = 80;
 
   /**
    * Returns why an append that exceeds the refusal threshold is not accepted. It is refused for good only under a
@@ -55,6 +57,9 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
             .getEvictionBytes()) {
       return Optional.of(createDiskFull("cannot shrink to " + Units.formatSize(change.budgetBytes())));
     }
+    if (pinnedBytes > data.budget.getPercentage(METADATA_LIMIT_PERCENT) && changesOnlyMetadata(command)) {
+      return Optional.of(createDiskFull("accepts no Kafka commit that changes only its metadata"));
+    }
     long reserveBytes = Math.max(MIN_CONTROL_RESERVE_BYTES, data.budget.getPercentage(CONTROL_RESERVE_PERCENT));
     // Small records may still fit after a large one has started the refusal, and are no use of the reserve.
     long usedReserveBytes = Math.min(pinnedBytes - data.budget.getRefusalBytes(),
@@ -70,6 +75,17 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
     return isBeyondBudget && command instanceof ConsumerCommand.Checkpoint checkpoint
         ? checkCheckpointDistance(checkpoint)
         : Optional.empty();
+  }
+
+  private boolean changesOnlyMetadata(Command command) {
+    if (!(command instanceof ConsumerCommand.Checkpoint checkpoint) || checkpoint.kafkaCommit().isEmpty()) {
+      return false;
+    }
+    ConsumerRecord consumer = data.consumers.get(checkpoint.name());
+    String metadata = checkpoint.kafkaCommit().get().metadata();
+    return consumer != null && consumer.isRegistered() && consumer.epoch() == checkpoint.epoch()
+        && consumer.getCheckpointOffset() == checkpoint.offset()
+        && consumer.kafkaMetadata().filter(stored -> !stored.equals(metadata)).isPresent();
   }
 
   /** Beyond the budget, a holder needs a logarithmic number of entries to leave its segment, not one per record. */

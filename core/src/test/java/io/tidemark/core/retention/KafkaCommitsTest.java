@@ -69,6 +69,24 @@ class KafkaCommitsTest {
   }
 
   @Test
+  void commitsThatChangeOnlyMetadataLeaveSpaceForAppends() {
+    startInFormat(FormatVersion.V3);
+    commitOffset(Sender.MEMBER, 60, "");
+    for (int index = 0; log.tail.bytePosition() < RetentionFixture.BUDGET_BYTES && isAdmitted(60, "next"); index++) {
+      assertThat(commitOffset(Sender.MEMBER, 60, "heartbeat-" + index)).isEqualTo(Response.DONE);
+    }
+
+    assertThat(log.getUsedBytes()).isGreaterThan(RetentionFixture.BUDGET_BYTES / 2);
+    assertThat(log.appendRecords(100)).isEmpty();
+    assertThat(isAdmitted(61, "next")).isTrue();
+  }
+
+  private boolean isAdmitted(long offset, String metadata) {
+    return log.state.checkCommand(log.segments, log.tail.bytePosition(), new ConsumerCommand.Checkpoint("audit",
+        getConsumer().epoch(), offset, 0, 0, Optional.of(new KafkaCommit(Sender.MEMBER, metadata)))).isEmpty();
+  }
+
+  @Test
   void keepsMetadataFromFormat3UntilTheCheckpointMoves() {
     startInFormat(FormatVersion.V2);
     commitOffset(Sender.MEMBER, 60, "first");

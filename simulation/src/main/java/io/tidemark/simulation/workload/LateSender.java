@@ -82,7 +82,8 @@ final class LateSender {
   private boolean isUnchangedCheckpoint(int nodeId, Message command, Response response) {
     if (!(command instanceof LogRequest.Control control
         && control.command() instanceof ConsumerCommand.Checkpoint checkpoint
-        && response instanceof Response.Done)) {
+        && response instanceof Response.Done)
+        || checkpoint.epoch() == ConsumerCommand.Checkpoint.ANY_EPOCH && checkpoint.readEpoch() <= 0) {
       return false;
     }
     return cluster.getNode(nodeId).findReplica(control.logId())
