@@ -10,6 +10,7 @@ import static io.tidemark.kafka.TestCluster.repeatUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.ConsumerRegistration;
+import io.tidemark.protocol.model.ConsumerInfo;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,35 @@ class DiscardedHistoryTest {
     assertThat(commitOffset(client, GROUP, null, log, 0)).isEqualTo(Errors.NONE);
     assertThat(fetchCommitted(client, GROUP, log).committedOffset()).isEqualTo(3);
     assertThat(commitOffset(client, GROUP, null, log, 5)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void acceptsTheCommitOfAReaderThatContinuesInARecreatedLog() {
+    assertThat(commitOffset(client, GROUP, null, log, 3)).isEqualTo(Errors.NONE);
+    cluster.getAdmin().unregisterConsumer(log, GROUP);
+    recreateLogAtItsEnd();
+
+    assertThat(repeatUntil(() -> commitOffset(client, GROUP, null, log, 2),
+        error -> error != Errors.UNKNOWN_TOPIC_OR_PARTITION)).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(commitOffset(client, GROUP, null, log, 5)).isEqualTo(Errors.NONE);
+    assertThat(fetchCommitted(client, GROUP, log).committedOffset()).isEqualTo(5);
+  }
+
+  @Test
+  void registersAGroupThatJoinsOnAConnectionThatHasUsedTheDeletedLog() {
+    assertThat(fetchCommitted(client, GROUP, log).committedOffset()).isZero();
+    recreateLogAtItsEnd();
+
+    assertThat(Requests.joinGroup(client, "group-of-" + log, log).errorCode()).isZero();
+    assertThat(cluster.getAdmin().listConsumers(log)).extracting(ConsumerInfo::checkpointOffset).containsExactly(3L);
+  }
+
+  @Test
+  void findsATimestampOnAConnectionThatHasUsedTheDeletedLog() {
+    assertThat(Requests.findOffset(client, log, 1).offset()).isZero();
+    recreateLogAtItsEnd();
+
+    assertThat(Requests.findOffset(client, log, 1).offset()).isEqualTo(3);
   }
 
   @Test

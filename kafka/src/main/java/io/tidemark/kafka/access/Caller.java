@@ -120,10 +120,18 @@ public final class Caller {
     return listLogsFrom(0, new ArrayList<>());
   }
 
-  /** Runs {@code operation} on the partition's log, unless the log cannot be resolved. */
+  /**
+   * Runs {@code operation} on the partition's log, unless the log cannot be resolved. If the cached location is that of
+   * a deleted log, runs it again on the log that has the name now.
+   */
   public CompletableFuture<Response> callLog(Partition<?> partition,
       Function<Response.LogLocation, CompletableFuture<Response>> operation) {
+    boolean hasCachedLocation = findKnownLog(partition) != null;
     return Futures.chainResponse(resolvePartition(partition), Response.LogLocation.class, operation)
+        .thenCompose(response -> hasCachedLocation && response instanceof Failure failure
+            && failure.code() == ErrorCode.UNKNOWN_LOG
+                ? Futures.chainResponse(resolveTopic(partition.topic()), Response.LogLocation.class, operation)
+                : CompletableFuture.completedFuture(response))
         .thenApply(response -> checkLocation(partition.topic(), response));
   }
 
@@ -142,7 +150,8 @@ public final class Caller {
    */
   private Optional<Response.LogLocation> findForwardedLog(LogRequest request) {
     boolean isForwarded = hasSingleBroker() || request instanceof LogRequest.Produce produce
-        && (produce.assignedSequence().isPresent() || cluster.hasLeaderWithoutListener(request.logId()));
+        && (software == ClientSoftware.UNNAMED || produce.assignedSequence().isPresent()
+            || cluster.hasLeaderWithoutListener(request.logId()));
     return isForwarded && cluster.getClusterFormat() >= FormatVersion.V2
         ? locations.values().stream().filter(location -> location.logId() == request.logId()).findAny()
         : Optional.empty();
@@ -153,7 +162,8 @@ public final class Caller {
    * several logs, it skips each broker that has answered, and reports success even if a log has moved to that broker.
    */
   public boolean hasSingleBroker() {
-    return software == ClientSoftware.UNNAMED;
+    // Until format 3, that broker might run a release that does not forward.
+    return software == ClientSoftware.UNNAMED && cluster.getClusterFormat() >= FormatVersion.V3;
   }
 
   /** Opens a channel with the node's rights. Close each of its streams. */

@@ -264,8 +264,10 @@ public final class GroupCoordinator {
   /** A subscription may name a topic that does not exist yet; its members join again when it appears. */
   private CompletableFuture<KafkaError> openLease(Caller caller, Request header, String groupId, Group group,
       String topic) {
-    return Futures.chainResponse(
-        resolveConsumer(caller, groupId, new Partition<>(topic, 0, groupId)),
+    // With the cached location of a deleted log, the member would read its successor without holding the floor.
+    CompletableFuture<Response> resolved = Futures.chainResponse(caller.resolveTopic(topic), Response.LogLocation.class,
+        _ -> resolveConsumer(caller, groupId, new Partition<>(topic, 0, groupId)));
+    return Futures.chainResponse(resolved,
         Response.LogLocation.class, location -> CompletableFuture.completedFuture(location)
             .thenComposeAsync(_ -> openConsumer(caller, groupId, group, location), eventLoop))
         .thenApply(response -> translateJoin(header, groupId, caller.checkLocation(topic, response)));

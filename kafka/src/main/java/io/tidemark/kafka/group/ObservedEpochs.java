@@ -60,10 +60,14 @@ public final class ObservedEpochs {
         .anyMatch(epoch -> epoch != ConsumerLease.getEpoch(start) && epoch != start.epochUse().previousEpoch());
   }
 
-  /** Returns whether the connection has used a deleted log of that name, or {@code offset} was beyond the end. */
+  /**
+   * Returns whether {@code offset} was beyond the end, or the connection has used a deleted log whose successor starts
+   * at offset 0. By default a successor reuses no offset, so its floor refuses those of the deleted log.
+   */
   synchronized boolean mayBeDiscarded(Response.LogLocation log, String groupId, long offset) {
     Observation observation = observations.get(new Key(log.name(), groupId));
-    return observation != null && (observation.logId() != log.logId() || offset > observation.maxOffset());
+    return observation != null
+        && (observation.logId() == log.logId() ? offset > observation.maxOffset() : log.firstOffset() == 0);
   }
 
   private OptionalLong findEpoch(Response.LogLocation log, String groupId) {

@@ -8,16 +8,11 @@ import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.kafka.wire.Partition;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
-import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.ConsumerResponse;
-import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.server.metrics.KafkaRefusal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-
 /** Reads and moves the checkpoints of a group's consumers. */
 public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusals refusals,
     ObservedEpochs observedEpochs, LateCommitGuard guard) {
@@ -63,15 +58,7 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
   private CompletableFuture<Committed> findCommitted(Request request, Partition<String> partition) {
     String groupId = partition.value();
     boolean isTool = observedEpochs.isTool(request);
-    Supplier<CompletableFuture<Response>> readCheckpoint = () -> caller.callLog(partition,
-        log -> new NonMemberOffsets(caller, log, groupId, observedEpochs).readCheckpoint());
-    boolean hasCachedLocation = caller.findKnownLog(partition) != null;
-    // UNKNOWN_LOG removes the cached location, so the second call resolves the name, which a new log may have.
-    return readCheckpoint.get()
-        .thenCompose(response -> hasCachedLocation && response instanceof Failure failure
-            && failure.code() == ErrorCode.UNKNOWN_LOG
-                ? readCheckpoint.get()
-                : CompletableFuture.completedFuture(response))
+    return caller.callLog(partition, log -> new NonMemberOffsets(caller, log, groupId, observedEpochs).readCheckpoint())
         .thenApply(response -> {
           if (response instanceof ConsumerResponse.StartPoint start) {
             return translateStart(request, partition.topic(), groupId, start, isTool);

@@ -52,22 +52,17 @@ public final class ListOffsetsHandler {
       return CompletableFuture.completedFuture(new Result(KafkaError.UNSUPPORTED_VERSION, -1, -1));
     }
     Query query = timestamp < 0 ? new Query.GetOffsets() : new Query.FindTimestamp(timestamp);
-    return caller.resolvePartition(partition).thenCompose(resolved -> {
-      if (!(resolved instanceof Response.LogLocation log)) {
-        return CompletableFuture.completedFuture(translateFailure(request, partition.topic(), (Failure) resolved));
-      }
-      return caller.getChannel().submitRequest(new LogRequest.Inspect(log.logId(), query))
-          .thenApply(response -> switch (response) {
-            case Response.Offsets offsets ->
-                new Result(KafkaError.NONE, -1, timestamp == LATEST ? offsets.endOffset() : offsets.floorOffset());
-            case ReadResponse.TimestampFound found -> new Result(KafkaError.NONE, found.timestamp(), found.offset());
-            default -> translateFailure(request, partition.topic(), (Failure) response);
-          });
-    });
+    return caller
+        .callLog(partition, log -> caller.getChannel().submitRequest(new LogRequest.Inspect(log.logId(), query)))
+        .thenApply(response -> switch (response) {
+          case Response.Offsets offsets ->
+              new Result(KafkaError.NONE, -1, timestamp == LATEST ? offsets.endOffset() : offsets.floorOffset());
+          case ReadResponse.TimestampFound found -> new Result(KafkaError.NONE, found.timestamp(), found.offset());
+          default -> translateFailure(request, partition.topic(), (Failure) response);
+        });
   }
 
   private Result translateFailure(Request request, String topic, Failure failure) {
-    caller.checkLocation(topic, failure);
     if (failure.code() == ErrorCode.BELOW_FLOOR) {
       refusals.recordRefusal(KafkaRefusal.FETCH, request, topic, failure.message());
       // The consumer of kafka-clients retries every other error until its timeout.
