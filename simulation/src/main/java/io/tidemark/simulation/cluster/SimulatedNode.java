@@ -36,9 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +52,7 @@ public final class SimulatedNode implements NodeDisk {
   private final SimulatedFileSystem fileSystem;
   private final SimulatedClock clock;
   private final DiskTiming diskTiming;
+  private final DamageTracker damageTracker;
   private final Map<Long, DurabilityMarkerStore> durabilityMarkerStores = new HashMap<>();
   private final SimulatedMarkerStore markerStore = new SimulatedMarkerStore();
   private final List<DiskExecutor> diskExecutors = new ArrayList<>();
@@ -68,16 +66,7 @@ public final class SimulatedNode implements NodeDisk {
   private boolean stopping;
   private ResourceLimits resourceLimits = ResourceLimits.UNLIMITED;
   private int formatVersion;
-  /** The damaged files that no recovery has read since, each with the process that ran when it was damaged. */
-  private final Map<Path, Optional<SimulatedProcess>> unrecoveredFiles = new TreeMap<>();
-  private final Map<Long, Long> recoveryNanosByLogId = new TreeMap<>();
   private boolean crashLosesPower;
-  private long lastDamageNanos = -1;
-  private long lastReplacementNanos = -1;
-  /** When each file was last damaged. A replica's directory stands for its records in the write-ahead log. */
-  private final Map<Path, Long> damageNanosByPath = new TreeMap<>();
-  /** The files that were damaged while this process ran. In the write-ahead log, damage also hides later records. */
-  private final Set<Path> filesDamagedInProcess = new TreeSet<>();
 
   SimulatedNode(World world, NodeConfig config, int hostId) {
     this.hostId = hostId;
@@ -87,6 +76,7 @@ public final class SimulatedNode implements NodeDisk {
     hostName = "node " + config.nodeId();
     random = world.scheduler().getRandom().createChild();
     fileSystem = new SimulatedFileSystem(random.nextLong());
+    damageTracker = new DamageTracker(fileSystem, world.scheduler()::getNowNanos, this::getReplicaPath);
     clock = world.createClock();
     diskTiming = new DiskTiming(world.scheduler(), world.parameters().maxDiskLatencyNanos);
     world.network().assignAddress(hostId, config.listenAddress());
@@ -128,14 +118,12 @@ public final class SimulatedNode implements NodeDisk {
 
   @Override
   public long getLastDamageNanos() {
-    return lastDamageNanos;
+    return damageTracker.getLastDamageNanos();
   }
 
   @Override
   public long getLastEntryLossNanos(long logId) {
-    long lossNanos = Math.max(lastReplacementNanos, recoveryNanosByLogId.getOrDefault(logId, -1L));
-    return damageNanosByPath.entrySet().stream().filter(damage -> damage.getKey().startsWith(getReplicaPath(logId)))
-        .mapToLong(Map.Entry::getValue).reduce(lossNanos, Math::max);
+    return damageTracker.getLastEntryLossNanos(logId);
   }
 
   /** Returns whether the process exists. It ends by itself after a failed flush. */
@@ -334,8 +322,8 @@ public final class SimulatedNode implements NodeDisk {
   /** Kills the process and empties the disk. The durability markers stay unless {@link #losePower} is also called. */
   public void eraseDisk() {
     kill();
-    recordDamage("has an emptied disk");
-    lastReplacementNanos = lastDamageNanos;
+    traceAction("has an emptied disk");
+    damageTracker.recordDiskReplacement();
     fileSystem.erase();
   }
 
@@ -344,8 +332,8 @@ public final class SimulatedNode implements NodeDisk {
    */
   public void restoreDisk(SimulatedFileSystem.Image image) {
     kill();
-    recordDamage("has a rolled-back disk");
-    lastReplacementNanos = lastDamageNanos;
+    traceAction("has a rolled-back disk");
+    damageTracker.recordDiskReplacement();
     fileSystem.restoreImage(image);
   }
 
@@ -368,12 +356,8 @@ public final class SimulatedNode implements NodeDisk {
 
   /** Runs {@code damage}, which changes {@code file} without ending the process, and tells the invariants. */
   public void damageInPlace(Path file, String description, Runnable damage) {
-    recordDamage(description + " in " + file);
-    recordDamagedPath(file);
-    recordLoggedReplicas(file);
-    if (process != null) {
-      filesDamagedInProcess.add(file);
-    }
+    traceAction(description + " in " + file);
+    damageTracker.recordFileDamage(file, process);
     damage.run();
   }
 
@@ -383,9 +367,8 @@ public final class SimulatedNode implements NodeDisk {
     fileSystem.cancelFaults();
     int sizeBytes = (int) fileSystem.getFileSize(file);
     int position = random.nextInt(sizeBytes + 1) >> random.nextInt(4);
-    recordDamage("has a damaged file " + file + ": " + damage + " at " + position);
-    recordDamagedPath(file);
-    recordLoggedReplicas(file);
+    traceAction("has a damaged file " + file + ": " + damage + " at " + position);
+    damageTracker.recordFileDamage(file, process);
     damage.damageFile(fileSystem, file, position);
   }
 
@@ -450,36 +433,18 @@ public final class SimulatedNode implements NodeDisk {
     }
     LogReplica replica = checkedReplicas.get(logId);
     Replica running = replica == null ? null : replica.getRunningReplica().orElse(null);
-    if (!unrecoveredFiles.isEmpty()) {
-      trackRecovery(logId, running != null);
+    if (damageTracker.hasUnrecoveredFiles()) {
+      if (running != null) {
+        damageTracker.recordRunningReplica(logId, process);
+      } else if (findStatus(logId).isPresent()) {
+        damageTracker.recordRecoveringReplica(logId);
+      }
     }
     return running;
   }
 
-  /** The first recovery after damage cuts the log there, which also loses the entries that were flushed since. */
-  private void trackRecovery(long logId, boolean isRunning) {
-    Path replicaPath = getReplicaPath(logId);
-    if (isRunning) {
-      unrecoveredFiles.entrySet().removeIf(
-          file -> file.getKey().startsWith(replicaPath) && !file.getValue().equals(Optional.ofNullable(process)));
-    } else if (findStatus(logId).isPresent()
-        && unrecoveredFiles.keySet().stream().anyMatch(file -> file.startsWith(replicaPath))) {
-      recoveryNanosByLogId.put(logId, world.scheduler().getNowNanos());
-    }
-  }
-
-  private void recordLoggedReplicas(Path file) {
-    WalInspection.findLoggedLogIds(fileSystem, file).forEach(logId -> recordDamagedPath(getReplicaPath(logId)));
-  }
-
-  private void recordDamagedPath(Path path) {
-    unrecoveredFiles.put(path, Optional.ofNullable(process));
-    damageNanosByPath.put(path, world.scheduler().getNowNanos());
-  }
-
   private void endProcess(boolean powerLoss) {
-    filesDamagedInProcess.forEach(this::recordLoggedReplicas);
-    filesDamagedInProcess.clear();
+    damageTracker.recordProcessEnd(process);
     Optional.ofNullable(process).ifPresent(SimulatedProcess::terminate);
     process = null;
     node = null;
@@ -487,11 +452,6 @@ public final class SimulatedNode implements NodeDisk {
     stopping = false;
     checkedReplicas.clear();
     world.network().detachProcess(hostId, powerLoss);
-  }
-
-  private void recordDamage(String action) {
-    traceAction(action);
-    lastDamageNanos = world.scheduler().getNowNanos();
   }
 
   private void traceAction(String action) {
