@@ -80,6 +80,18 @@
       </dependency>
       <dependency>
         <groupId>io.tidemark</groupId>
+        <artifactId>tidemark-storage</artifactId>
+        <version>${project.version}</version>
+        <classifier>simulated-disk</classifier>
+      </dependency>
+      <dependency>
+        <groupId>io.tidemark</groupId>
+        <artifactId>tidemark-storage</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>io.tidemark</groupId>
         <artifactId>tidemark-server</artifactId>
         <version>${project.version}</version>
       </dependency>

@@ -12,6 +12,10 @@
   <artifactId>tidemark-storage</artifactId>
   <description>Segments, indexes, the flush pipeline, recovery and the snapshot store.</description>
 
+  <properties>
+    <test.jvm.options>${test.jvm.cpu-bound.options}</test.jvm.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
@@ -27,4 +31,46 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- SimulatedFileSystem has a jar of its own, so that the simulator can use it and the product lacks it. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-jar</id>
+            <configuration>
+              <excludes>
+                <exclude>io/tidemark/simulation/**</exclude>
+              </excludes>
+            </configuration>
+          </execution>
+          <execution>
+            <id>simulated-disk</id>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <classifier>simulated-disk</classifier>
+              <includes>
+                <include>io/tidemark/simulation/**</include>
+              </includes>
+            </configuration>
+          </execution>
+          <execution>
+            <id>simulated-disk-tests</id>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>io/tidemark/simulation/**</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>
