@@ -76,8 +76,14 @@ class SupersededRunTest extends Scenario {
     assertThat(append).isNotDone();
   }
 
-  @Test
-  void rejectsDurabilityMarkerOfAnotherActivationWhosePositionDiskHolds() {
+  /** In the marker's term, the disk may also lack the marker's vote. In a later term, only the activation differs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsDurabilityMarkerOfAnotherActivationWhosePositionDiskHolds(boolean hasLaterTerm) {
+    if (hasLaterTerm) {
+      transferLeadership(nodeB);
+      cluster.awaitConvergence(logId);
+    }
     filter.holdMessagesTo(nodeC, ConsensusMessage.FromLeader.class);
 
     nodeC.replaceDurabilityMarkers(firstDurabilityMarkers);
