@@ -26,11 +26,21 @@ sealed interface ActivationState {
     return this instanceof Trusted trusted ? trusted.trust() : null;
   }
 
+  /** Returns whether the replica keeps a durability marker that can activate the next run. */
+  default boolean hasActiveMarker() {
+    return this instanceof Active || (this instanceof Proven proven && proven.wasLostAndRolledBack());
+  }
+
   /** The replica has no proof, and counts toward no quorum. A read replica stays in this state. */
   record Recovering() implements ActivationState {}
 
-  /** The replica has a proof, and becomes active once its durable hard state no longer marks it as faulty. */
-  record Proven(ReplicaEvent proof) implements ActivationState {}
+  /**
+   * The replica has a proof, and becomes active once its durable hard state no longer marks it as faulty.
+   *
+   * @param wasLostAndRolledBack whether the hard state had both faults when the proof arrived. The durability marker is
+   *        then active already; it activates no run whose disk is still faulty
+   */
+  record Proven(ReplicaEvent proof, boolean wasLostAndRolledBack) implements ActivationState {}
 
   /**
    * The replica counts toward quorums by an operator's decision. No durability marker carries that into the next run.

@@ -229,7 +229,7 @@ final class RestartGuard {
         writeDurabilityMarker();
       }
       case Trusted trusted -> endTrustIfSettled(trusted.trust());
-      case Proven proven -> acceptProof(proven.proof());
+      case Proven proven -> activateIfFaultCleared(proven.proof());
       case Recovering _ -> acceptEntryProofIfDurable();
       case Revoked _ -> {
       }
@@ -291,7 +291,7 @@ final class RestartGuard {
 
   /** Ends the replica's part in quorums and reads for the rest of this run, and keeps the next from inheriting it. */
   void revokeActivation() {
-    if (activationState instanceof Active) {
+    if (activationState.hasActiveMarker()) {
       durabilityMarkerStore.writeDurabilityMarker(DurabilityMarker.UNPROVEN);
     }
     if (!isRevoked()) {
@@ -300,7 +300,7 @@ final class RestartGuard {
   }
 
   private void restartIfSuperseded() {
-    if (activationState instanceof Active
+    if (activationState.hasActiveMarker()
         && log.getHardState().getActivation(config.nodeId()).nonce() != activationNonce) {
       revokeActivation();
       host.restartReplica("a later run of this node has rejoined the log; the replica must rejoin too");
@@ -403,12 +403,21 @@ final class RestartGuard {
     acceptProof(event);
   }
 
+  private void acceptProof(ReplicaEvent event) {
+    activationState = new Proven(event, log.getHardState().lost() && log.getHardState().isRolledBack());
+    restartIfSuperseded();
+    if (!isRevoked()) {
+      activateIfFaultCleared(event);
+    }
+  }
+
   /**
    * Activates the replica once its disk no longer marks it as faulty. Otherwise a learner could become a voter and be
    * lost again after a crash, in addition to the minority of voters that may be faulty.
    */
-  private void acceptProof(ReplicaEvent event) {
-    activationState = new Proven(event);
+  private void activateIfFaultCleared(ReplicaEvent event) {
+    // After a kill, the marker of a removal or an erased disk would mark the completed disk as rolled back.
+    writeDurabilityMarker();
     clearFault();
     if (!log.getDurableHardState().isFaulty()) {
       activate(new Active(event), event);
@@ -445,7 +454,7 @@ final class RestartGuard {
   }
 
   private void writeDurabilityMarker() {
-    if (!(activationState instanceof Active)) {
+    if (!activationState.hasActiveMarker()) {
       return;
     }
     LogPosition durable = log.getWatermarks().getDurable().position();

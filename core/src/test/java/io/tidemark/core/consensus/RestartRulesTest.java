@@ -2,6 +2,7 @@ package io.tidemark.core.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.log.DurabilityMarker;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogTail;
@@ -155,6 +156,33 @@ class RestartRulesTest extends ReplicaFixture {
     assertThat(receiveRejoinEntry(nonce + 1, LogPosition.START))
         .containsExactly("save term=1 activations=[1]", "mark 0@0", "restart", "append 3@1 REJOIN", "flush");
     assertThat(completeFlush()).isEmpty();
+  }
+
+  @Test
+  void replacesTheMarkerOfItsRemovalBeforeItClearsLost() {
+    rejoinAfterRemoval();
+
+    assertThat(completeFlush()).startsWith("mark 3@1", "save term=1 activations=[1]");
+    assertThat(raft.canServeReads()).isFalse();
+    storage.completeOldestFlush();
+    assertThat(restartReplica(storage.getDurableImage())).contains("ACTIVE_BY_WITNESS");
+  }
+
+  @Test
+  void staysLostAfterAKillBetweenReplacingTheMarkerOfItsRemovalAndClearingLost() {
+    rejoinAfterRemoval();
+    completeFlush();
+
+    assertThat(restartReplica(storage.getDurableImage())).doesNotContain("ACTIVE_BY_WITNESS");
+    assertThat(raft.isLost()).isTrue();
+  }
+
+  /** The next flush makes the committed rejoin entry durable. */
+  private void rejoinAfterRemoval() {
+    host.writeDurabilityMarker(DurabilityMarker.createRollback(createPosition(2, 1), 0, true));
+    restartReplica(RecordingStorage.Image.createEmpty(HardState.LOST));
+    followWithEntries(1, 1);
+    receiveRejoinEntry(nonce, createPosition(3, 1));
   }
 
   private List<String> receiveRejoinEntry(long rejoiningNonce, LogPosition commit) {

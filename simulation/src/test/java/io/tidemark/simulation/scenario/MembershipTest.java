@@ -71,6 +71,25 @@ class MembershipTest extends MoveScenario {
     assertThat(getStatus(learner).state()).isEqualTo(ReplicaStatus.State.RECOVERING);
   }
 
+  /** The kill follows the node's proof, at each step of the write that clears {@code lost} in its hard state. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void readdedVoterIsNotRolledBackAfterKillDuringActivation(int operationCount) {
+    startMove(replaceVoters(nodeE));
+    cluster.awaitMoves(client);
+    runUntil("the deletion of the replica", () -> !nodeE.storesReplica(logId));
+    startMove(founders);
+    runUntil("the proof", () -> nodeE.findReplica(logId).filter(replica -> !replica.getRaft().isLost()).isPresent());
+
+    nodeE.crashAfterDiskOperations(operationCount, false);
+    runUntil("the kill", () -> !nodeE.isRunning());
+    filter.isolateNodes(nodeE);
+    startNode(nodeE);
+
+    assertThat(getRaft(nodeE).isRolledBack() && !getRaft(nodeE).isLost()).as("rolled back but not lost").isFalse();
+    assertThat(getStatus(nodeE).state()).isIn(ReplicaStatus.State.LOST, ReplicaStatus.State.ACTIVE);
+  }
+
   @Test
   void commitsNothingOnIsolatedLeaderThatAddsNodes() {
     transferLeadership(keptVoter);
