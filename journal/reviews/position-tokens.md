@@ -25,6 +25,9 @@ guess. Restoring an older snapshot would apply records twice.
 - An independent recorder and checker: 300 s with 16 faults and 822,790 acknowledged records, and 200 s of overlapping faults
   with Java, HTTP, command-line and Kafka clients and 191 created logs. No promise was violated.
 
+The simulator and the fault runs now send tokens. With the epoch check of evictions removed, 16 of 120 seeds fail. A fault run of 90 s
+had 38 acknowledged and 32 refused checkpoints with tokens.
+
 ## Changed tests
 
 | Test | Verdict |
@@ -36,6 +39,10 @@ guess. Restoring an older snapshot would apply records twice.
 
 ## Left
 
+- Of seeds 1 to 1,500, seed 511 fails `Progress`, also at commit `7ed82514`. All nodes lose power in a joint membership of the metadata
+  log, a new voter's disk is rolled back, and the leader's is emptied. The election needs the new voter, which starts no replica,
+  probably because its catalog lacks the move and no replica can serve a newer one. Three scripted forms of that sequence recovered, so a
+  further condition is unknown, and there is no test.
 - After a crash above a restore, a projection without a history must start empty, unless a snapshot covers its state.
 - An evicted projection of 0.2.0 cannot register above a restore.
 - `--exec 'cat | head -n 1'` can succeed on a short input, because `cat` has read all of it and every process exits with 0.
