@@ -9,7 +9,6 @@ import io.tidemark.core.consensus.ReplicationMemory;
 import io.tidemark.core.consensus.Timeouts;
 import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.core.log.Entry;
-import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.message.ConsensusMessage;
@@ -20,24 +19,14 @@ import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.leadership.SleepController;
-import io.tidemark.server.leadership.SlowLeaderService;
-import io.tidemark.server.leadership.UnreachableLeaderService;
 import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.peer.RackRelay;
-import io.tidemark.server.read.FanOut;
-import io.tidemark.server.read.ReadContext;
 import io.tidemark.server.read.Subscription;
-import io.tidemark.server.repair.GapService;
 import io.tidemark.server.repair.RepairService;
-import io.tidemark.server.repair.SpaceService;
-import io.tidemark.server.repair.TrustService;
-import io.tidemark.server.retention.RetentionService;
 import io.tidemark.server.runtime.CoalescingPolicy;
 import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.server.runtime.Responder;
-import io.tidemark.server.service.ReplicaContext;
-import io.tidemark.server.service.ReplicaService;
 import io.tidemark.storage.ReplicaStore;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
@@ -66,15 +55,8 @@ final class ReplicaIncarnation implements ReplicaHost {
   private final EventLoop eventLoop;
   private final Timeouts timeouts;
   private final Replica replica;
-  private final RepairService repairService;
-  private final SpaceService space;
-  private final List<ReplicaService> services;
-  private final LeaderSampler sampler;
-  private final ReplicaRecordSource recordSource;
-  private final FanOut fanOut;
-  private final ReplicaRequests requests;
+  private final ReplicaServices services;
   private final RackRelay relay;
-
   private final SleepController sleep;
   private final Runnable scrubTurn;
   private boolean closed;
@@ -103,22 +85,7 @@ final class ReplicaIncarnation implements ReplicaHost {
     sleep = new SleepController(consensusConfig, setup.services().peerMonitor(), eventLoop, this::requestDrain);
     replica = new Replica(consensusConfig, descriptor, this, setup.store(), setup.store().getRecoveredLog(),
         durabilityMarkerStore, founding);
-    ReplicaContext context =
-        new ReplicaContext(config, descriptor, setup.services().nodeDirectory(), replica, setup.store(), eventLoop,
-            task -> eventLoop.execute(() -> runGuarded(task)), getAllocator(), setup.loop().client());
-    repairService = new RepairService(context, owner::restart);
-    space = new SpaceService(context, owner.getSpaceAccount());
-    RetentionService retention = new RetentionService(context, space);
-    sampler = new LeaderSampler(descriptor.logId(), replica.getRaft(), retention, setup.services().peerMonitor());
-    services = List.of(space, retention, repairService, new GapService(context, owner::discardFiles),
-        new TrustService(context), new UnreachableLeaderService(context),
-        new SlowLeaderService(context, setup.loop().getPeerLatencies()), new StatusService(context),
-        new OutageReporter(context));
-    recordSource = new ReplicaRecordSource(replica);
-    fanOut = new FanOut(recordSource,
-        new ReadContext("node " + config.nodeId(), descriptor.name(), eventLoop, context.guardedExecutor(),
-            setup.services().catchUpBudget(), config.electionTimeout().multipliedBy(2), config.leaderStallTimeout()));
-    requests = new ReplicaRequests(context, services);
+    services = new ReplicaServices(owner, setup, replica, task -> eventLoop.execute(() -> runGuarded(task)));
     nextTickNanos = eventLoop.getNanoTime();
     lingerEndNanos = nextTickNanos;
     lastFrameProgressNanos = nextTickNanos;
@@ -130,11 +97,11 @@ final class ReplicaIncarnation implements ReplicaHost {
   }
 
   RepairService getRepairService() {
-    return repairService;
+    return services.getRepair();
   }
 
   LeaderSampler getSampler() {
-    return sampler;
+    return services.getSampler();
   }
 
   boolean isClosed() {
@@ -152,7 +119,7 @@ final class ReplicaIncarnation implements ReplicaHost {
       // The client waits for the successor of the current leader.
       sleep.suspectLeader();
     }
-    requests.handleRequest(request, payload, responder);
+    services.getRequests().handleRequest(request, payload, responder);
   }
 
   void handlePeerMessage(int senderId, PeerMessage.Consensus envelope, List<Entry> entries) {
@@ -173,7 +140,7 @@ final class ReplicaIncarnation implements ReplicaHost {
   }
 
   void openSubscription(Subscription subscription) {
-    fanOut.openSubscription(subscription);
+    services.getFanOut().openSubscription(subscription);
   }
 
   /** Runs a task unless the run has ended. An exception means that its state can no longer be trusted. */
@@ -205,9 +172,7 @@ final class ReplicaIncarnation implements ReplicaHost {
     sleep.close();
     setup.services().scrubScheduler().removeReplica(scrubTurn);
     replica.close();
-    fanOut.close();
-    services.forEach(ReplicaService::close);
-    requests.close();
+    services.close();
     setup.store().close(onClosed);
   }
 
@@ -266,7 +231,7 @@ final class ReplicaIncarnation implements ReplicaHost {
 
   @Override
   public boolean hasReaders() {
-    return fanOut.hasReaders();
+    return services.getFanOut().hasReaders();
   }
 
   @Override
@@ -277,12 +242,12 @@ final class ReplicaIncarnation implements ReplicaHost {
 
   @Override
   public boolean mustDelayCatchUp(long endBytePosition) {
-    return space.mustDelayCatchUp(endBytePosition);
+    return services.getSpace().mustDelayCatchUp(endBytePosition);
   }
 
   @Override
   public boolean holdsRequiredSnapshots() {
-    return services.stream().allMatch(ReplicaService::isComplete);
+    return services.isComplete();
   }
 
   @Override
@@ -292,16 +257,7 @@ final class ReplicaIncarnation implements ReplicaHost {
 
   @Override
   public void onEntryApplied(Entry entry) {
-    if (entry.header().type() == EntryType.DATA) {
-      setup.services().catchUpBudget().recordAppend(entry.getSize(), replica.getRaft().getUnflushedBytes(),
-          eventLoop.getNanoTime());
-      if (fanOut.hasSubscriptions()) {
-        fanOut.addRecords(recordSource.retainChunk(entry), entry.getSize());
-      }
-    }
-    for (ReplicaService service : services) {
-      service.onEntryApplied(entry.header());
-    }
+    services.onEntryApplied(entry);
   }
 
   @Override
@@ -339,13 +295,12 @@ final class ReplicaIncarnation implements ReplicaHost {
       runTick();
     }
     replica.drain();
-    fanOut.publishRecords();
-    services.forEach(ReplicaService::onDrained);
+    services.onDrained();
     if (owner.getLeaderId() != replica.getRaft().getLeaderId()) {
       owner.setLeaderId(replica.getRaft().getLeaderId());
     }
     sleep.updateState(replica.getRaft(), isTick);
-    ticking = !sleep.isAsleep() || !isTick || hasPendingWork();
+    ticking = !sleep.isAsleep() || !isTick || services.hasPendingWork();
     long now = eventLoop.getNanoTime();
     if (!sleep.isAsleep()) {
       long delayNanos = replica.getRaft().getDeadlineNanos() - getNanoTime();
@@ -368,16 +323,11 @@ final class ReplicaIncarnation implements ReplicaHost {
       lastTickedIndex = replica.getRaft().getTail().getIndex();
       lingerEndNanos = now + TICK_LINGER_NANOS;
     }
-    services.forEach(ReplicaService::onTick);
-    fanOut.onTick();
-  }
-
-  private boolean hasPendingWork() {
-    return fanOut.hasPendingWork() || services.stream().anyMatch(ReplicaService::hasPendingWork);
+    services.onTick();
   }
 
   private void takeScrubTurn() {
-    services.forEach(service -> service.onScrubTurn(() -> setup.services().scrubScheduler().requestTurn(scrubTurn)));
+    services.onScrubTurn(() -> setup.services().scrubScheduler().requestTurn(scrubTurn));
   }
 
   /** A follower's deadline moves with every message, so an early timer is left to fire rather than replaced. */

@@ -1,0 +1,118 @@
+package io.tidemark.server.replica;
+
+import io.tidemark.core.log.EntryType;
+import io.tidemark.server.read.ReadContext;
+import io.tidemark.server.runtime.CatchUpBudget;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.replica.Replica;
+import io.tidemark.server.leadership.SlowLeaderService;
+import io.tidemark.server.leadership.UnreachableLeaderService;
+import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.server.loop.NodeServices;
+import io.tidemark.server.read.FanOut;
+import io.tidemark.server.repair.GapService;
+import io.tidemark.server.repair.RepairService;
+import io.tidemark.server.repair.SpaceService;
+import io.tidemark.server.repair.TrustService;
+import io.tidemark.server.retention.RetentionService;
+import io.tidemark.server.service.ReplicaContext;
+import io.tidemark.server.service.ReplicaService;
+import java.util.List;
+import java.util.concurrent.Executor;
+/** Creates the services of one {@link ReplicaIncarnation}, and passes its events to them. Used on its event loop. */
+final class ReplicaServices {
+  private final ReplicaContext context;
+  private final CatchUpBudget catchUpBudget;
+  private final RepairService repair;
+  private final SpaceService space;
+  /** In the order in which they get requests and events. */
+  private final List<ReplicaService> all;
+  private final LeaderSampler sampler;
+  private final ReplicaRecordSource recordSource;
+  private final FanOut fanOut;
+  private final ReplicaRequests requests;
+
+  ReplicaServices(LogReplica owner, ReplicaIncarnation.Setup setup, Replica replica, Executor guardedExecutor) {
+    NodeConfig config = setup.config();
+    NodeServices node = setup.services();
+    EventLoopContext loop = setup.loop();
+    context = new ReplicaContext(config, setup.descriptor(), node.nodeDirectory(), replica, setup.store(),
+        loop.eventLoop(), guardedExecutor, setup.environment().network().getAllocator(), loop.client());
+    catchUpBudget = node.catchUpBudget();
+    repair = new RepairService(context, owner::restart);
+    space = new SpaceService(context, owner.getSpaceAccount());
+    var retention = new RetentionService(context, space);
+    all = List.of(space, retention, repair, new GapService(context, owner::discardFiles),
+        new TrustService(context), new UnreachableLeaderService(context),
+        new SlowLeaderService(context, loop.getPeerLatencies()), new StatusService(context),
+        new OutageReporter(context));
+    sampler = new LeaderSampler(setup.descriptor().logId(), replica.getRaft(), retention, node.peerMonitor());
+    recordSource = new ReplicaRecordSource(replica);
+    fanOut = new FanOut(recordSource,
+        new ReadContext("node " + config.nodeId(), setup.descriptor().name(), loop.eventLoop(), guardedExecutor,
+            catchUpBudget, config.electionTimeout().multipliedBy(2), config.leaderStallTimeout()));
+    requests = new ReplicaRequests(context, all);
+  }
+
+  RepairService getRepair() {
+    return repair;
+  }
+
+  SpaceService getSpace() {
+    return space;
+  }
+
+  LeaderSampler getSampler() {
+    return sampler;
+  }
+
+  FanOut getFanOut() {
+    return fanOut;
+  }
+
+  ReplicaRequests getRequests() {
+    return requests;
+  }
+
+  boolean isComplete() {
+    return all.stream().allMatch(ReplicaService::isComplete);
+  }
+
+  void onEntryApplied(Entry entry) {
+    if (entry.header().type() == EntryType.DATA) {
+      catchUpBudget.recordAppend(entry.getSize(), context.replica().getRaft().getUnflushedBytes(),
+          context.eventLoop().getNanoTime());
+      if (fanOut.hasSubscriptions()) {
+        fanOut.addRecords(recordSource.retainChunk(entry), entry.getSize());
+      }
+    }
+    for (ReplicaService service : all) {
+      service.onEntryApplied(entry.header());
+    }
+  }
+
+  void onDrained() {
+    fanOut.publishRecords();
+    all.forEach(ReplicaService::onDrained);
+  }
+
+  void onTick() {
+    all.forEach(ReplicaService::onTick);
+    fanOut.onTick();
+  }
+
+  boolean hasPendingWork() {
+    return fanOut.hasPendingWork() || all.stream().anyMatch(ReplicaService::hasPendingWork);
+  }
+
+  void onScrubTurn(Runnable requestNextTurn) {
+    all.forEach(service -> service.onScrubTurn(requestNextTurn));
+  }
+
+  void close() {
+    fanOut.close();
+    all.forEach(ReplicaService::close);
+    requests.close();
+  }
+}
