@@ -70,15 +70,15 @@ public final class SleepController {
   /**
    * Decides, after a turn of the replica, whether it sleeps.
    *
-   * @param isTick whether to do the checks that are too costly for every turn of a busy log
+   * @param isCheckDue whether to do the checks that are too costly for every turn of a busy log
    */
-  public void updateState(RaftReplica raft, boolean isTick) {
+  public void updateState(RaftReplica raft, boolean isCheckDue) {
     if (peerLost) {
       peerLost = false;
       handlePeerLoss(raft);
     }
     boolean roleChanged = raft.getTerm() != term || raft.getLeaderId() != leaderId;
-    if (isTick || roleChanged) {
+    if (isCheckDue || roleChanged) {
       watchPeers(raft);
     }
     if (roleChanged || peerChanged) {

@@ -7,12 +7,14 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.peer.PeerLatencies;
+import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.service.ReplicaContext;
 import io.tidemark.server.service.ReplicaService;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,7 @@ public final class SlowLeaderService implements ReplicaService {
   private long timedIndex;
   private long timedNanos;
   private int remainingCheckCount;
+  private long nextCheckNanos;
   private long term;
   /** The consecutive checks that found the leader of {@code term} slow. */
   private int slowCheckCount;
@@ -57,8 +60,14 @@ public final class SlowLeaderService implements ReplicaService {
   }
 
   @Override
-  public boolean hasPendingWork() {
-    return false;
+  public OptionalLong getDeadlineNanos() {
+    return Deadlines.createIf(remainingCheckCount > 0, nextCheckNanos);
+  }
+
+  @Override
+  public void onDeadline() {
+    scheduleCheck();
+    checkLeader();
   }
 
   @Override
@@ -81,11 +90,12 @@ public final class SlowLeaderService implements ReplicaService {
 
   @Override
   public void close() {
-    // The guarded executor drops a pending check.
+    // The answer to an open request is not used.
   }
 
   private void scheduleCheck() {
-    context.eventLoop().schedule(CHECK_INTERVAL_NANOS, () -> context.guardedExecutor().execute(this::checkLeader));
+    nextCheckNanos =
+        Deadlines.roundDown(context.eventLoop().getNanoTime(), Deadlines.RESOLUTION_NANOS) + CHECK_INTERVAL_NANOS;
   }
 
   private void checkLeader() {
@@ -111,9 +121,6 @@ public final class SlowLeaderService implements ReplicaService {
       increaseBackoff();
       slowCheckCount = 0;
       remainingCheckCount = 0;
-    }
-    if (remainingCheckCount > 0) {
-      scheduleCheck();
     }
   }
 

@@ -9,6 +9,7 @@ import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.service.ReplicaContext;
 import io.tidemark.server.service.ReplicaService;
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,8 +50,8 @@ public final class UnreachableLeaderService implements ReplicaService {
   }
 
   @Override
-  public boolean hasPendingWork() {
-    return false;
+  public OptionalLong getDeadlineNanos() {
+    return OptionalLong.empty();
   }
 
   @Override

@@ -4,11 +4,13 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.server.read.DiskReadQueue.Policy;
 import io.tidemark.server.read.DiskReadQueue.Request;
+import io.tidemark.server.runtime.Deadlines;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -58,14 +60,19 @@ final class BacklogReader {
     queue.removeRequest(subscription);
   }
 
-  boolean hasPendingReads() {
-    return !queue.isEmpty();
+  /** Returns when {@link #checkTimeout} would fail the waiting readers. */
+  OptionalLong getDeadlineNanos() {
+    if (queue.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    long timeoutNanos = context.readTimeout().toNanos();
+    return readStartNanos.values().stream().mapToLong(startNanos -> startNanos + timeoutNanos)
+        .reduce(Deadlines::selectEarlier);
   }
 
   /** Sends the waiting readers elsewhere if the disk is blocked. */
   void checkTimeout(long nowNanos) {
-    long timeoutNanos = context.readTimeout().toNanos();
-    if (readStartNanos.values().stream().anyMatch(startNanos -> nowNanos - startNanos > timeoutNanos)) {
+    if (Deadlines.isDue(getDeadlineNanos(), nowNanos)) {
       queue.removeAllRequests().forEach(request -> request.reader().fail(source.createUnavailableFailure()));
     }
   }

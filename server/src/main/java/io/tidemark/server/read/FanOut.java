@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -27,7 +28,7 @@ public final class FanOut {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final int MAX_UNPUBLISHED_BYTES = 512 << 10;
-  private static final int READER_LINGER_TICKS = 50;
+  private static final int READER_LINGER_CHECK_COUNT = 50;
 
   private final RecordSource source;
   private final ReadContext context;
@@ -36,7 +37,7 @@ public final class FanOut {
   private List<RecordChunk> unpublished = new ArrayList<>();
   private long unpublishedBytes;
   private int subscriptionCount;
-  private int remainingReaderTicks;
+  private int remainingLingerCheckCount;
   private long publishedOffset;
   private long nextPublishNanos;
   private boolean publishScheduled;
@@ -58,7 +59,7 @@ public final class FanOut {
 
   /** Returns whether there are subscriptions, or were recently, as with a reader that polls. */
   public boolean hasReaders() {
-    return subscriptionCount > 0 || remainingReaderTicks > 0;
+    return subscriptionCount > 0 || remainingLingerCheckCount > 0;
   }
 
   /** Returns whether any subscription is open; otherwise {@link #addRecords} can be skipped. */
@@ -110,19 +111,22 @@ public final class FanOut {
    * Sends readers elsewhere when the source cannot tell whether it is current, or when a blocked disk keeps it from
    * supplying their records. The node still answers pings then, so their clients would wait indefinitely.
    */
-  public void onTick() {
+  public void onActivity() {
     long now = context.eventLoop().getNanoTime();
     if (source.measureStalenessNanos(now) > context.stalenessTimeout().toNanos()) {
       Failure failure = source.createUnavailableFailure();
       groups.values().forEach(group -> group.failSubscriptions(failure, false));
     }
-    backlog.checkTimeout(now);
-    remainingReaderTicks = Math.max(0, remainingReaderTicks - 1);
+    remainingLingerCheckCount = Math.max(0, remainingLingerCheckCount - 1);
   }
 
-  /** Returns whether {@link #onTick} must go on although the log is idle. */
-  public boolean hasPendingWork() {
-    return backlog.hasPendingReads();
+  /** Returns when {@link #onDeadline} must run next, even if the log is idle. */
+  public OptionalLong getDeadlineNanos() {
+    return backlog.getDeadlineNanos();
+  }
+
+  public void onDeadline() {
+    backlog.checkTimeout(context.eventLoop().getNanoTime());
   }
 
   public void close() {
@@ -143,7 +147,7 @@ public final class FanOut {
     context.guardedExecutor().execute(() -> {
       backlog.cancelRead(subscription);
       subscriptionCount--;
-      remainingReaderTicks = READER_LINGER_TICKS;
+      remainingLingerCheckCount = READER_LINGER_CHECK_COUNT;
       if (group.countRemoval() == 0) {
         groups.remove(group.getEventLoop());
       }

@@ -83,7 +83,7 @@ public interface RecordSource {
 
   /**
    * Returns for how long the source has been unable to confirm that it is current, or to make committed records
-   * visible. It is called on each {@link FanOut#onTick}, and may measure from the first call that sees a delay.
+   * visible. It is called on each {@link FanOut#onActivity}, and may measure from the first call that sees a delay.
    */
   long measureStalenessNanos(long nowNanos);
 

@@ -9,11 +9,13 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
+import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.service.ReplicaContext;
 import io.tidemark.server.service.ReplicaService;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -46,17 +48,14 @@ public final class GapService implements ReplicaService {
    * answers stores every record from that floor, so the files here are not the last copy.
    */
   @Override
-  public void onTick() {
-    long nowNanos = context.eventLoop().getNanoTime();
-    boolean isServing = raft.getState() == ReplicaStatus.State.ACTIVE
-        || raft.getState() == ReplicaStatus.State.READ_REPLICA;
-    if (!isServing || raft.canServeReads() || nowNanos - nextQueryNanos < 0 || context.listPeers().isEmpty()) {
-      return;
-    }
-    nextQueryNanos = nowNanos + QUERY_INTERVAL.toNanos();
+  public void onDeadline() {
+    nextQueryNanos = context.eventLoop().getNanoTime() + QUERY_INTERVAL.toNanos();
     LocalFloor localFloor = LocalFloor.of(raft.getSegments());
     // The client's own order would always begin with the same nodes, whose refusals can take the whole timeout.
     List<NodeInfo> peers = context.listPeers();
+    if (peers.isEmpty()) {
+      return;
+    }
     NodeInfo peer = peers.get(Math.floorMod(queryCount++, peers.size()));
     var query = new LogRequest.Inspect(context.descriptor().logId(), new Query.GetOffsets());
     context.client().callNode(peer, query, QUERY_INTERVAL).thenAcceptAsync(response -> {
@@ -68,8 +67,10 @@ public final class GapService implements ReplicaService {
   }
 
   @Override
-  public boolean hasPendingWork() {
-    return !raft.canServeReads();
+  public OptionalLong getDeadlineNanos() {
+    boolean isServing = raft.getState() == ReplicaStatus.State.ACTIVE
+        || raft.getState() == ReplicaStatus.State.READ_REPLICA;
+    return Deadlines.createIf(isServing && !raft.canServeReads(), nextQueryNanos);
   }
 
   @Override

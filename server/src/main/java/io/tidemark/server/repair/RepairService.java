@@ -19,6 +19,7 @@ import io.tidemark.server.service.ReplicaService;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -54,7 +55,7 @@ public final class RepairService implements ReplicaService {
   }
 
   public void addDamagedEntry(long index) {
-    context.requestTick();
+    context.requestDeadlineCheck();
     if (index > raft.getCommittedPrefix().index()) {
       // A peer may hold a different entry at this index. Recovery cuts the log here instead.
       restartReplica.accept("uncommitted entry " + index + " is damaged");
@@ -67,7 +68,7 @@ public final class RepairService implements ReplicaService {
   }
 
   public void addDamagedCheckpoint(long index) {
-    context.requestTick();
+    context.requestDeadlineCheck();
     if (pendingFetches.add(new ReplicaRequest.FetchRaftSnapshot(context.descriptor().logId(), index))) {
       LOGGER.error("log {}: state checkpoint {} is damaged; fetching it from a peer", context.descriptor().name(),
           index);
@@ -93,7 +94,7 @@ public final class RepairService implements ReplicaService {
   }
 
   @Override
-  public void onTick() {
+  public void onDeadline() {
     startRepair();
     if (scrubRequested) {
       continueScrub(() -> {});
@@ -111,8 +112,9 @@ public final class RepairService implements ReplicaService {
   }
 
   @Override
-  public boolean hasPendingWork() {
-    return !pendingFetches.isEmpty() || scrubRequested;
+  public OptionalLong getDeadlineNanos() {
+    boolean hasWork = (!pendingFetches.isEmpty() && !repairing) || (scrubRequested && !scrubbing);
+    return hasWork ? OptionalLong.of(context.eventLoop().getNanoTime()) : OptionalLong.empty();
   }
 
   @Override
@@ -137,6 +139,7 @@ public final class RepairService implements ReplicaService {
       if (closed) {
         return;
       }
+      context.requestDeadlineCheck();
       try {
         if (response instanceof Response.Done && !isObsolete(fetch) && writeRepair(fetch, payload)) {
           return;
@@ -226,6 +229,9 @@ public final class RepairService implements ReplicaService {
         scrubRequested = false;
       } else {
         requestNextTurn.run();
+      }
+      if (scrubRequested) {
+        context.requestDeadlineCheck();
       }
     });
   }

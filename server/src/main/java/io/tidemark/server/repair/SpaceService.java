@@ -87,7 +87,7 @@ public final class SpaceService implements ReplicaService {
   }
 
   @Override
-  public void onTick() {
+  public void onActivity() {
     deleteRemovedSnapshots();
   }
 
@@ -122,8 +122,8 @@ public final class SpaceService implements ReplicaService {
   }
 
   @Override
-  public boolean hasPendingWork() {
-    return false;
+  public OptionalLong getDeadlineNanos() {
+    return OptionalLong.empty();
   }
 
   @Override

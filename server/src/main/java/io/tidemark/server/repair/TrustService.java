@@ -14,12 +14,14 @@ import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.service.ReplicaContext;
 import io.tidemark.server.service.ReplicaService;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -59,19 +61,18 @@ public final class TrustService implements ReplicaService {
   }
 
   @Override
-  public void onTick() {
-    Optional<Duration> delay = context.config().trustDisksAfter();
-    long nowNanos = context.eventLoop().getNanoTime();
-    if (delay.isPresent() && (raft.getState() == ReplicaStatus.State.RECOVERING || (raft.isTrusted() && !raft.isLost()))
-        && raft.getLeaderSilenceNanos() > delay.get().toNanos() && nowNanos - nextAttemptNanos >= 0) {
-      nextAttemptNanos = nowNanos + delay.get().toNanos();
+  public void onDeadline() {
+    if (Deadlines.isDue(getTrustDeadlineNanos(), context.eventLoop().getNanoTime())) {
+      Duration delay = context.config().trustDisksAfter().orElseThrow();
+      nextAttemptNanos = context.eventLoop().getNanoTime() + delay.toNanos();
       var _ = trustDisk(EventLoopContext.NODE_ACTOR_PREFIX + context.config().nodeId(),
-          "no leader for trust-disks-after=" + Units.formatDuration(delay.get()), () -> false);
+          "no leader for trust-disks-after=" + Units.formatDuration(delay), () -> false);
     }
     if (unrecordedDecision != null && !recording) {
       recording = true;
       context.client().callLeader(context.locateLog(), unrecordedDecision, RECORD_TIMEOUT).whenComplete((_, error) -> {
         recording = false;
+        context.requestDeadlineCheck();
         if (error == null) {
           unrecordedDecision = null;
           raft.onTrustRecorded();
@@ -81,13 +82,27 @@ public final class TrustService implements ReplicaService {
   }
 
   @Override
-  public boolean hasPendingWork() {
-    return unrecordedDecision != null;
+  public OptionalLong getDeadlineNanos() {
+    return unrecordedDecision != null && !recording
+        ? OptionalLong.of(context.eventLoop().getNanoTime())
+        : getTrustDeadlineNanos();
   }
 
   @Override
   public void close() {
     unrecordedDecision = null;
+  }
+
+  /** Returns when {@code trust-disks-after} takes effect, unless a leader makes contact before. */
+  private OptionalLong getTrustDeadlineNanos() {
+    Optional<Duration> delay = context.config().trustDisksAfter();
+    boolean lacksProof = raft.getState() == ReplicaStatus.State.RECOVERING || (raft.isTrusted() && !raft.isLost());
+    if (delay.isEmpty() || !lacksProof || raft.isIdle()) {
+      return OptionalLong.empty();
+    }
+    long nowNanos = context.eventLoop().getNanoTime();
+    long remainingNanos = delay.get().toNanos() - raft.getLeaderSilenceNanos();
+    return OptionalLong.of(nowNanos + Math.max(remainingNanos, nextAttemptNanos - nowNanos));
   }
 
   private boolean isExpired(ReplicaRequest.TrustDisk request) {

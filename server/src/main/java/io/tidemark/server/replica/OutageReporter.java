@@ -5,10 +5,12 @@ import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.model.ReplicaStatus;
+import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.service.ReplicaContext;
 import io.tidemark.server.service.ReplicaService;
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,15 +39,14 @@ final class OutageReporter implements ReplicaService {
   }
 
   @Override
-  public void onTick() {
+  public void onDeadline() {
     RaftReplica raft = context.replica().getRaft();
     if (!waiting) {
       startNanos = context.eventLoop().getNanoTime();
     }
     long elapsedNanos = context.eventLoop().getNanoTime() - startNanos;
-    waiting = raft.getLeaderId() == 0 || !raft.canServeReads();
-    if (waiting
-        && elapsedNanos - reportedNanos >= Math.clamp(3 * reportedNanos, FIRST_REPORT_NANOS, MAX_INTERVAL_NANOS)) {
+    waiting = isUnavailable();
+    if (waiting && elapsedNanos >= computeNextReportNanos()) {
       reportedNanos = elapsedNanos;
       reportWait(context.replica().getStatus(), Units.formatDuration(Duration.ofNanos(elapsedNanos)));
     } else if (!waiting && reportedNanos > 0) {
@@ -56,12 +57,24 @@ final class OutageReporter implements ReplicaService {
   }
 
   @Override
-  public boolean hasPendingWork() {
-    return waiting;
+  public OptionalLong getDeadlineNanos() {
+    return waiting == isUnavailable()
+        ? Deadlines.createIf(waiting, startNanos + computeNextReportNanos())
+        : OptionalLong.of(context.eventLoop().getNanoTime());
   }
 
   @Override
   public void close() {}
+
+  private boolean isUnavailable() {
+    RaftReplica raft = context.replica().getRaft();
+    return raft.getLeaderId() == 0 || !raft.canServeReads();
+  }
+
+  /** Returns the duration of the wait at which its next report is due. */
+  private long computeNextReportNanos() {
+    return reportedNanos + Math.clamp(3 * reportedNanos, FIRST_REPORT_NANOS, MAX_INTERVAL_NANOS);
+  }
 
   private void reportWait(ReplicaStatus status, String duration) {
     String logName = context.descriptor().name();

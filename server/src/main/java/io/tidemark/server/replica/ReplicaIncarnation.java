@@ -24,7 +24,7 @@ import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.peer.RackRelay;
 import io.tidemark.server.read.Subscription;
 import io.tidemark.server.repair.RepairService;
-import io.tidemark.server.runtime.CoalescingPolicy;
+import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.storage.ReplicaStore;
@@ -32,6 +32,7 @@ import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,13 +40,10 @@ import org.slf4j.LoggerFactory;
 /** One run of a replica, under one nonce: gives the deterministic core its clocks, its connections and its turns. */
 final class ReplicaIncarnation implements ReplicaHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaIncarnation.class);
-  private static final long TICK_NANOS = CoalescingPolicy.WINDOW_NANOS;
   /** The same deadline is computed from different readings of the clock. */
   private static final long TIMER_TOLERANCE_NANOS = Duration.ofMillis(1).toNanos();
-  /** Ticks go on for this long after the last entry, until the tail cache has expired and old blobs are deleted. */
-  private static final long TICK_LINGER_NANOS = Duration.ofMillis(2500).toNanos();
-  /** The interval of those ticks while the replica sleeps and no service has work. */
-  private static final long LINGER_TICK_NANOS = Duration.ofSeconds(1).toNanos();
+  /** A sleeping replica has turns for this long after its last entry, until the tail cache has expired. */
+  private static final long LINGER_NANOS = Duration.ofMillis(2500).toNanos();
 
   record Setup(NodeConfig config, NodeEnvironment environment, NodeServices services, EventLoopContext loop,
       LogDescriptor descriptor, ReplicaStore store) {}
@@ -62,12 +60,15 @@ final class ReplicaIncarnation implements ReplicaHost {
   private boolean closed;
   private boolean failed;
   private boolean drainQueued;
-  /** Whether the timer is due no later than the next tick. */
-  private boolean ticking;
+  /**
+   * Whether the replica has been awake or has handled an event since the last check of its services. Their deadlines
+   * may then have changed, and are read at {@code nextCheckNanos}, which costs less than reading them in every turn.
+   */
+  private boolean active;
   private EventLoop.@Nullable Timer timer;
   private long timerNanos;
-  private long nextTickNanos;
-  private long lastTickedIndex;
+  private long nextCheckNanos;
+  private long lastCheckedIndex;
   private long lingerEndNanos;
   private long lastFrameProgressNanos;
 
@@ -86,9 +87,9 @@ final class ReplicaIncarnation implements ReplicaHost {
     replica = new Replica(consensusConfig, descriptor, this, setup.store(), setup.store().getRecoveredLog(),
         durabilityMarkerStore, founding);
     services = new ReplicaServices(owner, setup, replica, task -> eventLoop.execute(() -> runGuarded(task)));
-    nextTickNanos = eventLoop.getNanoTime();
-    lingerEndNanos = nextTickNanos;
-    lastFrameProgressNanos = nextTickNanos;
+    nextCheckNanos = eventLoop.getNanoTime();
+    lingerEndNanos = nextCheckNanos;
+    lastFrameProgressNanos = nextCheckNanos;
     scrubTurn = () -> eventLoop.execute(() -> runGuarded(this::takeScrubTurn));
   }
 
@@ -146,7 +147,7 @@ final class ReplicaIncarnation implements ReplicaHost {
   /** Runs a task unless the run has ended. An exception means that its state can no longer be trusted. */
   void runGuarded(Runnable task) {
     runOrFail(task);
-    if (!ticking) {
+    if (!active) {
       // The task may have given a service of an idle log something to do.
       requestDrain();
     }
@@ -213,6 +214,11 @@ final class ReplicaIncarnation implements ReplicaHost {
 
   @Override
   public void requestDrain() {
+    active = true;
+    queueDrain();
+  }
+
+  private void queueDrain() {
     if (!drainQueued) {
       drainQueued = true;
       eventLoop.execute(() -> runOrFail(this::drain));
@@ -290,40 +296,56 @@ final class ReplicaIncarnation implements ReplicaHost {
   private void drain() {
     drainQueued = false;
     setup.loop().countReplicaTurn();
-    boolean isTick = eventLoop.getNanoTime() - nextTickNanos >= 0;
-    if (isTick) {
-      runTick();
+    boolean isCheckDue = eventLoop.getNanoTime() - nextCheckNanos >= 0;
+    if (isCheckDue) {
+      checkServices();
     }
     replica.drain();
     services.onDrained();
     if (owner.getLeaderId() != replica.getRaft().getLeaderId()) {
       owner.setLeaderId(replica.getRaft().getLeaderId());
     }
-    sleep.updateState(replica.getRaft(), isTick);
-    ticking = !sleep.isAsleep() || !isTick || services.hasPendingWork();
+    sleep.updateState(replica.getRaft(), isCheckDue);
+    active |= !sleep.isAsleep() || !isCheckDue;
     long now = eventLoop.getNanoTime();
     if (!sleep.isAsleep()) {
       long delayNanos = replica.getRaft().getDeadlineNanos() - getNanoTime();
-      scheduleTimer(Math.min(delayNanos, nextTickNanos - now));
-    } else if (ticking) {
-      scheduleTimer(nextTickNanos - now);
-    } else if (now - lingerEndNanos < 0) {
-      scheduleTimer(LINGER_TICK_NANOS - Math.floorMod(now, LINGER_TICK_NANOS));
+      scheduleTimer(Math.min(delayNanos, nextCheckNanos - now));
+    } else if (active) {
+      scheduleTimer(nextCheckNanos - now);
     } else {
-      setup.store().startWriteBack();
+      scheduleIdleTimer(now);
     }
   }
 
-  private void runTick() {
+  private void checkServices() {
     long now = eventLoop.getNanoTime();
-    // The replicas of an event loop tick at the same instants, so that they share one wakeup.
-    nextTickNanos = now + TICK_NANOS - Math.floorMod(now, TICK_NANOS);
-    setup.loop().coalescing().recordEntries(replica.getRaft().getTail().getIndex() - lastTickedIndex, now);
-    if (lastTickedIndex != replica.getRaft().getTail().getIndex()) {
-      lastTickedIndex = replica.getRaft().getTail().getIndex();
-      lingerEndNanos = now + TICK_LINGER_NANOS;
+    nextCheckNanos = Deadlines.roundUp(now + 1, Deadlines.RESOLUTION_NANOS);
+    long lastIndex = replica.getRaft().getTail().getIndex();
+    setup.loop().coalescing().recordEntries(lastIndex - lastCheckedIndex, now);
+    if (lastCheckedIndex != lastIndex) {
+      lastCheckedIndex = lastIndex;
+      lingerEndNanos = now + LINGER_NANOS;
     }
-    services.onTick();
+    if (active) {
+      active = false;
+      services.onActivity();
+    }
+    services.runDueServices();
+  }
+
+  /** Sets the timer of a sleeping replica to the earliest deadline. Without one, only an event causes a turn. */
+  private void scheduleIdleTimer(long now) {
+    boolean isLingering = now - lingerEndNanos < 0;
+    if (!isLingering) {
+      setup.store().startWriteBack();
+    }
+    OptionalLong deadline = Deadlines.findEarliest(services.getDeadlineNanos(),
+        Deadlines.createIf(isLingering, Deadlines.roundUp(now + 1, Deadlines.CLEANUP_RESOLUTION_NANOS)));
+    if (deadline.isPresent()) {
+      long alignedNanos = Deadlines.roundUp(deadline.getAsLong(), Deadlines.RESOLUTION_NANOS);
+      scheduleTimer(Math.max(alignedNanos - now, nextCheckNanos - now));
+    }
   }
 
   private void takeScrubTurn() {
@@ -342,7 +364,7 @@ final class ReplicaIncarnation implements ReplicaHost {
     timerNanos = dueNanos;
     timer = eventLoop.schedule(Math.max(0, delayNanos), () -> {
       timer = null;
-      requestDrain();
+      queueDrain();
     });
   }
 }

@@ -103,7 +103,7 @@ final class ReplicaRecordSource implements RecordSource {
   @Override
   public long measureStalenessNanos(long nowNanos) {
     long visibleIndex = raft.getWatermarks().getVisible().getIndex();
-    // An idle log has no ticks, so a wait is measured from the first tick that sees it.
+    // An idle log is not checked, so a wait is measured from the first check that sees it.
     if (visibleIndex != lastVisibleIndex || !wasBehindCommit) {
       lastVisibleIndex = visibleIndex;
       lastProgressNanos = nowNanos;

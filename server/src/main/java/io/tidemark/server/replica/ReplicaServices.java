@@ -1,24 +1,26 @@
 package io.tidemark.server.replica;
 
-import io.tidemark.core.log.EntryType;
-import io.tidemark.server.read.ReadContext;
-import io.tidemark.server.runtime.CatchUpBudget;
-import io.tidemark.server.config.NodeConfig;
 import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryType;
 import io.tidemark.core.replica.Replica;
+import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.leadership.SlowLeaderService;
 import io.tidemark.server.leadership.UnreachableLeaderService;
 import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.read.FanOut;
+import io.tidemark.server.read.ReadContext;
 import io.tidemark.server.repair.GapService;
 import io.tidemark.server.repair.RepairService;
 import io.tidemark.server.repair.SpaceService;
 import io.tidemark.server.repair.TrustService;
 import io.tidemark.server.retention.RetentionService;
+import io.tidemark.server.runtime.CatchUpBudget;
+import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.service.ReplicaContext;
 import io.tidemark.server.service.ReplicaService;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 /** Creates the services of one {@link ReplicaIncarnation}, and passes its events to them. Used on its event loop. */
 final class ReplicaServices {
@@ -97,13 +99,29 @@ final class ReplicaServices {
     all.forEach(ReplicaService::onDrained);
   }
 
-  void onTick() {
-    all.forEach(ReplicaService::onTick);
-    fanOut.onTick();
+  void onActivity() {
+    all.forEach(ReplicaService::onActivity);
+    fanOut.onActivity();
   }
 
-  boolean hasPendingWork() {
-    return fanOut.hasPendingWork() || all.stream().anyMatch(ReplicaService::hasPendingWork);
+  /** Returns the earliest deadline of any service. */
+  OptionalLong getDeadlineNanos() {
+    OptionalLong earliest = fanOut.getDeadlineNanos();
+    for (ReplicaService service : all) {
+      earliest = Deadlines.findEarliest(earliest, service.getDeadlineNanos());
+    }
+    return earliest;
+  }
+
+  void runDueServices() {
+    for (ReplicaService service : all) {
+      if (isDue(service.getDeadlineNanos())) {
+        service.onDeadline();
+      }
+    }
+    if (isDue(fanOut.getDeadlineNanos())) {
+      fanOut.onDeadline();
+    }
   }
 
   void onScrubTurn(Runnable requestNextTurn) {
@@ -114,5 +132,10 @@ final class ReplicaServices {
     fanOut.close();
     all.forEach(ReplicaService::close);
     requests.close();
+  }
+
+  /** Reads the clock after {@code deadline} was computed, because that may be the current time. */
+  private boolean isDue(OptionalLong deadline) {
+    return deadline.isPresent() && Deadlines.isDue(deadline, context.eventLoop().getNanoTime());
   }
 }

@@ -6,12 +6,14 @@ import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.StatusResponse;
+import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.service.ReplicaContext;
 import io.tidemark.server.service.ReplicaService;
 import io.tidemark.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -51,8 +53,10 @@ final class StatusService implements ReplicaService {
   }
 
   @Override
-  public boolean hasPendingWork() {
-    return !waiters.isEmpty();
+  public OptionalLong getDeadlineNanos() {
+    return waiters.isEmpty()
+        ? OptionalLong.empty()
+        : waiters.stream().mapToLong(Waiter::deadlineNanos).reduce(Deadlines::selectEarlier);
   }
 
   @Override

@@ -15,12 +15,14 @@ import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.service.ReplicaAccess;
 import io.tidemark.server.snapshot.UploadCoordinator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -87,10 +89,12 @@ final class PlannerDriver {
     }
   }
 
-  /** Returns whether the planner waits for a larger budget, which it does only for a limited time. */
-  boolean hasPendingWork() {
-    return replica.getState().getRequestedBudgetBytes() > 0 || trimDelay.isPending(replica.getNanoTime())
-        || pressure != null && replica.getNanoTime() - pressure.startNanos() < 2 * BUDGET_TIMEOUT_NANOS;
+  /** The planner polls while it waits for a larger budget, which it does only for a limited time. */
+  OptionalLong getDeadlineNanos() {
+    long nowNanos = replica.getNanoTime();
+    boolean awaitsBudget = replica.getState().getRequestedBudgetBytes() > 0 || trimDelay.isPending(nowNanos)
+        || pressure != null && nowNanos - pressure.startNanos() < 2 * BUDGET_TIMEOUT_NANOS;
+    return Deadlines.createIf(awaitsBudget, nowNanos);
   }
 
   /** Refuses a command that the budget has no room for, and adds the leader's facts to a trim. */

@@ -14,6 +14,7 @@ import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.server.repair.SpaceService;
+import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.service.AppendRateMeter;
 import io.tidemark.server.service.ReplicaAccess;
@@ -26,6 +27,7 @@ import io.tidemark.server.snapshot.BlobVerifier;
 import io.tidemark.server.snapshot.SnapshotReceiver;
 import io.tidemark.server.snapshot.TransferPacer;
 import io.tidemark.server.snapshot.UploadCoordinator;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** The retention work of one running replica. It has no thread or clock of its own. */
@@ -44,6 +46,7 @@ public final class RetentionService implements ReplicaService {
   private final BlobReads blobReads;
   private final DecisionQueries decisions;
   private long spareCheckNanos;
+  private boolean inputsChanged;
 
   public RetentionService(ReplicaContext context, SpaceService space) {
     replica = new ReplicaAccess(context);
@@ -85,8 +88,15 @@ public final class RetentionService implements ReplicaService {
     return true;
   }
 
+  /** Any event can change the planner's inputs: a follower's report, a refused append, a deleted segment. */
   @Override
-  public void onTick() {
+  public void onActivity() {
+    inputsChanged = true;
+  }
+
+  @Override
+  public void onDeadline() {
+    inputsChanged = false;
     if (replica.getRaft().canServeReads()) {
       appendRate.addSample(replica.getNanoTime(), replica.getVisibleTail().bytePosition());
     } else {
@@ -101,19 +111,21 @@ public final class RetentionService implements ReplicaService {
   }
 
   @Override
-  public boolean hasPendingWork() {
-    return planner.hasPendingWork() || uploads.hasPendingWork() || receiver.hasPendingWork()
-        || reconciler.hasPendingWork();
+  public OptionalLong getDeadlineNanos() {
+    return inputsChanged
+        ? OptionalLong.of(replica.getNanoTime())
+        : Deadlines.findEarliest(planner.getDeadlineNanos(), uploads.getDeadlineNanos(), receiver.getDeadlineNanos(),
+            reconciler.getDeadlineNanos());
   }
 
   @Override
   public void onScrubTurn(Runnable requestNextTurn) {
     scrubber.continueScrub(requestNextTurn);
-    // An idle log has no ticks.
+    // An idle log has no deadline.
     checkSpares();
   }
 
-  /** Plans at every segment start and command, because a small log can pass all its thresholds between two ticks. */
+  /** Plans at every segment start and command, because a small log can pass all its thresholds in 100 ms. */
   @Override
   public void onEntryApplied(EntryHeader header) {
     appendTimes.addEntry(header);
@@ -141,7 +153,7 @@ public final class RetentionService implements ReplicaService {
   }
 
   private void answerQuery(Query.RetentionQuery query, Responder responder) {
-    // An idle log has no ticks, and would forecast forever with the rate of its last appends.
+    // An idle log takes no samples, and would forecast forever with the rate of its last appends.
     appendRate.addSample(replica.getNanoTime(), replica.getVisibleTail().bytePosition());
     RetentionState state = replica.getState();
     RetentionExplainer explainer = new RetentionExplainer(state, replica.getExtent(), appendTimes,

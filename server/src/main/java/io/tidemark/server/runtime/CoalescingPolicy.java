@@ -11,7 +11,7 @@ import java.util.function.LongConsumer;
  */
 public final class CoalescingPolicy {
   /** Each replica that is awake reports once in a window of this length. */
-  public static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
+  public static final long WINDOW_NANOS = Deadlines.RESOLUTION_NANOS;
 
   /** A log counts with at most this many entries per window, so that a few hot logs cause no delay. */
   private static final int MAX_ENTRIES_PER_LOG = 10;

@@ -28,8 +28,8 @@ public record ReplicaContext(NodeConfig config, LogDescriptor descriptor, NodeDi
     AsyncClient client) {
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
 
-  /** Makes sure that {@link ReplicaService#onTick} follows, for work that arises in a callback of the storage. */
-  public void requestTick() {
+  /** Has {@link ReplicaService#getDeadlineNanos} read again, after a callback of {@code store} or {@code client}. */
+  public void requestDeadlineCheck() {
     guardedExecutor.execute(() -> {});
   }
 

@@ -3,7 +3,9 @@ package io.tidemark.server.service;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.Responder;
+import java.util.OptionalLong;
 
 /** Work that accompanies one running replica. Every method is called on the replica's event loop. */
 public interface ReplicaService {
@@ -13,11 +15,24 @@ public interface ReplicaService {
    */
   boolean handleRequest(LogRequest request, ByteBuf payload, Responder responder);
 
-  /** Called about ten times a second, but not while the log is idle. {@link #onDrained} follows in the same turn. */
-  default void onTick() {}
+  /**
+   * Returns when {@link #onDeadline} must run next, on the event loop's clock, or empty if only an event can give this
+   * service work. It is read within {@link Deadlines#RESOLUTION_NANOS} of each turn, request and guarded task; any
+   * other callback that makes it earlier must call {@link ReplicaContext#requestDeadlineCheck}.
+   */
+  OptionalLong getDeadlineNanos();
 
-  /** Returns whether {@link #onTick} must go on although the log is idle. */
-  boolean hasPendingWork();
+  /**
+   * Called within {@link Deadlines#RESOLUTION_NANOS} of the deadline, even if the log is idle, and again at that
+   * interval while the deadline is not in the future. {@link #onDrained} follows in the same turn.
+   */
+  default void onDeadline() {}
+
+  /**
+   * For checks that cost too much for {@link #onDrained}. Called before the deadline is read, at most once per
+   * {@link Deadlines#RESOLUTION_NANOS}, if the replica has been awake or has handled an event since the last call.
+   */
+  default void onActivity() {}
 
   /** Verifies the next part of the service's files. All replicas of a node take turns, and share one rate. */
   default void onScrubTurn(Runnable requestNextTurn) {}

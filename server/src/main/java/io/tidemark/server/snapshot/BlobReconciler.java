@@ -7,11 +7,13 @@ import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.server.repair.SpaceService;
+import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.service.ReplicaAccess;
 import io.tidemark.storage.blob.BlobStore;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +45,7 @@ public final class BlobReconciler {
   private final Set<String> oversizedNames = new TreeSet<>();
   private final Set<String> writingArchives = new TreeSet<>();
   private @Nullable Requirements reconciledRequirements;
+  private long reconciledIndex;
   private long nextReconcileNanos;
   private long nextFetchNanos;
   private boolean fetching;
@@ -90,13 +93,19 @@ public final class BlobReconciler {
     reconcileBlobs();
     BlobStore store = replica.getBlobStore();
     // An archive that is listed while it is written still has the content of another history.
-    return !verifier.hasPendingWork() && verifier.listMismatchedNames().isEmpty()
+    return !verifier.hasLoadingBlobs() && verifier.listMismatchedNames().isEmpty()
         && writingArchives.stream().noneMatch(store::containsBlob) && fetchQueue.stream().allMatch(store::containsBlob);
   }
 
-  public boolean hasPendingWork() {
-    return reconciledRequirements == null || !fetchQueue.isEmpty() || !writingArchives.isEmpty()
-        || verifier.hasPendingWork();
+  /** {@link #maintainBlobs} polls while a blob is missing, unverified or being written. */
+  public OptionalLong getDeadlineNanos() {
+    if (reconciledRequirements == null || !fetchQueue.isEmpty() || !writingArchives.isEmpty()
+        || verifier.hasLoadingBlobs()) {
+      return OptionalLong.of(replica.getNanoTime());
+    }
+    // An entry that aborts an upload makes a blob obsolete without changing the requirements.
+    return Deadlines.createIf(reconciledIndex != replica.getVisibleTail().getIndex(),
+        Deadlines.roundUp(nextReconcileNanos, Deadlines.CLEANUP_RESOLUTION_NANOS));
   }
 
   public void maintainBlobs() {
@@ -124,7 +133,7 @@ public final class BlobReconciler {
   public void reportDamage(String name) {
     if (damagedNames.add(name)) {
       reconciledRequirements = null;
-      replica.context().requestTick();
+      replica.context().requestDeadlineCheck();
       LOGGER.warn("Blob {} of log {} is damaged; fetching it from peers", name, replica.context().descriptor().name());
     }
   }
@@ -166,6 +175,7 @@ public final class BlobReconciler {
       return;
     }
     reconciledRequirements = requirements;
+    reconciledIndex = replica.getVisibleTail().getIndex();
     nextReconcileNanos = replica.getNanoTime() + RECONCILE_INTERVAL_NANOS;
     BlobStore store = replica.getBlobStore();
     Set<String> requiredNames = state.getRequiredBlobNames();

@@ -98,7 +98,7 @@ public final class BlobVerifier {
         identity.ifPresentOrElse(value -> identitiesByName.put(name, value), () -> onDamage.accept(name));
       }
       if (loadingNames.isEmpty()) {
-        replica.context().requestTick();
+        replica.context().requestDeadlineCheck();
       }
       onDone.run();
     });
@@ -118,7 +118,7 @@ public final class BlobVerifier {
     return inheritedNames.contains(name);
   }
 
-  boolean hasPendingWork() {
+  boolean hasLoadingBlobs() {
     return !loadingNames.isEmpty();
   }
 

@@ -6,11 +6,13 @@ import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotResponse;
+import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.service.ReplicaAccess;
 import io.tidemark.storage.blob.BlobStore;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -97,9 +99,7 @@ public final class SnapshotReceiver {
     for (Iterator<Map.Entry<Long, Copy>> iterator = copies.entrySet().iterator(); iterator.hasNext();) {
       Map.Entry<Long, Copy> next = iterator.next();
       Copy copy = next.getValue();
-      boolean isPublished = replica.getState().getSnapshots().findSnapshot(next.getKey()).isPresent();
-      boolean isIdle = replica.getNanoTime()
-          - copy.activityNanos > (isPublished ? PUBLISHED_IDLE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS);
+      boolean isIdle = replica.getNanoTime() - computeExpiryNanos(next.getKey(), copy) >= 0;
       if (!copy.flushing && (isIdle || replica.isBlobObsolete(BlobNames.formatSnapshotName(next.getKey())))) {
         copy.writer.abort();
         iterator.remove();
@@ -107,8 +107,17 @@ public final class SnapshotReceiver {
     }
   }
 
-  public boolean hasPendingWork() {
-    return !copies.isEmpty();
+  public OptionalLong getDeadlineNanos() {
+    if (copies.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    return copies.entrySet().stream().filter(entry -> !entry.getValue().flushing)
+        .mapToLong(entry -> computeExpiryNanos(entry.getKey(), entry.getValue())).reduce(Deadlines::selectEarlier);
+  }
+
+  private long computeExpiryNanos(long snapshotId, Copy copy) {
+    boolean isPublished = replica.getState().getSnapshots().findSnapshot(snapshotId).isPresent();
+    return copy.activityNanos + (isPublished ? PUBLISHED_IDLE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS);
   }
 
   private @Nullable Copy openCopy(long snapshotId) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -82,8 +83,11 @@ public final class UploadCoordinator {
     }
   }
 
-  public boolean hasPendingWork() {
-    return !replications.isEmpty() || !abortingIds.isEmpty();
+  /** {@link #checkUploads} polls while an upload is open. */
+  public OptionalLong getDeadlineNanos() {
+    return replications.isEmpty() && abortingIds.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(replica.getNanoTime());
   }
 
   public void cancelUploads() {

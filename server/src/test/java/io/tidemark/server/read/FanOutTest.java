@@ -11,6 +11,7 @@ import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.record.RecordCursor;
 import io.tidemark.server.runtime.CatchUpBudget;
+import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.MemoryQuota;
@@ -273,7 +274,10 @@ class FanOutTest {
   }
 
   private void checkTimeouts() {
-    fanOut.onTick();
+    fanOut.onActivity();
+    if (Deadlines.isDue(fanOut.getDeadlineNanos(), loop.getNanoTime())) {
+      fanOut.onDeadline();
+    }
     runTasks();
   }
 

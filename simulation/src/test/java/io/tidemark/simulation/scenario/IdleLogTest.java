@@ -10,6 +10,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.network.MessageRule;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,29 @@ class IdleLogTest extends Scenario {
 
     // Ten ticks per second would add 100 steps or more for each of the five replicas of a log.
     assertThat(countIdleSteps() - baseStepCount).isLessThan(10 * 5 * logCount);
+  }
+
+  @Test
+  void answersWaitingRequestAtItsDeadlineWithoutWaking() {
+    cluster.runFor(ofSeconds(5));
+    long startNanos = cluster.getScheduler().getNowNanos();
+
+    callNode(nodeB, new ReplicaRequest.DescribeReplica(logId, getStatus(nodeB).term(), 750, 0));
+
+    assertThat(Duration.ofNanos(cluster.getScheduler().getNowNanos() - startNanos))
+        .isBetween(ofMillis(750), ofMillis(850).plus(NORMAL_LATENCY));
+    assertThat(consensusMessageCount).isZero();
+  }
+
+  @Test
+  void runsNoPeriodicTasksBeforeDeadline() {
+    List<Long> logIds = IntStream.range(0, 20)
+        .mapToObj(index -> cluster.createLog("idle-" + index, Map.of("max-bytes", "4MiB")).logId()).toList();
+    logIds.forEach(cluster::awaitConvergence);
+    long baseStepCount = countStepsOfStatusRequests(logIds, 0);
+
+    // Ten timers per second, each with a turn, would add 20 steps for each of the four followers of a log.
+    assertThat(countStepsOfStatusRequests(logIds, 1000) - baseStepCount).isLessThan(10 * 4 * logIds.size());
   }
 
   @Test
@@ -268,6 +293,17 @@ class IdleLogTest extends Scenario {
     long offset = producer.appendRecord();
 
     cluster.runUntil("the delivery", () -> reader.nextOffset > offset, FAILOVER_LIMIT.plusSeconds(1));
+  }
+
+  /** Sends one request to each replica of {@code logIds}. A follower answers after {@code maxWaitMillis}. */
+  private long countStepsOfStatusRequests(List<Long> logIds, int maxWaitMillis) {
+    cluster.runFor(ofSeconds(20));
+    long firstStepCount = cluster.getScheduler().getStepCount();
+    var responses = logIds.stream().map(id -> new ReplicaRequest.DescribeReplica(id, Long.MAX_VALUE, maxWaitMillis, 0))
+        .flatMap(request -> cluster.getNodes().stream().map(node -> sendRequest(node, request))).toList();
+    cluster.runFor(ofSeconds(2));
+    assertThat(responses).allSatisfy(response -> assertThat(response).isCompleted());
+    return cluster.getScheduler().getStepCount() - firstStepCount;
   }
 
   private long countIdleSteps() {
