@@ -12,3 +12,4 @@
 | [99 Final check](99-final-check.md) | Fault runs with native, Kafka and HTTP clients, two delays in recovery, and one failing seed |
 | [Restore detection check](restore-detection-check.md) | A backup of 0.1.0 that ignored its marker, a founder that could not be formatted again, and a test that had lost its bug |
 | [Benchmark, files and pipes](benchmark-files-and-pipes.md) | Stalls of the wrong cluster, stalls without an end, and an empty snapshot checksum |
+| [Kafka fixes](kafka-fixes-review.md) | Six faults in forwarding, upgrades, re-created logs and commit metadata |

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.LogReader;
 import io.tidemark.client.ReadOptions;
+import io.tidemark.protocol.FormatVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -96,6 +97,21 @@ class ForwardingTest {
       assertThat(produceBatch(named, second, createBatch(producerId, 0, 0, "a")).errorCode())
           .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
       assertThat(produceBatch(unnamed, second, createBatch(producerId, 0, 0, "a")).errorCode()).isZero();
+    }
+  }
+
+  @Test
+  void namesEachLeaderDuringAnUpgrade(@TempDir Path directory) throws IOException {
+    try (
+        var upgrading =
+            new TestCluster(directory, NODE_COUNT, SETTINGS, ClientOptions.builder().build(), FormatVersion.V2);
+        WireClient unnamed = upgrading.connectTo(1)) {
+      String first = upgrading.createLog(0);
+      String second = upgrading.createLog(0);
+      moveLeader(upgrading, first, 1);
+      moveLeader(upgrading, second, 2);
+
+      waitUntil(() -> listLeaderIds(unnamed, first, second).equals(List.of(1, 2)));
     }
   }
 

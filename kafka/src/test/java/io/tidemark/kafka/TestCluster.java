@@ -6,6 +6,7 @@ import io.tidemark.client.AppendSession;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.AccessRequest;
 import io.tidemark.protocol.message.Failure;
@@ -15,6 +16,7 @@ import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metrics.KafkaRefusal;
 import io.tidemark.server.process.NodeProcess;
+import io.tidemark.server.runtime.WarmUpControl;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -43,6 +45,7 @@ final class TestCluster implements AutoCloseable {
   private final Map<Integer, NodeProcess> processes = new HashMap<>();
   private final Map<Integer, KafkaListener> listeners = new HashMap<>();
   private final TidemarkClient client;
+  private final int formatVersion;
 
   TestCluster(Path directory, int nodeCount) throws IOException {
     this(directory, nodeCount, Map.of(), ClientOptions.builder().build());
@@ -50,6 +53,12 @@ final class TestCluster implements AutoCloseable {
 
   TestCluster(Path directory, int nodeCount, Map<String, String> extraSettings, ClientOptions options)
       throws IOException {
+    this(directory, nodeCount, extraSettings, options, FormatVersion.CURRENT);
+  }
+
+  TestCluster(Path directory, int nodeCount, Map<String, String> extraSettings, ClientOptions options,
+      int formatVersion) throws IOException {
+    this.formatVersion = formatVersion;
     int basePort = findFreePorts(2 * nodeCount);
     String nodes = IntStream.rangeClosed(1, nodeCount)
         .mapToObj(id -> id + "@rack-" + id + "@127.0.0.1:" + (basePort + 2 * id - 2)).collect(Collectors.joining(","));
@@ -87,7 +96,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   void startNode(int nodeId) throws IOException {
-    NodeProcess process = NodeProcess.start(configs.get(nodeId));
+    NodeProcess process = NodeProcess.start(configs.get(nodeId), WarmUpControl.NONE, formatVersion);
     processes.put(nodeId, process);
     listeners.put(nodeId, KafkaListener.start(configs.get(nodeId), process.getNode()).orElseThrow());
   }

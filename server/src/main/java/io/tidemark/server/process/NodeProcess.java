@@ -74,6 +74,11 @@ public final class NodeProcess implements AutoCloseable {
 
   /** Like {@link #start(NodeConfig)}, for a node that has its JVM to itself and so decides on its warm-up. */
   public static NodeProcess start(NodeConfig config, WarmUpControl warmUp) throws IOException {
+    return start(config, warmUp, FormatVersion.CURRENT);
+  }
+
+  /** Starts a node that reports {@code maxFormatVersion}, so that the cluster does not raise its format above it. */
+  public static NodeProcess start(NodeConfig config, WarmUpControl warmUp, int maxFormatVersion) throws IOException {
     String threadNamePrefix = "node-" + config.nodeId();
     Consumer<Throwable> onFatalError = failure -> haltProcess(config, failure);
     Credentials credentials = NodeTls.loadCredentials(config);
@@ -84,7 +89,7 @@ public final class NodeProcess implements AutoCloseable {
           pools.createContext(config, network.getAllocator(), createRandom()),
           logId -> MappedDurabilityMarkerStore.open(getWitnessDirectory(config), config.clusterId(), config.nodeId(),
               logId),
-          createRandom(), onFatalError, _ -> {}, warmUp, NodeEnvironment.THREAD_PER_TASK, FormatVersion.CURRENT,
+          createRandom(), onFatalError, _ -> {}, warmUp, NodeEnvironment.THREAD_PER_TASK, maxFormatVersion,
           readResourceLimits(), createMarkerStore(config));
       var process = new NodeProcess(config.nodeId(), Node.start(config, environment), network, pools);
       pools.startPacedDeletion();
