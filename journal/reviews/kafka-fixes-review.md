@@ -39,3 +39,9 @@ The first bug looked like an effect of the test's rate of handovers, until a new
 | `GroupTest` | As strict, with one exception. A commit above an operator's forward checkpoint is now accepted. It cannot undo that move, and lower ones are refused on any connection |
 | `ObservedEpochsTest`, deleted | Its method was removed. `DiscardedHistoryTest` covers its other assertion |
 | `LateSender` | It also exempted checkpoints without an epoch, which must take an entry. Tightened |
+
+## Open
+
+Seed 511 of the simulator fails at commit 3f9191e4, before these fixes; the other 1,499 of the campaign passed with them. The metadata log enters a joint
+membership that adds node 7, whose disk is then rolled back twice and has no replica of that log. After power losses no voter is active, so an election needs
+all of them. Node 7 creates no replica, and the log waits for `trust-disks`.
