@@ -22,6 +22,7 @@ final class Follower {
   private final Applier applier;
   private final int leaderId;
   private final long term;
+  private final ReorderBuffer reorderBuffer;
 
   /** The prefix of this log that is known to equal the leader's. */
   private LogPosition matched;
@@ -45,10 +46,15 @@ final class Follower {
     term = log.getTerm();
     matched = log.getCommittedPrefix();
     nextChangeReportNanos = context.getNanoTime();
+    reorderBuffer = new ReorderBuffer(context, this);
   }
 
   long getTerm() {
     return term;
+  }
+
+  void close() {
+    reorderBuffer.releaseMessages();
   }
 
   int getLeaderId() {
@@ -91,6 +97,21 @@ final class Follower {
     context.host().discardReplica("the disk is from before a rejoin, or from a history that a restore has discarded;"
         + " copying the log from its peers");
     return true;
+  }
+
+  /** Handles a message that carries entries, a snapshot or the commit point. */
+  void onReplicationMessage(ConsensusMessage.FromLeader message, List<Entry> entries) {
+    switch (message) {
+      case ConsensusMessage.AppendEntries append -> onAppendEntries(append, entries);
+      case ConsensusMessage.RoutedEntries routed -> reorderBuffer.onRoutedEntries(routed, entries);
+      case ConsensusMessage.Heartbeat heartbeat -> onHeartbeat(heartbeat);
+      case ConsensusMessage.InstallSnapshot install -> {
+        context.guard().mergeActivations(install.activations());
+        onInstallSnapshot(RaftSnapshot.CODEC.decode(install.checkpoint()));
+      }
+      default -> throw new IllegalArgumentException("message=" + message + " replicates nothing");
+    }
+    reorderBuffer.deliverMessages();
   }
 
   void onAppendEntries(ConsensusMessage.AppendEntries message, List<Entry> entries) {
@@ -171,6 +192,7 @@ final class Follower {
 
   /** Sends at most one report for all events since the last call. */
   void sendProgress(boolean commitNoticeOptional) {
+    reorderBuffer.sendReceipt();
     sendChangeProgress();
     LogPosition durable = getReportableDurable();
     boolean active = context.guard().isActive();
@@ -205,6 +227,7 @@ final class Follower {
   private static List<LogPosition> listPositions(ConsensusMessage.FromLeader message) {
     return switch (message) {
       case ConsensusMessage.AppendEntries append -> List.of(append.commit(), append.previous());
+      case ConsensusMessage.RoutedEntries routed -> listPositions(routed.append());
       case ConsensusMessage.Heartbeat heartbeat -> List.of(heartbeat.commit());
       case ConsensusMessage.Announcement announcement -> List.of(announcement.commit());
       default -> List.of();

@@ -23,6 +23,7 @@ public final class Leader {
   private final ConsensusConfig config;
   private final ReplicaLog log;
   private final Map<Integer, Replicator> replicators = new TreeMap<>();
+  private final RelayPlanner relays;
   private final MembershipChange membershipChange;
   private final LeadershipTransfer transfer;
   private final HeartbeatRounds rounds;
@@ -41,6 +42,7 @@ public final class Leader {
     this.stateMachine = stateMachine;
     config = context.config();
     log = context.log();
+    relays = new RelayPlanner(context, replicators);
     membershipChange = new MembershipChange(context, this);
     updateReplicators(false);
     rounds = new HeartbeatRounds(context, ownBarriers);
@@ -67,6 +69,11 @@ public final class Leader {
   public boolean canAppend() {
     return !transfer.isInProgress() && log.getUnflushedBytes() < config.maxUnflushedBytes()
         && !log.getMemory().mustAwaitFlush();
+  }
+
+  /** Returns the size beyond which an entry should take no further batch, because it travels as one message. */
+  public int getMaxMessageBytes() {
+    return relays.isEnabled() ? RelayPlanner.MAX_RUN_BYTES : Replicator.MAX_MESSAGE_BYTES;
   }
 
   public LogTail getTail() {
@@ -158,7 +165,7 @@ public final class Leader {
   }
 
   long getDeadlineNanos() {
-    return rounds.getNextRoundNanos();
+    return relays.limitDeadline(rounds.getNextRoundNanos());
   }
 
   /** Returns whether a majority has answered the latest round, and no read, change, commit or deletion is pending. */
@@ -238,7 +245,7 @@ public final class Leader {
       // Nothing that an earlier run reported says anything about the disk of this one.
       replicator.close();
       transfer.recordRestart(senderId);
-      replicator = new Replicator(context, senderId, true);
+      replicator = new Replicator(context, relays, senderId, true);
       replicator.setRequiredRound(rounds.getRound() + 1);
       rounds.requestRound();
       replicators.put(senderId, replicator);
@@ -247,6 +254,7 @@ public final class Leader {
     replicator.onReply(envelope);
     switch (message) {
       case ConsensusMessage.Progress progress -> replicator.onProgress(progress);
+      case ConsensusMessage.RelayReceipt receipt -> relays.onReceipt(senderId, receipt);
       case ConsensusMessage.AppendRejected rejection -> replicator.onRejected(rejection);
       case ConsensusMessage.ChangeProgress progress ->
           membershipChange.onProgress(senderId, envelope.senderNonce(), progress);
@@ -293,6 +301,9 @@ public final class Leader {
       replicator.sendEntries();
       replicator.sendHeartbeat(rounds.getRound(), startsRound);
     }
+    if (relays.isEnabled()) {
+      relays.sendRuns();
+    }
     sendAnnouncements();
     rounds.confirmRound(Quorums.findReachedValue(log.getMembership(), this::getCountedRound));
     rounds.answerReadRequests(termStartIndex);
@@ -301,6 +312,7 @@ public final class Leader {
 
   void close() {
     replicators.values().forEach(Replicator::close);
+    relays.releaseUnsentRuns();
   }
 
   /**
@@ -339,7 +351,7 @@ public final class Leader {
       }
     }
     nodeIds.stream().filter(nodeId -> nodeId != config.nodeId())
-        .forEach(nodeId -> replicators.computeIfAbsent(nodeId, _ -> new Replicator(context, nodeId, probing)));
+        .forEach(nodeId -> replicators.computeIfAbsent(nodeId, _ -> new Replicator(context, relays, nodeId, probing)));
   }
 
   /** Returns the durable position of a replica if it is active, and otherwise the start of the log. */

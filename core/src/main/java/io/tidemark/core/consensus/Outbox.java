@@ -49,6 +49,14 @@ final class Outbox {
     }
   }
 
+  void sendThroughRelay(int relayId, List<Integer> targetIds, ConsensusMessage body, List<ByteBuf> payload) {
+    if (targetIds.isEmpty() || guard.isRevoked()) {
+      send(relayId, body, payload);
+    } else {
+      host.sendThroughRelay(relayId, targetIds, createEnvelope(body), payload);
+    }
+  }
+
   PeerMessage.Consensus createEnvelope(ConsensusMessage body) {
     return new PeerMessage.Consensus(config.logId(), config.nonce(), guard.isActive(), log.getTerm(), body,
         Optional.of(guard.getActivation()), guard.getTrustDecision());

@@ -5,7 +5,6 @@ import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogStorage;
 import io.tidemark.core.log.LogTail;
-import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.log.RecoveredLog;
 import io.tidemark.core.log.SegmentTable;
@@ -390,6 +389,7 @@ public final class RaftReplica {
   public void close() {
     stepDown("the replica is stopping");
     barriers.failAll();
+    Optional.ofNullable(follower).ifPresent(Follower::close);
     readReplicaStreams.close();
     log.close();
   }
@@ -432,6 +432,8 @@ public final class RaftReplica {
       leader.sendMessages();
     } else if (follower != null && follower.getTerm() == log.getTerm()) {
       follower.sendProgress(isCoalescingWithoutReaders());
+    } else if (follower != null) {
+      follower.close();
     }
     readReplicaStreams.sendMessages(leader != null);
   }
@@ -453,6 +455,7 @@ public final class RaftReplica {
   private void followLeader(int leaderId, PeerMessage.Consensus envelope, ConsensusMessage.FromLeader message,
       List<Entry> entries) {
     if (follower == null || follower.getTerm() != log.getTerm()) {
+      Optional.ofNullable(follower).ifPresent(Follower::close);
       follower = new Follower(context, applier, leaderId);
       context.host().reportEvent(ReplicaEvent.FOLLOWING, "node " + leaderId + " leads term " + log.getTerm());
     }
@@ -466,15 +469,10 @@ public final class RaftReplica {
       return;
     }
     switch (message) {
-      case ConsensusMessage.AppendEntries append -> follower.onAppendEntries(append, entries);
-      case ConsensusMessage.Heartbeat heartbeat -> follower.onHeartbeat(heartbeat);
-      case ConsensusMessage.InstallSnapshot install -> {
-        guard.mergeActivations(install.activations());
-        follower.onInstallSnapshot(RaftSnapshot.CODEC.decode(install.checkpoint()));
-      }
       case ConsensusMessage.ReadIndexReply reply -> barriers.onReply(reply);
       case ConsensusMessage.Announcement announcement -> readReplicaStreams.onAnnouncement(leaderId, announcement);
       case ConsensusMessage.TimeoutNow _ -> election.startPreVote(true);
+      default -> follower.onReplicationMessage(message, entries);
     }
   }
 

@@ -18,11 +18,12 @@ import java.util.Map;
  * without waiting for replies, within two windows: bytes not yet received, and bytes not yet flushed.
  */
 final class Replicator {
-  private static final int MAX_MESSAGE_BYTES = 1 << 20;
-  private static final int MAX_UNRECEIVED_BYTES = 8 << 20;
+  static final int MAX_MESSAGE_BYTES = 1 << 20;
+  static final int MAX_UNRECEIVED_BYTES = 8 << 20;
 
   private final ConsensusContext context;
   private final ReplicaLog log;
+  private final RelayPlanner relays;
   private final int nodeId;
   private final ByteWindow unreceived = new ByteWindow();
   private final ByteWindow unflushed = new ByteWindow();
@@ -56,8 +57,9 @@ final class Replicator {
   private long timedRoundNanos;
   private long roundTripNanos;
 
-  Replicator(ConsensusContext context, int nodeId, boolean probing) {
+  Replicator(ConsensusContext context, RelayPlanner relays, int nodeId, boolean probing) {
     this.context = context;
+    this.relays = relays;
     this.nodeId = nodeId;
     this.probing = probing;
     log = context.log();
@@ -180,7 +182,7 @@ final class Replicator {
     } else if (lastReplyNanos - lastAdvanceNanos >= context.config().timeouts().getRetryIntervalNanos()) {
       lastAdvanceNanos = lastReplyNanos;
       paused = false;
-      if (!probing && receivedIndex < nextIndex - 1) {
+      if (!probing && receivedIndex < nextIndex - 1 && !relays.isInTransit(nodeId, receivedIndex + 1)) {
         // The last messages may have been lost. If so, the follower rejects this one.
         sendAppend(lastSent, List.of());
       }
@@ -206,6 +208,9 @@ final class Replicator {
         if (probing) {
           sendProbe(log.getTail().position());
         }
+        return;
+      }
+      if (!probing && !relays.hasCapacity(nodeId, nextIndex)) {
         return;
       }
       if (log.isDeleted(nextIndex)) {
@@ -240,7 +245,8 @@ final class Replicator {
     boolean cached = log.isCached(fromIndex);
     reading = true;
     ReadTarget target = new ReadTarget(ReadTarget.Key.INDEX, fromIndex);
-    log.readEntries(target, log.getTail().getIndex(), probing ? 0 : MAX_MESSAGE_BYTES, entries -> {
+    int maxBytes = relays.isEnabled() ? RelayPlanner.getReadBytes(cached) : MAX_MESSAGE_BYTES;
+    log.readEntries(target, log.getTail().getIndex(), probing ? 0 : maxBytes, entries -> {
       if (cached) {
         reading = false;
       } else {
@@ -263,16 +269,23 @@ final class Replicator {
   }
 
   private void streamEntries(List<Entry> entries) {
+    boolean isRelayed = relays.isEnabled();
     List<ByteBuf> frames = new ArrayList<>(entries.size());
     long sizeBytes = 0;
     for (Entry entry : entries) {
-      frames.add(entry.retainFrame());
+      if (!isRelayed) {
+        frames.add(entry.retainFrame());
+      }
       sizeBytes += entry.getSize();
     }
     if (receivedIndex == nextIndex - 1) {
       lastAdvanceNanos = context.getNanoTime();
     }
-    sendAppend(entries.getFirst().header().getTailBefore().position(), frames);
+    if (isRelayed) {
+      relays.addEntries(nodeId, entries);
+    } else {
+      sendAppend(entries.getFirst().header().getTailBefore().position(), frames);
+    }
     lastSent = entries.getLast().header().getPosition();
     nextIndex = lastSent.index() + 1;
     unreceived.addSpan(lastSent.index(), sizeBytes);

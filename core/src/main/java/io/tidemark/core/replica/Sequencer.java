@@ -53,9 +53,6 @@ final class Sequencer {
    * journal/measurements/60-many-logs-profile.md.
    */
   private static final int MAX_COALESCING_ROUNDS_IN_FLIGHT = 1;
-  /** A round of this size starts without waiting, so that a long round trip does not limit throughput. */
-  private static final int FULL_ROUND_BYTES = 512 << 10;
-  private static final int MAX_ENTRY_BYTES = 1 << 20;
   private static final int MAX_UNCOMMITTED_BYTES = 32 << 20;
   private static final int MAX_QUEUED_BYTES = 64 << 20;
   /** What a queued proposal costs besides its payload. */
@@ -113,8 +110,10 @@ final class Sequencer {
   /** Appends the queued proposals, if it is time for a round. */
   void appendQueuedProposals(boolean isCoalescing, int clusterFormat) {
     int maxRounds = isCoalescing ? MAX_COALESCING_ROUNDS_IN_FLIGHT : MAX_ROUNDS_IN_FLIGHT;
+    // A round of this size starts without waiting, so that a long round trip does not limit throughput.
+    int fullRoundBytes = leader.getMaxMessageBytes() / 2;
     if (queue.isEmpty() || !leader.isReady()
-        || (roundEndIndexes.size() >= maxRounds && queuedBytes < FULL_ROUND_BYTES)) {
+        || (roundEndIndexes.size() >= maxRounds && queuedBytes < fullRoundBytes)) {
       return;
     }
     if (speculativeSessions == null) {
@@ -218,7 +217,7 @@ final class Sequencer {
     }
     int rangeCount = DataEntries.getStoredRanges(batch, state.getRetention().getFormatVersion()).size();
     int entryBytes = openBatchBytes + batch.getSize() + DataEntries.computeRangeBytes(openRangeCount + rangeCount);
-    if (entryBytes > Math.min(MAX_ENTRY_BYTES, state.getRetention().getSegmentBytes())) {
+    if (entryBytes > Math.min(leader.getMaxMessageBytes(), state.getRetention().getSegmentBytes())) {
       appendOpenBatches();
     }
     long baseOffset = leader.getTail().getEndOffset() + openRecordCount;

@@ -32,6 +32,8 @@ final class EffectFormat {
       case ConsensusMessage.Vote vote -> "vote" + (vote.lost() ? " lost" : "");
       case ConsensusMessage.AppendEntries append ->
           "append previous=" + formatPosition(append.previous()) + " commit=" + append.commit().index();
+      case ConsensusMessage.RoutedEntries routed -> "routed sequence=" + routed.sequence();
+      case ConsensusMessage.RelayReceipt receipt -> "receipt " + receipt.sequencesByRelay();
       case ConsensusMessage.Heartbeat heartbeat -> heartbeat.replyRequired()
           ? "heartbeat round=" + heartbeat.readRound() + " commit=" + heartbeat.commit().index()
           : "commit=" + heartbeat.commit().index();

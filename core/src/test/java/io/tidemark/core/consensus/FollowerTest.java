@@ -2,11 +2,13 @@ package io.tidemark.core.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.model.LogPosition;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -114,6 +116,33 @@ class FollowerTest extends ReplicaFixture {
     assertThat(receiveMessage(2, 1, new ConsensusMessage.ReadIndexReply(nonce, 1, 1))).isEmpty();
     assertThat(receiveMessage(2, 1, new ConsensusMessage.Heartbeat(createPosition(1, 1), 0, false, Map.of())))
         .containsExactly("apply 1", "first barrier true");
+  }
+
+  @Test
+  void holdsRoutedEntriesAfterAGapWithoutRejectingOrReportingThem() {
+    List<Entry> entries = createEntries(1, 1, 1, 1);
+
+    assertThat(receiveRoutedEntry(4, 2, entries.get(3))).containsExactly("to 2: term=1 receipt {4=2}");
+    assertThat(receiveMessage(2, 1, createHeartbeat(NO_COMMIT, 1)))
+        .containsExactly("to 2: term=1 progress received=2 durable=2@1 round=1");
+    assertThat(receiveRoutedEntry(3, 1, entries.get(2)))
+        .containsExactly("append 3@1 DATA", "append 4@1 DATA", "flush", "to 2: term=1 receipt {3=1, 4=2}");
+  }
+
+  @Test
+  void dropsHeldEntriesWhenTheTermEnds() {
+    Entry early = createEntries(1, 1, 1, 1).getLast();
+    receiveRoutedEntry(4, 2, early);
+
+    assertThat(receiveEntries(3, 2, NO_COMMIT, createEntries(1, 1, 1)))
+        .containsExactly("save term=2", "append 3@1 DATA", "flush", "to 3: term=2 progress received=3 durable=0@0");
+    assertThat(early.frame().refCnt()).isOne();
+  }
+
+  private List<String> receiveRoutedEntry(int relayId, long sequence, Entry entry) {
+    var append = new ConsensusMessage.AppendEntries(entry.header().getTailBefore().position(), NO_COMMIT);
+    return receiveEnvelope(2, createActiveEnvelope(2, 1, new ConsensusMessage.RoutedEntries(append, relayId, sequence)),
+        List.of(entry));
   }
 
   private static ConsensusMessage createInstall(LogPosition position) {

@@ -38,6 +38,7 @@ final class RecordingHost implements ReplicaHost, DurabilityMarkerStore {
   private Optional<DurabilityMarker> durabilityMarker = Optional.empty();
   private long nanoTime;
   private boolean isDrainRequested;
+  private boolean rotatesRelays;
   private boolean holdsSnapshots = true;
 
   void recordEffect(String effect) {
@@ -62,6 +63,22 @@ final class RecordingHost implements ReplicaHost, DurabilityMarkerStore {
 
   void setHoldsSnapshots(boolean holds) {
     holdsSnapshots = holds;
+  }
+
+  void enableRelays() {
+    rotatesRelays = true;
+  }
+
+  @Override
+  public boolean rotatesRelays() {
+    return rotatesRelays;
+  }
+
+  @Override
+  public void sendThroughRelay(int relayId, List<Integer> targetIds, PeerMessage.Consensus message,
+      List<ByteBuf> payload) {
+    effects.add("through " + relayId + " to " + targetIds + ": " + EffectFormat.formatMessage(message, payload));
+    payload.forEach(ByteBuf::release);
   }
 
   /** Equal messages to consecutive receivers form one effect, such as {@code to 2,3: term=1 commit=4}. */

@@ -189,12 +189,12 @@ abstract class ReplicaFixture {
     return host.takeEffects();
   }
 
-  private static PeerMessage.Consensus createActiveEnvelope(int senderId, long term, ConsensusMessage body) {
+  static PeerMessage.Consensus createActiveEnvelope(int senderId, long term, ConsensusMessage body) {
     return new PeerMessage.Consensus(LOG_ID, senderId, true, term, body, Optional.of(Activation.FOUNDING),
         Optional.empty());
   }
 
-  private List<String> receiveEnvelope(int senderId, PeerMessage.Consensus envelope, List<Entry> entries) {
+  final List<String> receiveEnvelope(int senderId, PeerMessage.Consensus envelope, List<Entry> entries) {
     raft.onMessage(senderId, envelope, entries);
     return drainReplica();
   }

@@ -85,6 +85,19 @@ public sealed interface ConsensusMessage {
   @WireTag(7)
   record InstallSnapshot(byte[] checkpoint, Map<Integer, Activation> activations) implements FromLeader {}
 
+  /**
+   * Entries that node {@code relayId} forwards, or is the only receiver of. They may overtake earlier ones, so a gap is
+   * not rejected. Answered with {@link RelayReceipt}. Needs format 3.
+   *
+   * @param sequence rises with each such message of the term
+   */
+  @WireTag(160)
+  record RoutedEntries(AppendEntries append, int relayId, long sequence) implements FromLeader {}
+
+  /** The highest {@link RoutedEntries#sequence} that has arrived through each relay. It only guides routing. */
+  @WireTag(161)
+  record RelayReceipt(Map<Integer, Long> sequencesByRelay) implements ToLeader {}
+
   /** Tells the follower to campaign now. */
   @WireTag(8)
   record TimeoutNow() implements FromLeader {}

@@ -18,6 +18,7 @@ import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.RackRelayMode;
 import io.tidemark.server.leadership.SleepController;
 import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.loop.NodeServices;
@@ -210,6 +211,17 @@ final class ReplicaIncarnation implements ReplicaHost {
   @Override
   public void sendMessage(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload) {
     relay.send(nodeId, message, payload);
+  }
+
+  @Override
+  public boolean rotatesRelays() {
+    return setup.config().rackRelay() == RackRelayMode.ROTATE;
+  }
+
+  @Override
+  public void sendThroughRelay(int relayId, List<Integer> targetIds, PeerMessage.Consensus message,
+      List<ByteBuf> payload) {
+    setup.loop().peerLinks().sendToPeer(relayId, new PeerMessage.Relay(targetIds, message), payload);
   }
 
   @Override

@@ -104,7 +104,7 @@ public final class SimulationRun {
         .nodeSetting("leader-stall-timeout", random.drawElement(List.of("400ms", "2s")))
         .nodeSetting("tail-cache-bytes", random.drawElement(List.of("64KiB", "128MiB")))
         .nodeSetting("max-unflushed-bytes", random.drawElement(List.of("64KiB", "128MiB")))
-        .nodeSetting("rack-relay", random.drawChance(0.3) ? "always" : "auto")
+        .nodeSetting("rack-relay", random.drawElement(List.of("always", "rotate", "auto")))
         .nodeSetting("reuse-segments", Boolean.toString(random.drawChance(0.8)))
         .nodeSetting("shared-flush", random.drawChance(0.4) ? "always" : "auto")
         .nodeSetting("disk-capacity", random.drawElement(List.of("8MiB", "1GiB")))

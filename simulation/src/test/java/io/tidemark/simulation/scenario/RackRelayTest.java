@@ -85,6 +85,40 @@ class RackRelayTest {
   }
 
   @Nested
+  class Rotate extends RelayScenario {
+    Rotate() {
+      super("rotate");
+    }
+
+    @Test
+    void sendsEachEntryOnceAndUsesEveryFollowerAsRelay() {
+      List<String> hops = Stream.generate(this::traceAppend).limit(4).flatMap(List::stream).toList();
+
+      assertThat(hops).hasSize(16).doesNotHaveDuplicates().filteredOn(hop -> hop.startsWith("3>")).hasSize(4);
+    }
+
+    @Test
+    void resendsAroundPausedRelaysWithoutElection() {
+      Stream.of(1, 2).map(cluster::getNode).forEach(SimulatedNode::pause);
+      producer.appendFor(ofSeconds(3));
+
+      assertThat(producer.awaitAcknowledgements()).isLessThan(ofMillis(60));
+      assertThat(isLeader(cluster.getNode(3))).isTrue();
+    }
+
+    @Test
+    void reachesEveryFollowerWhenNoTwoAreConnected() {
+      List<Integer> followerIds = List.of(1, 2, 4, 5);
+      followerIds.forEach(from -> followerIds.stream().filter(to -> !to.equals(from))
+          .forEach(to -> cluster.getNetwork().cutLink(from, to)));
+      producer.appendFor(ofSeconds(3));
+
+      assertThat(producer.awaitAcknowledgements()).isLessThan(ofMillis(200));
+      cluster.awaitConvergence(logId);
+    }
+  }
+
+  @Nested
   class Auto extends RelayScenario {
     Auto() {
       super("auto");
