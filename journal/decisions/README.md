@@ -53,3 +53,9 @@
 | [87 Campaigns after membership changes](87-campaign-after-membership.md) | Seven causes of failing seeds, and backoff for pre-votes |
 | [88 Election storm](88-election-storm.md) | Late votes, leaders that stepped down under overload, and a starved controller |
 | [101 Benchmark across machines](101-benchmark-across-machines.md) | Coordination, verification and clocks of several benchmark processes |
+| [102 Packages and names](102-packages-and-names.md) | The scripted move, the former class names, and the message-level tests |
+| [103 Package layers](103-package-layers.md) | Node-wide services, and the rules against cycles |
+| [104 Record source and request table](104-record-source-and-request-table.md) | The interfaces under reads and requests; pinned wire tags |
+| [105 Service deadlines](105-service-deadlines.md) | Timeouts in one type, and deadlines in place of ticks |
+| [106 Restart states and test layout](106-restart-states-and-test-layout.md) | A sealed activation state; tests in their modules |
+| [107 Rotating relays](107-rotating-relays.md) | Replicating a stream that no single link carries |

@@ -13,3 +13,7 @@
 | [Restore detection check](restore-detection-check.md) | A backup of 0.1.0 that ignored its marker, a founder that could not be formatted again, and a test that had lost its bug |
 | [Benchmark, files and pipes](benchmark-files-and-pipes.md) | Stalls of the wrong cluster, stalls without an end, and an empty snapshot checksum |
 | [Kafka fixes](kafka-fixes-review.md) | Six faults in forwarding, upgrades, re-created logs and commit metadata |
+| [Restore detection](restore-detection-check.md) | Markers, upgrades with power losses, and copies of a cluster |
+| [Position tokens](position-tokens.md) | Stale requests, projections after a restore, and `--exec` |
+| [Kafka fixes](kafka-fixes-review.md) | Forwarding, suspended commits and re-created logs, with stock clients |
+| [Benchmark, files and pipes](benchmark-files-and-pipes.md) | Wrong `verified` results, stalls that outlived a run, and checksums |
