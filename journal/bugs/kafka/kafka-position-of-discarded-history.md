@@ -33,6 +33,6 @@ readers with `assign` were stopped while the log was created again and filled, a
 
 So the method works only while the epoch of a name never falls, and the cluster has no such counter. A restore rolls back every stored one, an only
 voter starts no new history, and terms taken from the clock fall with it. It was not adopted. Topic ids (Metadata 10) might make clients accept a lower
-epoch; that was not tried. A restore would also need the offset at which each history ends.
+epoch; [a later attempt](kafka-topic-ids-miss-restore.md) tried that. A restore would also need the offset at which each history ends.
 
 **Test.** `DiscardedHistoryTest`, `FetchPositionsTest`, `ObservedEpochsTest`.
