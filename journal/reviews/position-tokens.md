@@ -42,7 +42,7 @@ had 38 acknowledged and 32 refused checkpoints with tokens.
 - Of seeds 1 to 1,500, seed 511 fails `Progress`, also at commit `7ed82514`. All nodes lose power in a joint membership of the metadata
   log, a new voter's disk is rolled back, and the leader's is emptied. The election needs the new voter, which starts no replica,
   probably because its catalog lacks the move and no replica can serve a newer one. Three scripted forms of that sequence recovered, so a
-  further condition is unknown, and there is no test.
+  further condition was unknown. It was [found and fixed later](../bugs/cluster/new-metadata-voter-starts-no-replica.md).
 - After a crash above a restore, a projection without a history must start empty, unless a snapshot covers its state.
 - An evicted projection of 0.2.0 cannot register above a restore.
 - `--exec 'cat | head -n 1'` can succeed on a short input, because `cat` has read all of it and every process exits with 0.

@@ -15,6 +15,7 @@ import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.replica.FoundingProof;
+import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
 import java.time.Duration;
 import java.util.List;
@@ -185,16 +186,33 @@ public final class MetadataLocator {
 
   private Optional<LogMetadata> findDifferingEntry(Catalog catalog) {
     return catalog.findById(LogDescriptor.METADATA_LOG_ID).filter(
-        entry -> entry.version() != location.placementVersion() || !entry.descriptor().membership().equals(membership));
+        entry -> entry.version() != location.placementVersion() || !entry.descriptor().membership().equals(membership)
+            || !entry.listHosts().containsAll(listLocatedNodeIds()));
   }
 
   private Response.LogLocation withReplicas(Function<List<Integer>, List<NodeInfo>> nodes) {
     // The location omits the voters whose addresses were unknown when it was accepted.
-    List<Integer> nodeIds = Stream.concat(location.replicas().stream().map(NodeInfo::nodeId),
-        getMembership().stream().flatMap(known -> known.voters().stream())).distinct().toList();
+    List<Integer> nodeIds = Stream.of(listLocatedNodeIds(), getMembership().map(Membership::voters).orElse(List.of()),
+        listVotersOfNewerMembership()).flatMap(List::stream).distinct().toList();
     return new Response.LogLocation(location.logId(), location.name(), nodes.apply(nodeIds), 0,
         location.readReplicaIds(),
         location.placementVersion());
+  }
+
+  private List<Integer> listLocatedNodeIds() {
+    return location.replicas().stream().map(NodeInfo::nodeId).toList();
+  }
+
+  /**
+   * Returns the voters of the local replica's membership if it is newer than {@link #membership}. The catalog file is
+   * written after a delay, so after a power loss only the log may name a voter that the election needs. That voter
+   * starts a missing replica once a peer's location lists it.
+   */
+  private List<Integer> listVotersOfNewerMembership() {
+    return Optional.ofNullable(replicas.findReplica(LogDescriptor.METADATA_LOG_ID))
+        .flatMap(LogReplica::getRunningReplica).map(replica -> replica.getRaft().getMembership())
+        .filter(logged -> membership != null && logged.isNewerThan(membership))
+        .map(logged -> logged.listMembers(Membership.Role.VOTER)).orElse(List.of());
   }
 
   private void reportProblem(String problem) {

@@ -114,9 +114,30 @@ class DiscardedMembershipTest extends RestoreScenario {
     restoreNode(1,
         copyDiskOfDiscardedHistory(1, () -> moveLog(resolveLog("tidemark.metadata"), List.of(1, 2, 3, 6, 7))));
 
-    var description = (StatusResponse.NodeDescription) awaitResult(cluster.client.getAsyncClient()
-        .callNode(cluster.getNode(1).getInfo(), new NodeRequest.DescribeNode(), TIMEOUT));
-    assertThat(description.metadataLog().replicas()).map(NodeInfo::nodeId).isEqualTo(FOUNDER_IDS);
+    assertThat(listMetadataHosts(1)).isEqualTo(FOUNDER_IDS);
+  }
+
+  /** The move is in the log of node 1 but not in its catalog file, so both locations have the same version. */
+  @Test
+  void removesVoterOfDiscardedHistoryFromMetadataLocation() {
+    backUpNodes(NODE_IDS);
+    restoreBackups();
+    cluster.getNode(1).stallMaintenance();
+    moveLog(resolveLog("tidemark.metadata"), List.of(1, 2, 3, 4, 6));
+    cluster.runFor(Duration.ofSeconds(1));
+    SimulatedFileSystem.Image disk = cluster.getNode(1).getFileSystem().copyImage();
+    cluster.getNode(1).resumeDisk();
+    restoreBackups();
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNode(1).restoreDisk(disk);
+    List.of(1, 7).forEach(nodeId -> cluster.getNode(nodeId).start());
+    cluster.runFor(Duration.ofSeconds(60));
+    assertThat(listMetadataHosts(7)).contains(6);
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(NODE_IDS).allSatisfy(nodeId -> assertThat(listMetadataHosts(nodeId)).isEqualTo(FOUNDER_IDS));
   }
 
   @Test
@@ -167,6 +188,12 @@ class DiscardedMembershipTest extends RestoreScenario {
     SimulatedFileSystem.Image disk = cluster.getNode(nodeId).getFileSystem().copyImage();
     restoreBackups();
     return disk;
+  }
+
+  private List<Integer> listMetadataHosts(int nodeId) {
+    var description = (StatusResponse.NodeDescription) awaitResult(cluster.client.getAsyncClient()
+        .callNode(cluster.getNode(nodeId).getInfo(), new NodeRequest.DescribeNode(), TIMEOUT));
+    return description.metadataLog().replicas().stream().map(NodeInfo::nodeId).toList();
   }
 
   private void replaceDisk(int nodeId) {
