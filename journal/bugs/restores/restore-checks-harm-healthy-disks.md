@@ -28,9 +28,19 @@ If the file system cannot hold both, the old files go first: a leader has commit
 
 **Wrong guess.** Lowering a simulated node's format does not imitate 0.1.0, because it still stores activations. The upgrade now removes them.
 
-**Remaining.** A voter of 0.2.0 reports no committed term, so its histories count as committed until it is upgraded. By reading, one case still discards an
+**Remaining.** A voter of 0.2.0 reports no committed term, so its histories count as committed until it is upgraded. One case still discards an
 intact replica: a host stays active through an election by all voters, is replaced, returns and leads, while only a rebooted voter knows the
 replacement's uncommitted rejoin. The old files are kept then too.
+
+That case was found by reading, and is real: `HealthyDiskTest.expectedToFailKeepsReplicaThatAloneKnowsRejoinOfLeadersReplacement` violates
+`RecoveryKeepsDurable`, and loses no record. The table keeps one activation per node, so `isOfSkippedHistory` cannot tell whether the history's
+election or a later rejoin superseded the leader. Three fixes were rejected by reasoning:
+
+| Option | Why not |
+| --- | --- |
+| Ignore an activation that is not known to be committed | After a reboot the commit point is old, so a disk of a discarded history could pass and keep its higher activations |
+| Exempt a history that log matching shows the leader to hold | Exact, and the most promising. But a heartbeat can precede the match, so the discard would have to wait for the probing, which the model must check first |
+| The leader names its history | Exact, but every message with a commit point can trigger the discard and would need the field, to save one copy |
 
 **Tests.** `HealthyDiskTest`, `DiscardedFilesTest`, `FeedCheckpointTest`, `RestartRulesTest`. With the old rules, the model finds the blocked election in 304 states
 and the discard in 304,438; the new ones hold in 31,404,868 and 2,330,139 states. In 4,000 seeds, 800 of them with an upgrade, no undamaged replica was discarded.

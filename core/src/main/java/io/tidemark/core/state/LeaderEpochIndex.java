@@ -22,6 +22,8 @@ public final class LeaderEpochIndex {
   public static final long UNKNOWN = 0;
 
   private static final int MAX_TERM_COUNT = 256;
+  /** The limit after a known restore. It is higher because a forgotten id is refused above that restore. */
+  private static final int MAX_RESTORED_TERM_COUNT = 4096;
   private static final long MAX_TIME_SECONDS = 0xFFFF_FFFFL;
 
   /**
@@ -31,6 +33,7 @@ public final class LeaderEpochIndex {
    */
   record Term(long firstOffset, long leaderEpochId, Optional<Long> previousId) {}
 
+  /** Has {@link #UNKNOWN} at {@link #restoredEndOffset} once the first leaderships after it are forgotten. */
   private final NavigableMap<Long, Long> idsByFirstOffset = new TreeMap<>();
   /** The leaderships that may follow a restore, which ordinary ones do not displace. */
   private final NavigableMap<Long, Term> restoresByFirstOffset = new TreeMap<>();
@@ -55,11 +58,13 @@ public final class LeaderEpochIndex {
   /** Returns the id of the leadership that wrote the record before {@code endOffset}, or {@link #UNKNOWN}. */
   public long findLeaderEpochId(long endOffset) {
     Map.Entry<Long, Long> term = idsByFirstOffset.lowerEntry(endOffset);
-    if (term == null && isAboveRestore(endOffset)) {
-      // Such an offset is refused without an id, and that of a later leadership covers it too.
-      term = idsByFirstOffset.firstEntry();
+    long leaderEpochId = term == null ? UNKNOWN : term.getValue();
+    if (leaderEpochId != UNKNOWN || !isAboveRestore(endOffset)) {
+      return leaderEpochId;
     }
-    return term == null ? UNKNOWN : term.getValue();
+    // Such an offset is refused without an id, and that of a later leadership covers it too. This one is old enough
+    // for lagging replicas to have applied it, and is not about to be forgotten.
+    return idsByFirstOffset.descendingMap().values().stream().limit(MAX_TERM_COUNT).toList().getLast();
   }
 
   /** Returns the lowest end to which the log is known to have been restored. A power loss does not count. */
@@ -84,12 +89,28 @@ public final class LeaderEpochIndex {
     if (firstOffset != null) {
       return !idsByFirstOffset.tailMap(firstOffset).containsValue(leaderEpochId);
     }
-    // The times in a log's ids never fall. A leadership older than a restore therefore wrote no record after it,
-    // and is not newer than the last one before it.
+    return !idsByFirstOffset.containsValue(leaderEpochId) && (isAboveRestore(endOffset)
+        || restoresByFirstOffset.values().stream().anyMatch(restore -> excludesId(restore, endOffset, leaderEpochId)));
+  }
+
+  /**
+   * Returns whether the possible {@code restore} invalidates a forgotten {@code leaderEpochId} at {@code endOffset}. It
+   * may have been a power loss, so the id is judged by its time, which never falls within a log.
+   */
+  private boolean excludesId(Term restore, long endOffset, long leaderEpochId) {
     long timeSeconds = getTimeSeconds(leaderEpochId);
-    return restoresByFirstOffset.values().stream()
-        .anyMatch(restore -> timeSeconds < getTimeSeconds(restore.leaderEpochId())
-            && (endOffset > restore.firstOffset() || timeSeconds > getTimeSeconds(restore.previousId().orElseThrow())));
+    long restoreSeconds = getTimeSeconds(restore.leaderEpochId());
+    long previousSeconds = getTimeSeconds(restore.previousId().orElseThrow());
+    if (endOffset <= restore.firstOffset()) {
+      return timeSeconds > previousSeconds && timeSeconds < restoreSeconds;
+    }
+    long oldestKnownSeconds = getTimeSeconds(idsByFirstOffset.firstEntry().getValue());
+    if (timeSeconds == restoreSeconds && (timeSeconds == previousSeconds || timeSeconds == oldestKnownSeconds)) {
+      // The log's time did not advance, as after a clock was ahead, so ids on both sides of the restore have it.
+      return restoresByFirstOffset.tailMap(restore.firstOffset()).values().stream()
+          .noneMatch(term -> term.leaderEpochId() == leaderEpochId);
+    }
+    return timeSeconds < restoreSeconds || timeSeconds > oldestKnownSeconds;
   }
 
   private static long getTimeSeconds(long leaderEpochId) {
@@ -116,7 +137,16 @@ public final class LeaderEpochIndex {
       addTerm(restoresByFirstOffset, firstOffset,
           new Term(firstOffset, leaderEpochId, Optional.of(previous == null ? leaderEpochId : previous.getValue())));
     }
-    addTerm(idsByFirstOffset, firstOffset, leaderEpochId);
+    if (restoredEndOffset.isEmpty()) {
+      addTerm(idsByFirstOffset, firstOffset, leaderEpochId);
+    } else {
+      idsByFirstOffset.put(firstOffset, leaderEpochId);
+      if (idsByFirstOffset.size() > MAX_RESTORED_TERM_COUNT) {
+        // The ids below the restore stay, so that they too are verified without a clock.
+        idsByFirstOffset.put(restoredEndOffset.get(), UNKNOWN);
+        idsByFirstOffset.tailMap(restoredEndOffset.get(), false).pollFirstEntry();
+      }
+    }
     return leaderEpochId;
   }
 

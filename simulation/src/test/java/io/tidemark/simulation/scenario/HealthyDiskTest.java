@@ -1,13 +1,16 @@
 package io.tidemark.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.fault.ReleaseUpgrade;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Power losses, stalls and upgrades leave traces that the checks for restored disks must not act on. */
@@ -58,6 +61,53 @@ class HealthyDiskTest extends Scenario {
 
     assertThat(started).map(node -> getStatus(node).waitingFor())
         .allSatisfy(reason -> assertThat(reason).isNotEmpty().doesNotContain("another history"));
+  }
+
+  /** A known issue: node A takes the uncommitted rejoin for an activation by the election that started the history. */
+  @Test
+  void expectedToFailKeepsReplicaThatAloneKnowsRejoinOfLeadersReplacement() {
+    losePowerAndRestartAll();
+    cluster.awaitConvergence(logId);
+    List<SimulatedNode> rebooted = List.of(nodeA, nodeB, nodeD, nodeE);
+    rebooted.forEach(SimulatedNode::losePower);
+    restartNode(nodeC);
+    rebooted.forEach(SimulatedNode::start);
+    electLeader(nodeA);
+    producer.appendRecord();
+    cluster.awaitConvergence(logId);
+    cluster.awaitConvergence(LogDescriptor.METADATA_LOG_ID);
+    leaveUncommittedRejoinOfReplacement();
+    electLeader(nodeC);
+    producer.appendRecord();
+
+    startNode(nodeA);
+
+    assertThatThrownBy(() -> runUntil("the activation", () -> nodeA.isActive(logId)))
+        .hasMessageContaining("RecoveryKeepsDurable: node " + nodeA.getNodeId());
+    assertThat(getRaft(nodeA).isLost()).as("discarded").isTrue();
+    // The InvariantViolation has aborted a task of the event loop of node A, and would recur on the same disk.
+    nodeA.eraseDisk();
+  }
+
+  /** Only node A stores the rejoin of node C's second host, and loses power. Node C returns to its first host. */
+  private void leaveUncommittedRejoinOfReplacement() {
+    long lastIndex = getRaft(nodeA).getTail().getIndex();
+    nodeC.kill();
+    var firstDurabilityMarkers = nodeC.replaceDurabilityMarkers(Map.of());
+    var firstDisk = nodeC.getFileSystem().copyImage();
+    nodeC.eraseDisk();
+    nodeC.start();
+    runUntil("the rejoin entry",
+        () -> getRaft(nodeA).getTail().getIndex() > lastIndex);
+    filter.isolateNodes(nodeA);
+    // The restart drops the messages in flight, and the durability markers keep these nodes active.
+    List.of(nodeB, nodeC, nodeD, nodeE).forEach(SimulatedNode::kill);
+    cluster.runFor(NORMAL_LATENCY);
+    nodeA.losePower();
+    nodeC.replaceDurabilityMarkers(firstDurabilityMarkers);
+    nodeC.restoreDisk(firstDisk);
+    filter.removeAllRules();
+    List.of(nodeB, nodeC, nodeD, nodeE).forEach(SimulatedNode::start);
   }
 
   /** Only node A stores the first entry of a range of terms, and only node B that of the next term. */
