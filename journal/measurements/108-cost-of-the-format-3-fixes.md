@@ -16,5 +16,13 @@ without link limits, 20 measured seconds. Every run verified. Cells list seeds 1
 
 The CPU time is equal within the noise. The median p99 is higher but inside the old range, so three runs neither show nor exclude a cost.
 
-`workloads/stall.json` ran once, just after the move and without a run of 0.2.0 beside it. It verified, with a p50 of 2.2 ms, a p99 of
-5.8 ms and 38 server CPU seconds per million records.
+`workloads/stall.json` ran four times each, in turn, with 150,000 appends/s. Every run verified.
+
+| | 0.2.0 | `01efd9ea` |
+| --- | --- | --- |
+| Append p50, ms | 3.10 / 2.11 / 2.11 / 2.18 | 2.29 / 2.15 / 2.19 / 2.17 |
+| Append p99, ms | 8.17 / 5.43 / 6.04 / 6.24 | 6.50 / 5.69 / 5.96 / 5.72 |
+| Append p99.9, ms | 62 / 60 / 65 / 77 | 68 / 60 / 64 / 67 |
+| Server CPU seconds per million records | 32.7 / 37.0 / 37.1 / 37.9 | 37.8 / 37.8 / 37.9 / 38.0 |
+
+Latency is unchanged. The median CPU cost is 2% higher; which change causes that is not isolated.
