@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,9 +42,10 @@ class KafkaFaultsSuite {
         .mapToObj(index -> "127.0.0.1:" + (basePort + index * ClusterOptions.PORTS_PER_NODE + 1))
         .collect(Collectors.joining(","));
     Map<String, Worker> workers = new TreeMap<>();
+    Set<Long> digestsWithoutOffset = ConcurrentHashMap.newKeySet();
     Stream.concat(Arrays.stream(StockClient.values()), Stream.of((StockClient) null)).forEach(stock -> {
       String name = stock == null ? "kcat" : stock.name().toLowerCase(Locale.ROOT);
-      workers.put(name + ".producer", new KafkaProducerWorker(stock, bootstrap));
+      workers.put(name + ".producer", new KafkaProducerWorker(stock, bootstrap, digestsWithoutOffset));
       workers.put(name + ".consumer", new KafkaConsumerWorker(stock, bootstrap, "rack-" + workers.size() % 4));
     });
     List<String> progress = new ArrayList<>();
@@ -56,9 +58,12 @@ class KafkaFaultsSuite {
     Report report = HistoryChecker.checkHistory(history);
     Map<String, Long> counts = countRecords(history, workers.keySet());
     String summary = String.join("\n", directory.toString(), String.join("\n", progress), report.formatText(),
-        counts.toString());
+        counts.toString(), digestsWithoutOffset.size() + " records were acknowledged without an offset");
     System.out.println(summary);
     assertThat(report.getViolatedPromises()).as(summary).isEmpty();
+    history.listEvents(Event.Read.class)
+        .forEach(read -> Arrays.stream(read.digests()).forEach(digestsWithoutOffset::remove));
+    assertThat(digestsWithoutOffset).as("records that were acknowledged without an offset, and never read").isEmpty();
     assertThat(counts).allSatisfy((name, count) -> assertThat(count).as(name).isGreaterThan(MIN_RECORD_COUNT));
   }
 

@@ -9,6 +9,7 @@ import io.tidemark.faulttests.kafka.StockClient;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +18,19 @@ import org.jspecify.annotations.Nullable;
 final class KafkaProducerWorker implements Worker {
   private static final long RECORD_INTERVAL_MICROS = 20_000;
   private static final long DRAIN_MICROS = 20_000_000;
+  /** What the Python driver prints if librdkafka infers a delivery from the success of a later batch. */
+  private static final String NO_OFFSET = "None";
 
   private record Submitted(long startMicros, long digest) {}
 
   /** Null stands for kcat. */
   private final @Nullable StockClient stock;
   private final String bootstrap;
+  private final Set<Long> digestsWithoutOffset;
 
-  KafkaProducerWorker(@Nullable StockClient stock, String bootstrap) {
+  /** Adds the records that are acknowledged without an offset to the thread-safe {@code digestsWithoutOffset}. */
+  KafkaProducerWorker(@Nullable StockClient stock, String bootstrap, Set<Long> digestsWithoutOffset) {
+    this.digestsWithoutOffset = digestsWithoutOffset;
     this.stock = stock;
     this.bootstrap = bootstrap;
   }
@@ -52,7 +58,12 @@ final class KafkaProducerWorker implements Worker {
         if (line != null && line.startsWith("acknowledged ")) {
           String[] fields = line.split(" ");
           long index = Long.parseLong(fields[1]);
-          recordAppend(client, session, index, unanswered.remove(index), Long.parseLong(fields[2]));
+          Submitted submitted = unanswered.remove(index);
+          long offset = fields[2].equals(NO_OFFSET) ? -1 : Long.parseLong(fields[2]);
+          if (offset < 0) {
+            digestsWithoutOffset.add(submitted.digest());
+          }
+          recordAppend(client, session, index, submitted, offset);
         } else if (line != null && line.startsWith("error ")) {
           client.history.writeEvent(new Event.Failure(client.history.measureInstant(), client.name, "KAFKA", line));
         }
