@@ -23,6 +23,8 @@ Smaller, and without a test:
 - librdkafka still ends, with a visible error, on error 59 after a retry on another connection. Sarama hides fetch errors by default.
 - `session list` against 0.2.0 reports `NO_QUORUM`. `consumer checkpoint LOG NAME 0` on a re-created log prints offset 0.
 - `RELEASE_COMMIT=45135c7 fault-tests/run-upgrade` was not run, and should fail at the end, since format 3 refuses that release's clients.
+- docs/kafka.md must say that librdkafka can report a stored record [without an offset](bugs/kafka/delivery-without-offset-stops-recorder.md).
+- The 79 mutants all apply and compile, but were not all run after the restructuring.
 - Campaigns do not check the answers of timestamp lookups. Forwarded appends and rotating relays have no mutant.
 
 ## Unexplained

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs kcat, and translates its output into that of the drivers. */
 public final class Kcat {
-  private static final Pattern DELIVERY = Pattern.compile("% Message delivered to partition 0 \\(offset (\\d+)\\).*");
+  private static final Pattern DELIVERY = Pattern.compile("% Message delivered to partition 0 \\(offset (-?\\d+)\\).*");
   private static final Pattern RECORD = Pattern.compile("kcat-record (\\d+) (\\d+) (-?\\d+) (-?\\d+) (.*)");
 
   private Kcat() {}
