@@ -39,13 +39,8 @@ public final class RaftReplica {
   private final ReadBarriers barriers;
   private final ReadReplicaStreams readReplicaStreams;
 
+  private final LeaderContact contact;
   private @Nullable Leader leader;
-  /** Valid only while its term is the current one. */
-  private @Nullable Follower follower;
-  private boolean leaderConnected;
-  private long leaderContactNanos;
-  /** Like {@code leaderContactNanos}, but only for complete messages. */
-  private long leaderMessageNanos;
 
   /** Starts a replica. {@code founding} is true only in the run for which the log was created. */
   public RaftReplica(ConsensusConfig config, ReplicaHost host, LogStorage storage, RecoveredLog recovered,
@@ -61,7 +56,7 @@ public final class RaftReplica {
     election = new Election(context, stateMachine);
     barriers = new ReadBarriers(context);
     readReplicaStreams = new ReadReplicaStreams(context, applier);
-    leaderContactNanos = host.getNanoTime();
+    contact = new LeaderContact(context, applier);
     guard.start(founding);
   }
 
@@ -132,15 +127,12 @@ public final class RaftReplica {
 
   /** Returns the leader that this replica is in contact with, or 0. */
   public int getLeaderId() {
-    if (leader != null) {
-      return config.nodeId();
-    }
-    return follower != null && leaderConnected && follower.getTerm() == log.getTerm() ? follower.getLeaderId() : 0;
+    return leader != null ? config.nodeId() : contact.getLeaderId();
   }
 
   /** Returns how long this replica has been without a leader, or without a message from it. */
   public long getLeaderSilenceNanos() {
-    return leader != null ? 0 : context.getNanoTime() - leaderContactNanos;
+    return leader != null ? 0 : contact.getSilenceNanos();
   }
 
   /** After a restart or an install, the applied floor can be below the local floor until replay catches up. */
@@ -299,7 +291,7 @@ public final class RaftReplica {
       case ConsensusMessage.PreVoteRequest request -> {
         if (leader == null && senderId == getLeaderId() && currentTerm && request.round() > 0) {
           // The leader has stepped down.
-          leaderConnected = false;
+          contact.markDisconnected();
         }
         election.onPreVoteRequest(senderId, envelope, request, hasLiveLeader());
         if (leader != null) {
@@ -328,18 +320,15 @@ public final class RaftReplica {
   public void onFrameProgress(int nodeId, long frameAgeNanos) {
     if (leader != null) {
       leader.onFrameProgress(nodeId, frameAgeNanos);
-    } else if (follower != null && getLeaderId() == nodeId
-        && context.getNanoTime() - frameAgeNanos - leaderMessageNanos < ConsensusContext.MAX_FRAME_WAIT_NANOS) {
-      leaderContactNanos = context.getNanoTime();
+    } else if (contact.acceptFrameProgress(nodeId, frameAgeNanos)) {
       election.onLeaderMessage();
-      follower.requireReport();
     }
   }
 
   /** A closed connection usually means that the peer's process has died, so no timeout is needed to replace it. */
   public void onPeerDisconnected(int nodeId) {
     if (leader == null && getLeaderId() == nodeId) {
-      leaderConnected = false;
+      contact.markDisconnected();
       election.scheduleAfterRank(nodeId);
       context.host().requestDrain();
     }
@@ -389,7 +378,7 @@ public final class RaftReplica {
   public void close() {
     stepDown("the replica is stopping");
     barriers.failAll();
-    Optional.ofNullable(follower).ifPresent(Follower::close);
+    contact.close();
     readReplicaStreams.close();
     log.close();
   }
@@ -411,7 +400,7 @@ public final class RaftReplica {
       leader = new Leader(context, stateMachine, barriers, tally.get());
       context.host().reportEvent(ReplicaEvent.ELECTED, "term " + log.getTerm());
     } else if (context.getNanoTime() - election.getDeadlineNanos() >= 0) {
-      leaderConnected = false;
+      contact.markDisconnected();
       election.startPreVote(false);
     }
   }
@@ -430,10 +419,8 @@ public final class RaftReplica {
     }
     if (leader != null) {
       leader.sendMessages();
-    } else if (follower != null && follower.getTerm() == log.getTerm()) {
-      follower.sendProgress(isCoalescingWithoutReaders());
-    } else if (follower != null) {
-      follower.close();
+    } else {
+      contact.sendProgress(isCoalescingWithoutReaders());
     }
     readReplicaStreams.sendMessages(leader != null);
   }
@@ -454,16 +441,9 @@ public final class RaftReplica {
 
   private void followLeader(int leaderId, PeerMessage.Consensus envelope, ConsensusMessage.FromLeader message,
       List<Entry> entries) {
-    if (follower == null || follower.getTerm() != log.getTerm()) {
-      Optional.ofNullable(follower).ifPresent(Follower::close);
-      follower = new Follower(context, applier, leaderId);
-      context.host().reportEvent(ReplicaEvent.FOLLOWING, "node " + leaderId + " leads term " + log.getTerm());
-    }
+    Follower follower = contact.recordMessage(leaderId);
     Invariants.checkInvariant(leader == null && follower.getLeaderId() == leaderId,
         "node %s is a second leader of term %s", leaderId, log.getTerm());
-    leaderConnected = true;
-    leaderContactNanos = context.getNanoTime();
-    leaderMessageNanos = leaderContactNanos;
     election.onLeaderMessage();
     if (follower.detectUnverifiableDisk(envelope, message) || follower.detectAbandonedHistory(message)) {
       return;
@@ -490,7 +470,7 @@ public final class RaftReplica {
     if (leader != null) {
       leader.close();
       leader = null;
-      leaderContactNanos = context.getNanoTime();
+      contact.resetSilence();
       election.onLeaderKnown();
       context.host().reportEvent(ReplicaEvent.STEPPED_DOWN, reason);
     }
