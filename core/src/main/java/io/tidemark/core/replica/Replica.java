@@ -161,7 +161,7 @@ public final class Replica {
     diskProblem = reason;
   }
 
-  /** Like {@link #setDiskProblem}, for a snapshot or archive that the replica cannot store. */
+  /** Like {@link #setDiskProblem}, for a snapshot or page that the replica cannot store. */
   public void setBlobProblem(String reason) {
     blobProblem = reason;
   }

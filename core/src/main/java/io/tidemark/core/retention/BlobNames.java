@@ -3,10 +3,10 @@ package io.tidemark.core.retention;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
-/** The names under which a replica stores the bytes of snapshots and decision archives. */
+/** The names under which a replica stores the bytes of snapshots and decision pages. */
 public final class BlobNames {
   private static final String SNAPSHOT_PREFIX = "snapshot-";
-  private static final String ARCHIVE_PREFIX = "decisions-";
+  private static final String PAGE_PREFIX = "decisions-";
   private static final Pattern NUMBER = Pattern.compile("\\d{1,18}");
 
   private BlobNames() {}
@@ -15,16 +15,16 @@ public final class BlobNames {
     return SNAPSHOT_PREFIX + snapshotId;
   }
 
-  public static String formatArchiveName(long archiveIndex) {
-    return ARCHIVE_PREFIX + archiveIndex;
+  public static String formatPageName(long pageIndex) {
+    return PAGE_PREFIX + pageIndex;
   }
 
   public static OptionalLong parseSnapshotId(String name) {
     return parseNumber(name, SNAPSHOT_PREFIX);
   }
 
-  public static OptionalLong parseArchiveIndex(String name) {
-    return parseNumber(name, ARCHIVE_PREFIX);
+  public static OptionalLong parsePageIndex(String name) {
+    return parseNumber(name, PAGE_PREFIX);
   }
 
   private static OptionalLong parseNumber(String name, String prefix) {

@@ -60,9 +60,9 @@ public sealed interface LeaderCommand {
   @WireTag(6)
   record EndRefusal(String reason) implements LeaderCommand {}
 
-  /** Removes from the state the decisions of an archive that a majority has flushed. */
+  /** Removes from the state the decisions of a page that a majority has flushed. */
   @WireTag(7)
-  record SealArchive(long archiveIndex) implements LeaderCommand {}
+  record SealDecisionPage(long pageIndex) implements LeaderCommand {}
 
   /** Applies all later entries by the rules of a newer format. An older release stops at this entry. */
   @WireTag(8)

@@ -18,7 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
-/** Applies the commands that concern a log as a whole: settings, budget, refusal, archives and deletion. */
+/** Applies the commands that concern a log as a whole: settings, budget, refusal, pages and deletion. */
 record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
   private static final int MAX_LISTED_CONSUMERS = 5;
 
@@ -114,13 +114,13 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     return Response.DONE;
   }
 
-  Response sealArchive(LeaderCommand.SealArchive command) {
+  Response sealPage(LeaderCommand.SealDecisionPage command) {
     DecisionLog decisions = data.decisions;
-    if (decisions.isArchiveDue() && command.archiveIndex() == decisions.getNextArchiveIndex()) {
-      decisions.sealNextArchive();
-      if (decisions.expireArchives(data.budget)) {
-        addDecision(Decision.Type.DECISION_EXPIRY, data.getLogName(), "the archives reached their limit; decisions up "
-            + "to " + decisions.getFirstArchiveIndex() * DecisionLog.DECISIONS_PER_ARCHIVE + " are removed");
+    if (decisions.isPageDue() && command.pageIndex() == decisions.getNextPageIndex()) {
+      decisions.sealNextPage();
+      if (decisions.expirePages(data.budget)) {
+        addDecision(Decision.Type.DECISION_EXPIRY, data.getLogName(), "the pages reached their limit; decisions up "
+            + "to " + decisions.getFirstPageIndex() * DecisionLog.DECISIONS_PER_PAGE + " are removed");
       }
     }
     return Response.DONE;

@@ -208,10 +208,10 @@ final class RetentionData {
     return budget.settings().snapshotPolicy() == LogSettings.SnapshotPolicy.POSITION;
   }
 
-  /** Returns the part of the budget that snapshots, uploads and decision archives take. */
+  /** Returns the part of the budget that snapshots, uploads and decision pages take. */
   long getBlobBytes() {
     if (cachedBlobBytes < 0) {
-      cachedBlobBytes = getSnapshotBytes() + Math.min(decisions.getArchiveBytes(), budget.getArchiveBytes());
+      cachedBlobBytes = getSnapshotBytes() + Math.min(decisions.getPageBytes(), budget.getPageBytes());
     }
     return cachedBlobBytes;
   }

@@ -184,7 +184,7 @@ public final class RetentionState {
       case LeaderCommand.RemoveSnapshot remove -> snapshots.removeSnapshot(remove.snapshotId());
       case LeaderCommand.StartRefusal start -> policy.startRefusal(start);
       case LeaderCommand.EndRefusal end -> policy.endRefusal(end);
-      case LeaderCommand.SealArchive seal -> policy.sealArchive(seal);
+      case LeaderCommand.SealDecisionPage seal -> policy.sealPage(seal);
       case LeaderCommand.RaiseFormat raise -> policy.raiseFormat(raise);
     });
   }
@@ -248,13 +248,13 @@ public final class RetentionState {
     return data.decisions;
   }
 
-  /** Returns the stored snapshots, newest first, and the decision archives that every voter must hold. */
+  /** Returns the stored snapshots, newest first, and the decision pages that every voter must hold. */
   public Set<String> getRequiredBlobNames() {
     Set<String> names = new LinkedHashSet<>();
     data.snapshots.listSnapshots().reversed().stream().filter(snapshot -> snapshot.form() == SnapshotInfo.Form.STORED)
         .forEach(snapshot -> names.add(BlobNames.formatSnapshotName(snapshot.snapshotId())));
-    for (long index = data.decisions.getFirstArchiveIndex(); index < data.decisions.getNextArchiveIndex(); index++) {
-      names.add(BlobNames.formatArchiveName(index));
+    for (long index = data.decisions.getFirstPageIndex(); index < data.decisions.getNextPageIndex(); index++) {
+      names.add(BlobNames.formatPageName(index));
     }
     return names;
   }
@@ -266,7 +266,7 @@ public final class RetentionState {
    * @param appliedIndex the index of the last entry that this state reflects
    */
   public boolean isBlobObsolete(String name, long appliedIndex) {
-    return BlobNames.parseArchiveIndex(name).stream().anyMatch(index -> index < data.decisions.getFirstArchiveIndex())
+    return BlobNames.parsePageIndex(name).stream().anyMatch(index -> index < data.decisions.getFirstPageIndex())
         || BlobNames.parseSnapshotId(name).stream().anyMatch(id -> id <= appliedIndex
             && data.snapshots.findSnapshot(id).isEmpty() && data.snapshots.findUpload(id).isEmpty());
   }

@@ -46,8 +46,8 @@ public record Budget(long totalBytes, LogSettings settings) {
     return getPercentage(25);
   }
 
-  /** Returns the part of the budget that decision archives may take. */
-  public long getArchiveBytes() {
+  /** Returns the part of the budget that decision pages may take. */
+  public long getPageBytes() {
     return totalBytes / 16;
   }
 

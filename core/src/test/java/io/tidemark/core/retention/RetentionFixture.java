@@ -28,7 +28,7 @@ final class RetentionFixture {
 
   final LogDescriptor descriptor;
   final SegmentTable segments = new SegmentTable(List.of(LogTail.START));
-  final List<Decision> archivedDecisions = new ArrayList<>();
+  final List<Decision> sealedDecisions = new ArrayList<>();
   final AppendTimes appendTimes = new AppendTimes();
   RetentionState state;
   LogTail tail = LogTail.START;
@@ -125,7 +125,7 @@ final class RetentionFixture {
     for (int commandCount = 0; commandCount < 20; commandCount++) {
       Optional<LeaderCommand> command = planNextCommand(blockedBytePosition);
       if (command.isEmpty()) {
-        sealArchives();
+        sealPages();
         return;
       }
       applyLeaderCommand(command.get());
@@ -150,18 +150,18 @@ final class RetentionFixture {
   }
 
   List<Decision> listDecisions() {
-    return Stream.concat(archivedDecisions.stream(), state.getDecisions().listRecent().stream()).toList();
+    return Stream.concat(sealedDecisions.stream(), state.getDecisions().listRecent().stream()).toList();
   }
 
   List<Decision> listDecisions(Decision.Type type) {
     return listDecisions().stream().filter(decision -> decision.type() == type).toList();
   }
 
-  private void sealArchives() {
-    while (state.getDecisions().isArchiveDue()) {
-      long archiveIndex = state.getDecisions().getNextArchiveIndex();
-      archivedDecisions.addAll(DecisionLog.decodeArchive(archiveIndex, state.getDecisions().encodeNextArchive()));
-      applyLeaderCommand(new LeaderCommand.SealArchive(archiveIndex));
+  private void sealPages() {
+    while (state.getDecisions().isPageDue()) {
+      long pageIndex = state.getDecisions().getNextPageIndex();
+      sealedDecisions.addAll(DecisionLog.decodePage(pageIndex, state.getDecisions().encodeNextPage()));
+      applyLeaderCommand(new LeaderCommand.SealDecisionPage(pageIndex));
     }
   }
 

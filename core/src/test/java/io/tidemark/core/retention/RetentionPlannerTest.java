@@ -188,7 +188,7 @@ class RetentionPlannerTest {
     }
     assertThat(log.listDecisions(Decision.Type.DECISION_EXPIRY)).isNotEmpty();
     assertThat(DecisionChain.findDefect(log.listDecisions())).isEmpty();
-    assertThat(log.state.isBlobObsolete(BlobNames.formatArchiveName(0), 0)).isTrue();
+    assertThat(log.state.isBlobObsolete(BlobNames.formatPageName(0), 0)).isTrue();
   }
 
   @Test

@@ -27,11 +27,11 @@ class RetentionPropertyTest {
   }
 
   /**
-   * With segments of 64 KiB, the decision that ends a refusal fills an archive, whose bytes take the room of the
+   * With segments of 64 KiB, the decision that ends a refusal fills a page, whose bytes take the room of the
    * waiting batch. Its first retry is therefore answered with OVERLOADED, and its second with DISK_FULL.
    */
   @Example
-  void refusesAgainWhenArchiveTakesTheFreedSpace() {
+  void refusesAgainWhenPageTakesTheFreedSpace() {
     checkHistory(-9123976716809444800L, Map.of("snapshot-policy", "position", "segment-bytes", "64KiB"));
   }
 

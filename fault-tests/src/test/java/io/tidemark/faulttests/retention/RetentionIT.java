@@ -176,15 +176,15 @@ class RetentionIT {
     }
 
     List<Decision> chain = admin.listDecisions("events");
-    assertThat(chain).hasSizeGreaterThan(2 * DecisionLog.DECISIONS_PER_ARCHIVE);
+    assertThat(chain).hasSizeGreaterThan(2 * DecisionLog.DECISIONS_PER_PAGE);
     assertThat(DecisionChain.findDefect(chain)).isEmpty();
     long floorOffset = admin.getOffsets("events").floorOffset();
     for (long offset : List.of(0L, floorOffset / 3, floorOffset - 1)) {
       Decision cut = admin.findDecision("events", offset).orElseThrow();
       assertThat(offset).isBetween(cut.previousFloorOffset(), cut.floorOffset() - 1);
     }
-    Path archive = cluster.getBlobFile("events", absent, BlobNames.formatArchiveName(1));
-    waitUntil(archive + " exists", () -> Files.exists(archive));
+    Path page = cluster.getBlobFile("events", absent, BlobNames.formatPageName(1));
+    waitUntil(page + " exists", () -> Files.exists(page));
   }
 
   @Test

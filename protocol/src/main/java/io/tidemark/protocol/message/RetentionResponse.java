@@ -20,7 +20,7 @@ public sealed interface RetentionResponse extends Response {
    * @param maxBytes the setting; 0 for a log that shares space
    * @param pinnedBytes the use that would remain after a cut to the safe limit
    * @param deleted whether the log has committed its deletion
-   * @param uncountedBytes the part of the decision archives that does not count toward the budget
+   * @param uncountedBytes the part of the decision pages that does not count toward the budget
    * @param requestedBytes the lowest budget that admits a waiting append or upload, or 0; above {@code maxBytes}
    *        only for an upload
    * @param awaitsFirstSnapshot whether the log declares a kind, and cannot be cut until it has a snapshot

@@ -3,7 +3,7 @@ package io.tidemark.protocol.message;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.codec.WireTag;
 
-/** Transfers the bytes of a stored snapshot or a decision archive. */
+/** Transfers the bytes of a stored snapshot or a decision page. */
 public sealed interface SnapshotRequest extends LogRequest {
   /**
    * Sends the payload as the next part of an upload that {@link SnapshotCommand.BeginSnapshot} opened on the same
@@ -36,7 +36,7 @@ public sealed interface SnapshotRequest extends LogRequest {
   record FlushSnapshotCopy(long logId, long snapshotId, String sha256) implements SnapshotRequest {}
 
   /**
-   * From a replica that repairs a snapshot or decision archive. Answered with {@link Response.Done} and as payload
+   * From a replica that repairs a snapshot or decision page. Answered with {@link Response.Done} and as payload
    * {@link Limits#MAX_SNAPSHOT_CHUNK_BYTES} bytes, or fewer where the blob ends.
    */
   @WireTag(42)

@@ -16,16 +16,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Finds decision records in the state and in the archives. */
+/** Finds decision records in the state and in the pages. */
 record DecisionQueries(ReplicaAccess replica, BlobVerifier verifier, BlobReconciler reconciler) {
   void listDecisions(long fromId, Responder responder) {
     DecisionLog log = replica.getState().getDecisions();
-    long archiveIndex = Math.max(log.getFirstArchiveIndex(), DecisionLog.findArchiveIndex(fromId));
+    long pageIndex = Math.max(log.getFirstPageIndex(), DecisionLog.findPageIndex(fromId));
     Consumer<List<Decision>> respond = decisions -> responder.respond(
         new RetentionResponse.DecisionList(
             decisions.stream().filter(decision -> decision.decisionId() >= fromId).toList()));
-    if (archiveIndex < log.getNextArchiveIndex()) {
-      readArchive(archiveIndex, responder, respond);
+    if (pageIndex < log.getNextPageIndex()) {
+      readPage(pageIndex, responder, respond);
     } else {
       respond.accept(log.listRecent());
     }
@@ -38,23 +38,23 @@ record DecisionQueries(ReplicaAccess replica, BlobVerifier verifier, BlobReconci
     } else if (offset < 0 || offset >= replica.getState().getFloor().offset()) {
       responder.respond(new RetentionResponse.DecisionList(List.of()));
     } else if (!respondWithCut(log.listRecent(), offset, responder)) {
-      searchArchives(offset, log.getFirstArchiveIndex(), log.getNextArchiveIndex(), responder);
+      searchPages(offset, log.getFirstPageIndex(), log.getNextPageIndex(), responder);
     }
   }
 
-  /** Floors rise along the chain, so this is a binary search of the archives in {@code [fromIndex, toIndex)}. */
-  private void searchArchives(long offset, long fromIndex, long toIndex, Responder responder) {
+  /** Floors rise along the chain, so this is a binary search of the pages in {@code [fromIndex, toIndex)}. */
+  private void searchPages(long offset, long fromIndex, long toIndex, Responder responder) {
     if (fromIndex >= toIndex) {
-      // The decision's archive has expired.
+      // The decision's page has expired.
       responder.respond(new RetentionResponse.DecisionList(List.of()));
       return;
     }
     long middleIndex = (fromIndex + toIndex) >>> 1;
-    readArchive(middleIndex, responder, decisions -> {
+    readPage(middleIndex, responder, decisions -> {
       if (offset < decisions.getFirst().previousFloorOffset()) {
-        searchArchives(offset, fromIndex, middleIndex, responder);
+        searchPages(offset, fromIndex, middleIndex, responder);
       } else if (!respondWithCut(decisions, offset, responder)) {
-        searchArchives(offset, middleIndex + 1, toIndex, responder);
+        searchPages(offset, middleIndex + 1, toIndex, responder);
       }
     });
   }
@@ -68,22 +68,22 @@ record DecisionQueries(ReplicaAccess replica, BlobVerifier verifier, BlobReconci
     return !cuts.isEmpty();
   }
 
-  /** Passes a verified archive to {@code onRead}, or answers that the client should ask another replica. */
-  private void readArchive(long archiveIndex, Responder responder, Consumer<List<Decision>> onRead) {
-    String name = BlobNames.formatArchiveName(archiveIndex);
-    reconciler.readBlob(name, 0, BlobVerifier.MAX_ARCHIVE_BYTES,
-        content -> content.flatMap(bytes -> decodeArchive(archiveIndex, bytes))
+  /** Passes a verified page to {@code onRead}, or answers that the client should ask another replica. */
+  private void readPage(long pageIndex, Responder responder, Consumer<List<Decision>> onRead) {
+    String name = BlobNames.formatPageName(pageIndex);
+    reconciler.readBlob(name, 0, BlobVerifier.MAX_PAGE_BYTES,
+        content -> content.flatMap(bytes -> decodePage(pageIndex, bytes))
             .filter(decisions -> verifier.findExpectedHash(name).equals(Optional.of(decisions.getLast().hash())))
             .ifPresentOrElse(onRead, () -> responder.respond(
                 replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE,
                     name + " is being written, verified or repaired"))));
   }
 
-  private Optional<List<Decision>> decodeArchive(long archiveIndex, ByteBuf bytes) {
+  private Optional<List<Decision>> decodePage(long pageIndex, ByteBuf bytes) {
     try {
-      return Optional.of(DecisionLog.decodeArchive(archiveIndex, ByteBufUtil.getBytes(bytes)));
+      return Optional.of(DecisionLog.decodePage(pageIndex, ByteBufUtil.getBytes(bytes)));
     } catch (MalformedDataException e) {
-      reconciler.reportDamage(BlobNames.formatArchiveName(archiveIndex));
+      reconciler.reportDamage(BlobNames.formatPageName(pageIndex));
       return Optional.empty();
     }
   }

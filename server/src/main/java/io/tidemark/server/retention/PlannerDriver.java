@@ -82,9 +82,9 @@ final class PlannerDriver {
         planner.planNextCommand().ifPresent(this::proposeCommand);
       }
     }
-    if (!sealPending && state.getDecisions().isArchiveDue()) {
+    if (!sealPending && state.getDecisions().isPageDue()) {
       sealPending = true;
-      replica.proposeCommand(new LeaderCommand.SealArchive(state.getDecisions().getNextArchiveIndex()),
+      replica.proposeCommand(new LeaderCommand.SealDecisionPage(state.getDecisions().getNextPageIndex()),
           _ -> sealPending = false);
     }
   }

@@ -61,7 +61,7 @@ public final class RetentionService implements ReplicaService {
     blobReads = new BlobReads(replica, verifier, reconciler, pacer);
     decisions = new DecisionQueries(replica, verifier, reconciler);
     verifier.startLoading(reconciler::reportDamage);
-    reconciler.writeDueArchive();
+    reconciler.writeDuePage();
     spareCheckNanos = replica.getNanoTime();
   }
 
@@ -105,7 +105,7 @@ public final class RetentionService implements ReplicaService {
     planner.runPlanner();
     uploads.checkUploads();
     receiver.removeAbandonedCopies();
-    reconciler.writeDueArchive();
+    reconciler.writeDuePage();
     reconciler.maintainBlobs();
     checkSpares();
   }
@@ -130,7 +130,7 @@ public final class RetentionService implements ReplicaService {
   public void onEntryApplied(EntryHeader header) {
     appendTimes.addEntry(header);
     if (header.startsSegment() || header.type() != EntryType.DATA) {
-      reconciler.writeDueArchive();
+      reconciler.writeDuePage();
       planner.schedulePlan();
     }
   }

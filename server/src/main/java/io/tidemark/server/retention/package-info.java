@@ -1,4 +1,4 @@
-/** Runs retention on a replica: the planner, queries, and the transfer and repair of snapshots and archives. */
+/** Runs retention on a replica: the planner, queries, and the transfer and repair of snapshots and pages. */
 @NullMarked
 package io.tidemark.server.retention;
 

@@ -33,13 +33,13 @@ final class BlobFetch {
   private final ReplicaAccess replica;
   private final String name;
   private final BlobVerifier verifier;
-  private final OptionalLong archiveIndex;
-  /** Empty for an archive whose successor is not verified yet. It is then verified after the fetch. */
+  private final OptionalLong pageIndex;
+  /** Empty for a page whose successor is not verified yet. It is then verified after the fetch. */
   private final Optional<String> expectedHash;
   private final List<NodeInfo> peers;
   private final Runnable onDiskFull;
   private final Consumer<OptionalInt> onDone;
-  private final ByteArrayOutputStream archiveContent = new ByteArrayOutputStream();
+  private final ByteArrayOutputStream pageContent = new ByteArrayOutputStream();
   private BlobStore.Writer writer;
   private int mismatchCount;
   private long position;
@@ -57,7 +57,7 @@ final class BlobFetch {
     this.name = name;
     this.onDone = onDone;
     this.verifier = verifier;
-    archiveIndex = BlobNames.parseArchiveIndex(name);
+    pageIndex = BlobNames.parsePageIndex(name);
     expectedHash = verifier.findExpectedHash(name);
     // The leader is asked last, since it has the most other work.
     int leaderId = replica.getRaft().getLeaderId();
@@ -89,20 +89,20 @@ final class BlobFetch {
     }
     consecutiveFailureCount = 0;
     position += chunk.length;
-    if (archiveIndex.isPresent()) {
-      archiveContent.writeBytes(chunk);
+    if (pageIndex.isPresent()) {
+      pageContent.writeBytes(chunk);
     }
     writer.appendChunk(Unpooled.wrappedBuffer(chunk),
         chunk.length < Limits.MAX_SNAPSHOT_CHUNK_BYTES ? this::commitBlob : this::requestChunk);
   }
 
   private void commitBlob() {
-    byte[] content = archiveContent.toByteArray();
-    byte[] sha256 = archiveIndex.isPresent()
+    byte[] content = pageContent.toByteArray();
+    byte[] sha256 = pageIndex.isPresent()
         ? Checksums.createSha256().digest(content)
         : HexFormat.of().parseHex(expectedHash.orElse(""));
-    Optional<BlobVerifier.Identity> identity = archiveIndex.isPresent()
-        ? BlobVerifier.Identity.parseArchive(archiveIndex.getAsLong(), content)
+    Optional<BlobVerifier.Identity> identity = pageIndex.isPresent()
+        ? BlobVerifier.Identity.parsePage(pageIndex.getAsLong(), content)
         : Optional.of(BlobVerifier.Identity.ofSnapshot(sha256));
     if (identity.isEmpty() || !expectedHash.stream().allMatch(identity.get().hash()::equals)) {
       writer.abort();
@@ -132,7 +132,7 @@ final class BlobFetch {
     }
     peerIndex = mismatchCount;
     position = 0;
-    archiveContent.reset();
+    pageContent.reset();
     writer = replica.getBlobStore().createWriter(name);
     requestChunk();
   }

@@ -63,7 +63,7 @@ public record BlobReads(ReplicaAccess replica, BlobVerifier verifier, BlobReconc
         }
       });
       if (isForPeer) {
-        pacer.scheduleRepair(BlobNames.parseArchiveIndex(name).isPresent() ? 0 : maxBytes, transfer);
+        pacer.scheduleRepair(BlobNames.parsePageIndex(name).isPresent() ? 0 : maxBytes, transfer);
       } else {
         pacer.scheduleTransfer(maxBytes, transfer);
       }

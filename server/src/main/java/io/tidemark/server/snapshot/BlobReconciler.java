@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes a replica's blobs match its applied state: writes archives, fetches what is missing, deletes what is not. */
+/** Makes a replica's blobs match its applied state: writes pages, fetches what is missing, deletes what is not. */
 public final class BlobReconciler {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlobReconciler.class);
   private static final long RECONCILE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -32,7 +32,7 @@ public final class BlobReconciler {
   private static final long DISK_FULL_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** The parts of the state that decide which blobs are required. */
-  private record Requirements(List<SnapshotInfo> snapshots, long firstArchiveIndex, long nextArchiveIndex) {}
+  private record Requirements(List<SnapshotInfo> snapshots, long firstPageIndex, long nextPageIndex) {}
 
   private final ReplicaAccess replica;
   private final BlobVerifier verifier;
@@ -43,7 +43,7 @@ public final class BlobReconciler {
   private final Set<String> damagedNames = new TreeSet<>();
   /** The blobs of {@code fetchQueue} for which the disk had no room. */
   private final Set<String> oversizedNames = new TreeSet<>();
-  private final Set<String> writingArchives = new TreeSet<>();
+  private final Set<String> writingPages = new TreeSet<>();
   private @Nullable Requirements reconciledRequirements;
   private long reconciledIndex;
   private long nextReconcileNanos;
@@ -63,26 +63,26 @@ public final class BlobReconciler {
   }
 
   /**
-   * Stores the archive that the state has filled. It is durable before any later checkpoint, so a replica that applies
+   * Stores the page that the state has filled. It is durable before any later checkpoint, so a replica that applies
    * the entry which removes those decisions from the state cannot lose them in a crash. A blob of an earlier run with
    * the same name is read first, and replaced only if it is of another history: replay must need no free space.
    */
-  public void writeDueArchive() {
+  public void writeDuePage() {
     DecisionLog decisions = replica.getState().getDecisions();
-    if (!decisions.isArchiveDue()) {
+    if (!decisions.isPageDue()) {
       return;
     }
-    String name = BlobNames.formatArchiveName(decisions.getNextArchiveIndex());
-    BlobVerifier.Identity identity = BlobVerifier.Identity.ofArchive(decisions.listRecent());
-    if ((verifier.isLoading(name) || needsWrite(name, identity)) && writingArchives.add(name)) {
-      byte[] content = decisions.encodeNextArchive();
+    String name = BlobNames.formatPageName(decisions.getNextPageIndex());
+    BlobVerifier.Identity identity = BlobVerifier.Identity.ofPage(decisions.listRecent());
+    if ((verifier.isLoading(name) || needsWrite(name, identity)) && writingPages.add(name)) {
+      byte[] content = decisions.encodeNextPage();
       verifier.loadIdentity(name, this::reportDamage, () -> {
         if (needsWrite(name, identity)) {
-          // Set before the write, so that the older archives stay verified during it.
+          // Set before the write, so that the older pages stay verified during it.
           verifier.setIdentity(name, identity);
-          replica.getBlobStore().putBlob(name, content, () -> writingArchives.remove(name));
+          replica.getBlobStore().putBlob(name, content, () -> writingPages.remove(name));
         } else {
-          writingArchives.remove(name);
+          writingPages.remove(name);
         }
       });
     }
@@ -92,14 +92,14 @@ public final class BlobReconciler {
     deleteUnreferencedBlobsAtRejoin();
     reconcileBlobs();
     BlobStore store = replica.getBlobStore();
-    // An archive that is listed while it is written still has the content of another history.
+    // A page that is listed while it is written still has the content of another history.
     return !verifier.hasLoadingBlobs() && verifier.listMismatchedNames().isEmpty()
-        && writingArchives.stream().noneMatch(store::containsBlob) && fetchQueue.stream().allMatch(store::containsBlob);
+        && writingPages.stream().noneMatch(store::containsBlob) && fetchQueue.stream().allMatch(store::containsBlob);
   }
 
   /** {@link #maintainBlobs} polls while a blob is missing, unverified or being written. */
   public OptionalLong getDeadlineNanos() {
-    if (reconciledRequirements == null || !fetchQueue.isEmpty() || !writingArchives.isEmpty()
+    if (reconciledRequirements == null || !fetchQueue.isEmpty() || !writingPages.isEmpty()
         || verifier.hasLoadingBlobs()) {
       return OptionalLong.of(replica.getNanoTime());
     }
@@ -157,8 +157,8 @@ public final class BlobReconciler {
 
   private boolean isUnreferenced(String name) {
     RetentionState state = replica.getState();
-    long endIndex = state.getDecisions().getNextArchiveIndex() + (state.getDecisions().isArchiveDue() ? 1 : 0);
-    return BlobNames.parseArchiveIndex(name).stream().anyMatch(index -> index >= endIndex)
+    long endIndex = state.getDecisions().getNextPageIndex() + (state.getDecisions().isPageDue() ? 1 : 0);
+    return BlobNames.parsePageIndex(name).stream().anyMatch(index -> index >= endIndex)
         || BlobNames.parseSnapshotId(name).stream().anyMatch(
             id -> state.getSnapshots().findSnapshot(id).isEmpty() && state.getSnapshots().findUpload(id).isEmpty());
   }
@@ -170,7 +170,7 @@ public final class BlobReconciler {
   private void reconcileBlobs() {
     RetentionState state = replica.getState();
     Requirements requirements = new Requirements(state.getSnapshots().listSnapshots(),
-        state.getDecisions().getFirstArchiveIndex(), state.getDecisions().getNextArchiveIndex());
+        state.getDecisions().getFirstPageIndex(), state.getDecisions().getNextPageIndex());
     if (requirements.equals(reconciledRequirements) && replica.getNanoTime() - nextReconcileNanos < 0) {
       return;
     }
@@ -185,7 +185,7 @@ public final class BlobReconciler {
         .forEach(fetchQueue::add);
     store.listBlobs().stream().filter(name -> !requiredNames.contains(name) && replica.isBlobObsolete(name))
         .forEach(store::deleteBlob);
-    verifier.removeIdentities(name -> !store.containsBlob(name) && !writingArchives.contains(name));
+    verifier.removeIdentities(name -> !store.containsBlob(name) && !writingPages.contains(name));
   }
 
   private void startFetch() {
@@ -231,12 +231,12 @@ public final class BlobReconciler {
     }
   }
 
-  /** An absent archive can be verified after its fetch, but only a verified one may replace a file. */
+  /** An absent page can be verified after its fetch, but only a verified one may replace a file. */
   private boolean canStoreFetchedBlob(String name) {
     return !replica.getBlobStore().containsBlob(name) || verifier.findExpectedHash(name).isPresent();
   }
 
   private boolean isArriving(String name) {
-    return writingArchives.contains(name) || BlobNames.parseSnapshotId(name).stream().anyMatch(receiver::isReceiving);
+    return writingPages.contains(name) || BlobNames.parseSnapshotId(name).stream().anyMatch(receiver::isReceiving);
   }
 }

@@ -25,40 +25,40 @@ import java.util.stream.Stream;
 
 /**
  * Compares the content of blobs with the applied state. Names repeat in the histories before and after a restore, so a
- * snapshot is identified by its manifest's SHA-256, and an archive by the hash chain that ends in the state.
+ * snapshot is identified by its manifest's SHA-256, and a page by the hash chain that ends in the state.
  */
 public final class BlobVerifier {
-  /** Above the size of an archive whose every text has the maximum length. */
-  public static final int MAX_ARCHIVE_BYTES = 8 << 20;
+  /** Above the size of a page whose every text has the maximum length. */
+  public static final int MAX_PAGE_BYTES = 8 << 20;
   private static final int HASH_STEP_BYTES = 256 << 10;
 
   /**
-   * @param hash the SHA-256 of a snapshot, or the hash of an archive's last decision
-   * @param previousHash the {@code hash} of the preceding archive; empty for a snapshot
+   * @param hash the SHA-256 of a snapshot, or the hash of a page's last decision
+   * @param previousHash the {@code hash} of the preceding page; empty for a snapshot
    */
   record Identity(String hash, String previousHash) {
     static Identity ofSnapshot(byte[] sha256) {
       return new Identity(HexFormat.of().formatHex(sha256), "");
     }
 
-    /** Returns the identity of the archive that begins with the first of {@code decisions}. */
-    static Identity ofArchive(List<Decision> decisions) {
-      return new Identity(decisions.get(DecisionLog.DECISIONS_PER_ARCHIVE - 1).hash(),
+    /** Returns the identity of the page that begins with the first of {@code decisions}. */
+    static Identity ofPage(List<Decision> decisions) {
+      return new Identity(decisions.get(DecisionLog.DECISIONS_PER_PAGE - 1).hash(),
           decisions.getFirst().previousHash());
     }
 
-    /** Returns empty if {@code content} is not a valid archive with {@code archiveIndex}. */
-    static Optional<Identity> parseArchive(long archiveIndex, byte[] content) {
+    /** Returns empty if {@code content} is not a valid page with {@code pageIndex}. */
+    static Optional<Identity> parsePage(long pageIndex, byte[] content) {
       try {
-        return Optional.of(ofArchive(DecisionLog.decodeArchive(archiveIndex, content)));
+        return Optional.of(ofPage(DecisionLog.decodePage(pageIndex, content)));
       } catch (MalformedDataException e) {
         return Optional.empty();
       }
     }
   }
 
-  /** The hash that the archive with {@code archiveIndex} must have. */
-  private record ChainPosition(long archiveIndex, String hash) {}
+  /** The hash that the page with {@code pageIndex} must have. */
+  private record ChainPosition(long pageIndex, String hash) {}
 
   private final ReplicaAccess replica;
   private final Map<String, Identity> identitiesByName = new HashMap<>();
@@ -66,9 +66,9 @@ public final class BlobVerifier {
   private final Set<String> loadingNames;
   /** The blobs of earlier runs that this run has not replaced. */
   private final Set<String> inheritedNames;
-  private ChainPosition newestArchive = new ChainPosition(-1, "");
-  /** The newest sealed archive that is not verified. The expected hashes of older ones are unknown. */
-  private ChainPosition unverifiedArchive = newestArchive;
+  private ChainPosition newestPage = new ChainPosition(-1, "");
+  /** The newest sealed page that is not verified. The expected hashes of older ones are unknown. */
+  private ChainPosition unverifiedPage = newestPage;
 
   public BlobVerifier(ReplicaAccess replica) {
     this.replica = replica;
@@ -78,11 +78,11 @@ public final class BlobVerifier {
 
   /** Reads the identities of the blobs of earlier runs. {@code onDamage} gets the names of unreadable ones. */
   public void startLoading(Consumer<String> onDamage) {
-    loadIdentities(loadingNames.stream().filter(name -> BlobNames.parseArchiveIndex(name).isPresent())
-        .sorted(Comparator.comparingLong(name -> -BlobNames.parseArchiveIndex(name).orElseThrow())).toList().iterator(),
+    loadIdentities(loadingNames.stream().filter(name -> BlobNames.parsePageIndex(name).isPresent())
+        .sorted(Comparator.comparingLong(name -> -BlobNames.parsePageIndex(name).orElseThrow())).toList().iterator(),
         onDamage);
     loadIdentities(
-        loadingNames.stream().filter(name -> BlobNames.parseArchiveIndex(name).isEmpty()).toList().iterator(),
+        loadingNames.stream().filter(name -> BlobNames.parsePageIndex(name).isEmpty()).toList().iterator(),
         onDamage);
   }
 
@@ -137,7 +137,7 @@ public final class BlobVerifier {
     return findExpectedHash(name).filter(hash -> hasOtherHash(name, hash)).isPresent();
   }
 
-  /** Includes at most one archive, because only its replacement has the expected hash of the preceding one. */
+  /** Includes at most one page, because only its replacement has the expected hash of the preceding one. */
   List<String> listMismatchedNames() {
     if (identitiesByName.isEmpty()) {
       return List.of();
@@ -146,10 +146,10 @@ public final class BlobVerifier {
     return Stream.concat(
         replica.getState().getSnapshots().listSnapshots().stream()
             .map(snapshot -> BlobNames.formatSnapshotName(snapshot.snapshotId())),
-        Stream.of(BlobNames.formatArchiveName(unverifiedArchive.archiveIndex()))).filter(this::isMismatched).toList();
+        Stream.of(BlobNames.formatPageName(unverifiedPage.pageIndex()))).filter(this::isMismatched).toList();
   }
 
-  /** Returns empty if the state does not require {@code name}, or if a newer archive is not verified. */
+  /** Returns empty if the state does not require {@code name}, or if a newer page is not verified. */
   public Optional<String> findExpectedHash(String name) {
     OptionalLong snapshotId = BlobNames.parseSnapshotId(name);
     if (snapshotId.isPresent()) {
@@ -157,30 +157,30 @@ public final class BlobVerifier {
           .filter(snapshot -> snapshot.form() == SnapshotInfo.Form.STORED).map(SnapshotInfo::sha256);
     }
     verifyChain();
-    long archiveIndex = BlobNames.parseArchiveIndex(name).orElse(-1);
-    if (archiveIndex < replica.getState().getDecisions().getFirstArchiveIndex()
-        || archiveIndex < unverifiedArchive.archiveIndex() || archiveIndex > newestArchive.archiveIndex()) {
+    long pageIndex = BlobNames.parsePageIndex(name).orElse(-1);
+    if (pageIndex < replica.getState().getDecisions().getFirstPageIndex()
+        || pageIndex < unverifiedPage.pageIndex() || pageIndex > newestPage.pageIndex()) {
       return Optional.empty();
     }
-    return archiveIndex == unverifiedArchive.archiveIndex()
-        ? Optional.of(unverifiedArchive.hash())
+    return pageIndex == unverifiedPage.pageIndex()
+        ? Optional.of(unverifiedPage.hash())
         : Optional.ofNullable(identitiesByName.get(name)).map(Identity::hash);
   }
 
-  /** Follows the chain from the state to older archives, as far as their identities are known and match. */
+  /** Follows the chain from the state to older pages, as far as their identities are known and match. */
   private void verifyChain() {
     DecisionLog decisions = replica.getState().getDecisions();
-    ChainPosition newest = new ChainPosition(decisions.getNextArchiveIndex() - 1, decisions.getLastArchivedHash());
-    if (!newest.equals(newestArchive)) {
-      newestArchive = newest;
-      unverifiedArchive = newest;
+    ChainPosition newest = new ChainPosition(decisions.getNextPageIndex() - 1, decisions.getLastSealedHash());
+    if (!newest.equals(newestPage)) {
+      newestPage = newest;
+      unverifiedPage = newest;
     }
-    while (unverifiedArchive.archiveIndex() >= decisions.getFirstArchiveIndex()) {
-      Identity identity = identitiesByName.get(BlobNames.formatArchiveName(unverifiedArchive.archiveIndex()));
-      if (identity == null || !identity.hash().equals(unverifiedArchive.hash())) {
+    while (unverifiedPage.pageIndex() >= decisions.getFirstPageIndex()) {
+      Identity identity = identitiesByName.get(BlobNames.formatPageName(unverifiedPage.pageIndex()));
+      if (identity == null || !identity.hash().equals(unverifiedPage.hash())) {
         return;
       }
-      unverifiedArchive = new ChainPosition(unverifiedArchive.archiveIndex() - 1, identity.previousHash());
+      unverifiedPage = new ChainPosition(unverifiedPage.pageIndex() - 1, identity.previousHash());
     }
   }
 
@@ -195,10 +195,10 @@ public final class BlobVerifier {
   }
 
   private void readIdentity(String name, Consumer<Optional<Identity>> onRead) {
-    OptionalLong archiveIndex = BlobNames.parseArchiveIndex(name);
-    if (archiveIndex.isPresent()) {
-      replica.getBlobStore().readBlob(name, 0, MAX_ARCHIVE_BYTES, content -> onRead.accept(
-          content.flatMap(bytes -> Identity.parseArchive(archiveIndex.getAsLong(), ByteBufUtil.getBytes(bytes)))));
+    OptionalLong pageIndex = BlobNames.parsePageIndex(name);
+    if (pageIndex.isPresent()) {
+      replica.getBlobStore().readBlob(name, 0, MAX_PAGE_BYTES, content -> onRead.accept(
+          content.flatMap(bytes -> Identity.parsePage(pageIndex.getAsLong(), ByteBufUtil.getBytes(bytes)))));
     } else {
       replica.getBlobStore().readSha256(name, sha256 -> sha256.ifPresentOrElse(
           bytes -> onRead.accept(Optional.of(Identity.ofSnapshot(bytes))),

@@ -1,4 +1,4 @@
-/** Uploads, replicates, verifies and serves stored snapshots and decision archives. */
+/** Uploads, replicates, verifies and serves stored snapshots and decision pages. */
 @NullMarked
 package io.tidemark.server.snapshot;
 

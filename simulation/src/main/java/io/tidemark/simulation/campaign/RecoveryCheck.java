@@ -143,7 +143,7 @@ final class RecoveryCheck {
   }
 
   private void checkSnapshots() {
-    cluster.runUntil("every replica to hold every snapshot and decision archive",
+    cluster.runUntil("every replica to hold every snapshot and decision page",
         () -> cluster.getMembers(log.logId()).stream().allMatch(node -> node.holdsBlobs(committed)), TIMEOUT);
     List<CompletableFuture<?>> downloads = new ArrayList<>();
     for (SnapshotInfo snapshot : committed.getRetention().snapshots()) {

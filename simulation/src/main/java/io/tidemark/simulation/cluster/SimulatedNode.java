@@ -174,7 +174,7 @@ public final class SimulatedNode implements NodeDisk {
     return node == null ? 0 : node.getCatalogOffset();
   }
 
-  /** Returns whether the disk has a durable file for each stored snapshot and decision archive of the log. */
+  /** Returns whether the disk has a durable file for each stored snapshot and decision page of the log. */
   public boolean holdsBlobs(CommittedLog log) {
     return log.getRetention().listBlobFiles().stream()
         .allMatch(file -> fileSystem.readDurable(getReplicaPath(log.getLogId()).resolve(file)).isPresent());

@@ -72,7 +72,7 @@ final class CoverageRecorder extends Invariant {
       recordIf(decision.type() == Decision.Type.EVICTION && decision.actor().equals("tidemark"),
           RarePath.PLANNER_EVICTION);
       recordIf(!decision.replicasLeftBehind().isEmpty(), RarePath.REPLICA_LEFT_BEHIND);
-      recordIf(decision.decisionId() % DecisionLog.DECISIONS_PER_ARCHIVE == 0, RarePath.ARCHIVE_SEALED);
+      recordIf(decision.decisionId() % DecisionLog.DECISIONS_PER_PAGE == 0, RarePath.DECISION_PAGE_SEALED);
     }
   }
 

@@ -41,7 +41,7 @@ public record RetentionView(long floorOffset, List<ConsumerView> consumers, List
     DecisionLog decisions = state.getDecisions();
     return new RetentionView(state.getFloor().offset(), consumers, state.getSnapshots().listSnapshots(),
         state.getSettings().snapshotKinds(), state.getRequiredBlobNames(),
-        decisions.getNextArchiveIndex() * DecisionLog.DECISIONS_PER_ARCHIVE + decisions.listRecent().size(),
+        decisions.getNextPageIndex() * DecisionLog.DECISIONS_PER_PAGE + decisions.listRecent().size(),
         state.getFormatVersion());
   }
 
@@ -50,7 +50,7 @@ public record RetentionView(long floorOffset, List<ConsumerView> consumers, List
     return Path.of("blobs", blobName + ".blob");
   }
 
-  /** Returns the files of the stored snapshots and sealed decision archives, relative to a replica's directory. */
+  /** Returns the files of the stored snapshots and sealed decision pages, relative to a replica's directory. */
   public List<Path> listBlobFiles() {
     return requiredBlobNames.stream().map(RetentionView::getBlobFile).toList();
   }

@@ -63,8 +63,8 @@ final class Operator extends Actor {
 
   private CompletableFuture<?> changeSettings() {
     if (random.drawChance(0.25)) {
-      // Each change is a decision, so this fills an archive.
-      for (int count = 0; count < DecisionLog.DECISIONS_PER_ARCHIVE; count++) {
+      // Each change is a decision, so this fills a page.
+      for (int count = 0; count < DecisionLog.DECISIONS_PER_PAGE; count++) {
         commitCommand(new PolicyCommand.UpdateSettings(Map.of("snapshots-per-kind", Integer.toString(1 + count % 3))));
       }
     }

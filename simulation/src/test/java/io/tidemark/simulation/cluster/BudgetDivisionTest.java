@@ -300,7 +300,7 @@ class BudgetDivisionTest extends ControllerScenario {
   }
 
   @Test
-  void sharingLogLeavesRoomForTheArchivesOfASmallLog() {
+  void sharingLogLeavesRoomForTheDecisionPagesOfASmallLog() {
     startCluster(3, SMALL_DISKS);
     Response.LogLocation small = cluster.createLog("audit", Map.of("max-bytes", "1MiB", "snapshot-policy", "position"));
     Response.LogLocation sharing = cluster.createLog("orders", POSITION_POLICY);

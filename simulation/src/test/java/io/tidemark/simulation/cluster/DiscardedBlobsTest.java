@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Replicas whose disks hold snapshots and decision archives of a discarded history under current names. */
+/** Replicas whose disks hold snapshots and decision pages of a discarded history under current names. */
 @SuppressWarnings("NullAway.Init") // Each test calls createHistories.
 class DiscardedBlobsTest extends RestoreScenario {
   private Response.LogLocation log;
@@ -107,7 +107,7 @@ class DiscardedBlobsTest extends RestoreScenario {
   /** Node 1 is the first source of each fetch, and cannot replace its blobs. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsNoDiscardedArchiveFromPeer(boolean erasesDisk) throws IOException {
+  void keepsNoDiscardedPageFromPeer(boolean erasesDisk) throws IOException {
     createHistories(true);
     cluster.pollUntil("node 5 leads", () -> {
       int leaderId = cluster.getNode(5).findStatus(log.logId()).orElseThrow().leaderId();
@@ -140,8 +140,8 @@ class DiscardedBlobsTest extends RestoreScenario {
   }
 
   @Test
-  void neitherServesNorDeletesMismatchedArchiveThatNoPeerCanReplace() throws IOException {
-    // Without the cut, replay would write the archive again.
+  void neitherServesNorDeletesMismatchedPageThatNoPeerCanReplace() throws IOException {
+    // Without the cut, replay would write the page again.
     createHistories(true);
     for (SimulatedNode node : cluster.getNodes()) {
       node.kill();

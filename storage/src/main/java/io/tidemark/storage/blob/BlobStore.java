@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * A replica's immutable named byte sequences: stored snapshots and decision archives. No method blocks. Methods are
+ * A replica's immutable named byte sequences: stored snapshots and decision pages. No method blocks. Methods are
  * called, and callbacks run, on the replica's event loop; a callback never runs within the call that registered it, nor
  * after the storage has failed or closed. A name has 1 to 128 of the characters {@code A-Z a-z 0-9 . _ -}.
  */

@@ -1,4 +1,4 @@
-/** The files of stored snapshots and decision archives. */
+/** The files of stored snapshots and decision pages. */
 @NullMarked
 package io.tidemark.storage.blob;
 

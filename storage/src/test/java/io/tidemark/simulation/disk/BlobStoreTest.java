@@ -108,13 +108,13 @@ class BlobStoreTest {
       fixture.disk.crashAfterOperations(run % 40);
       List<String> reported = new ArrayList<>();
       appendContent("streamed").commit(digest, _ -> reported.add("streamed"));
-      getBlobs().putBlob("archive", new byte[]{1}, () -> reported.add("archive"));
+      getBlobs().putBlob("page", new byte[]{1}, () -> reported.add("page"));
       fixture.store
           .saveCheckpoint(CapturedRaftSnapshot.of(StorageFixture.createCheckpoint(first.header().getTailAfter())));
       fixture.runAllTasks();
 
       if (fixture.restartHost().checkpoint().tail().getIndex() > 0) {
-        reported.add("archive");
+        reported.add("page");
       }
       assertThat(getBlobs().listBlobs()).containsAll(reported).allMatch(this::verifyBlob);
     }

@@ -27,7 +27,7 @@ class LogMaintenanceTest {
     fixture.maintenancePaused = true;
     for (int index = 0; index < 200; index++) {
       appendSegments(1);
-      fixture.store.getBlobStore().putBlob("archive-" + index, new byte[1], () -> {});
+      fixture.store.getBlobStore().putBlob("page-" + index, new byte[1], () -> {});
     }
     List<Integer> checkpointCounts = new ArrayList<>();
     BlobStore.Writer writer = fixture.store.getBlobStore().createWriter("snapshot");
@@ -54,17 +54,17 @@ class LogMaintenanceTest {
   }
 
   @Test
-  void checkpointDoesNotOvertakeEarlierArchive() {
+  void checkpointDoesNotOvertakeEarlierPage() {
     fixture.maintenancePaused = true;
     appendSegments(2);
-    fixture.store.getBlobStore().putBlob("archive", new byte[1], () -> {});
+    fixture.store.getBlobStore().putBlob("page", new byte[1], () -> {});
     appendSegments(1);
     fixture.maintenancePaused = false;
     while (countFiles(".checkpoint") < 2) {
       assertThat(fixture.runTask()).isTrue();
     }
 
-    assertThat(countFiles("archive.blob")).isOne();
+    assertThat(countFiles("page.blob")).isOne();
   }
 
   @Test

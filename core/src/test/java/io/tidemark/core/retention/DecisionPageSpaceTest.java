@@ -10,10 +10,10 @@ import io.tidemark.protocol.message.PolicyCommand;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class ArchiveSpaceTest {
+class DecisionPageSpaceTest {
   /** A known issue: no space is reserved ahead for these bytes, and logs with {@code max-bytes} release none. */
   @Test
-  void expectedToFailUncountedArchivesOfSmallLogFitInItsOverhead() {
+  void expectedToFailUncountedPagesOfSmallLogFitInItsOverhead() {
     RetentionFixture log = new RetentionFixture(Map.of());
     log.applyCommand(new PolicyCommand.SetBudget(Budget.MIN_BYTES, 1, false));
     RetentionData data = log.state.getData();
@@ -22,7 +22,7 @@ class ArchiveSpaceTest {
       log.applyCommand(new ConsumerCommand.EvictConsumer("audit", "x".repeat(1000)));
       log.runPlanner();
     }
-    long uncountedBytes = data.decisions.getArchiveBytes() - data.getBlobBytes();
+    long uncountedBytes = data.decisions.getPageBytes() - data.getBlobBytes();
 
     assertThatThrownBy(() -> assertThat(uncountedBytes).isLessThanOrEqualTo(SpaceDivision.LOG_OVERHEAD_BYTES))
         .isInstanceOf(AssertionError.class);
