@@ -79,7 +79,8 @@ hidden int skipped_terms, missing_terms, holder_count, shared_count, diverged_vo
 #ifdef DISCARD_FOR_UNKNOWN_ACTIVATION
 #define must_discard(id) (disks[id].activation_term != activation_term && activation_term < get_rank(id) / 8)
 #else
-#define must_discard(id) (((get_history_terms(id) & (get_bit(disks[id].activation_term + 1) - 1)) >> (activation_term + 1)) != 0)
+#define must_discard(id) \
+  (((get_history_terms(id) & ~get_terms(leader) & (get_bit(disks[id].activation_term + 1) - 1)) >> (activation_term + 1)) != 0)
 #endif
 
 inline record_replaced_disk() {

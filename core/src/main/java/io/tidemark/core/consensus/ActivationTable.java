@@ -48,17 +48,20 @@ final class ActivationTable {
   }
 
   /**
-   * Returns whether the leader's activation precedes one of {@code starts}, the histories of this log, although the
-   * table has a later one for that node. Every voter stores the activations of an election that starts a history, so
-   * that leader can only have been elected in another history. An activation that the table lacks is no evidence:
-   * release 0.1.0 stores none, and the table is pruned.
+   * Returns the term of the last of {@code starts}, the histories of this log, that lies between the leader's activation
+   * and the table's later one for that node, or 0. Every voter stores the activations of an election that starts a
+   * history, so a leader whose log lacks that start was elected in another history. An activation that the table lacks
+   * is no evidence: release 0.1.0 stores none, and the table is pruned.
    */
-  boolean isOfSkippedHistory(int leaderId, PeerMessage.Consensus envelope, List<TimelineStart> starts) {
+  long findRequiredStartTerm(int leaderId, PeerMessage.Consensus envelope, List<TimelineStart> starts) {
     Activation known = log.getHardState().getActivation(leaderId);
     Activation claimed = envelope.senderActivation().orElse(known);
-    return claimed.nonce() != known.nonce() && !log.getHardState().lost()
-        && RecoveryTerms.isOfLaterHistory(claimed.term(), 0)
-        && starts.stream().anyMatch(start -> claimed.term() < start.term() && start.term() <= known.term());
+    if (claimed.nonce() == known.nonce() || log.getHardState().lost()
+        || !RecoveryTerms.isOfLaterHistory(claimed.term(), 0)) {
+      return 0;
+    }
+    return starts.stream().mapToLong(TimelineStart::term)
+        .filter(term -> claimed.term() < term && term <= known.term()).max().orElse(0);
   }
 
   /** Stores those of {@code activations} that are newer than the known ones. */

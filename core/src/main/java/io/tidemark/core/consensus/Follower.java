@@ -37,6 +37,8 @@ final class Follower {
   /** The end of the entry that was last dropped for lack of space or memory, or 0. */
   private long droppedBytePosition;
   private boolean abandoned;
+  /** The first term of a history that the leader holds unless this disk is from a discarded one, or 0. */
+  private long requiredStartTerm;
 
   Follower(ConsensusContext context, Applier applier, int leaderId) {
     this.context = context;
@@ -87,16 +89,24 @@ final class Follower {
    * entry. The replica is then copied anew. That leader holds every committed entry.
    */
   boolean detectUnverifiableDisk(PeerMessage.Consensus envelope, ConsensusMessage.FromLeader message) {
-    boolean isLeaderOfOtherHistory = context.isRecoveringBesideProvenPeer(envelope)
-        && context.activations().isOfSkippedHistory(leaderId, envelope, applier.listTimelineStarts());
-    if (!(context.guard().mayBeOfOtherHistory() || isLeaderOfOtherHistory)
-        || listPositions(message).stream().findFirst().filter(commit -> commit.term() == term).isEmpty()) {
-      return false;
+    long startTerm = context.isRecoveringBesideProvenPeer(envelope)
+        ? context.activations().findRequiredStartTerm(leaderId, envelope, applier.listTimelineStarts())
+        : 0;
+    if ((context.guard().mayBeOfOtherHistory() || startTerm > 0)
+        && listPositions(message).stream().findFirst().filter(commit -> commit.term() == term).isPresent()) {
+      requiredStartTerm = startTerm;
+      if (context.guard().mayBeOfOtherHistory()) {
+        discardUnverifiableDisk();
+        return true;
+      }
     }
+    return false;
+  }
+
+  private void discardUnverifiableDisk() {
     context.guard().revokeActivation();
     context.host().discardReplica("the disk is from before a rejoin, or from a history that a restore has discarded;"
         + " copying the log from its peers");
-    return true;
   }
 
   /** Handles a message that carries entries, a snapshot or the commit point. */
@@ -137,6 +147,10 @@ final class Follower {
         return;
       }
       if (end.index() <= log.getTail().getIndex()) {
+        if (entry.header().getTailBefore().position().term() < requiredStartTerm) {
+          discardUnverifiableDisk();
+          return;
+        }
         truncateAfter(entry.header().getTailBefore());
       }
       if (entry.header().type() == EntryType.DATA && !canStoreRecords(entry.header(), message.commit())) {
@@ -172,6 +186,11 @@ final class Follower {
   void onInstallSnapshot(RaftSnapshot checkpoint) {
     LogPosition base = checkpoint.tail().position();
     if (base.index() > log.getCommittedPrefix().index() && !log.contains(base)) {
+      if (requiredStartTerm > 0) {
+        // The entries that could be compared are deleted, and the snapshot would replace this log in any case.
+        discardUnverifiableDisk();
+        return;
+      }
       if (log.getTail().getIndex() >= base.index()) {
         // The entry at the base conflicts with a committed one, so it and all later ones were never committed. The
         // offset is a lower bound, shown only in the status until the checkpoint has replaced this log.

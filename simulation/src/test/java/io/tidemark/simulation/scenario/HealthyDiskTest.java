@@ -1,7 +1,6 @@
 package io.tidemark.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.FormatVersion;
@@ -63,9 +62,9 @@ class HealthyDiskTest extends Scenario {
         .allSatisfy(reason -> assertThat(reason).isNotEmpty().doesNotContain("another history"));
   }
 
-  /** A known issue: node A takes the uncommitted rejoin for an activation by the election that started the history. */
+  /** In the table of node A, the uncommitted rejoin looks like an activation by the election that started the history. */
   @Test
-  void expectedToFailKeepsReplicaThatAloneKnowsRejoinOfLeadersReplacement() {
+  void keepsReplicaThatAloneKnowsRejoinOfLeadersReplacement() {
     losePowerAndRestartAll();
     cluster.awaitConvergence(logId);
     List<SimulatedNode> rebooted = List.of(nodeA, nodeB, nodeD, nodeE);
@@ -82,11 +81,11 @@ class HealthyDiskTest extends Scenario {
 
     startNode(nodeA);
 
-    assertThatThrownBy(() -> runUntil("the activation", () -> nodeA.isActive(logId)))
-        .hasMessageContaining("RecoveryKeepsDurable: node " + nodeA.getNodeId());
-    assertThat(getRaft(nodeA).isLost()).as("discarded").isTrue();
-    // The InvariantViolation has aborted a task of the event loop of node A, and would recur on the same disk.
-    nodeA.eraseDisk();
+    runUntil("the activation or a discard", () -> nodeA.isActive(logId)
+        || nodeA.findReplica(logId).filter(replica -> replica.getRaft().isLost()).isPresent());
+    assertThat(nodeA.isActive(logId)).isTrue();
+    producer.appendRecord();
+    cluster.awaitConvergence(logId);
   }
 
   /** Only node A stores the rejoin of node C's second host, and loses power. Node C returns to its first host. */
