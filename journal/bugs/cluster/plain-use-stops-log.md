@@ -24,6 +24,10 @@ cut them once the floor is at the end: with the snapshot at offset 2 of 2, 0.2.0
 retained, they are the middle of the Raft log. A hole there needs a second kind of snapshot install that keeps the prefix, and changes
 repair, the scrub and all byte accounting, which subtracts positions. Shared segments would give that index for free; revisit it then.
 
+No cut can free them. A replica's log is one run of consecutive indexes, which log matching relies on, so a cut removes a prefix. A prefix that holds
+these commands also holds the record before them, and that record is at or above the floor. `CommandSegmentsTest` shows that a cut passes every command
+segment before the first retained record, and keeps this limit as a known issue.
+
 ## An upgraded follower caught up at about 50 entries/s
 
 A follower above its budget drops records while it holds committed entries that it has not applied, since those may move the floor.

@@ -42,5 +42,10 @@ election or a later rejoin superseded the leader. Three fixes were rejected by r
 | Exempt a history that log matching shows the leader to hold | Exact, and the most promising. But a heartbeat can precede the match, so the discard would have to wait for the probing, which the model must check first |
 | The leader names its history | Exact, but every message with a commit point can trigger the discard and would need the field, to save one copy |
 
+**The second option was built later.** The activations now only name a history start that the leader must hold (`findRequiredStartTerm`). The replica is
+discarded when the leader's entries or snapshot would remove that start. Waiting costs no safety: until its log matches, the replica cannot receive its rejoin
+entry, so it counts for nothing. The test now passes as `keepsReplicaThatAloneKnowsRejoinOfLeadersReplacement`, and `SupersededLeaderTest` has both outcomes. The
+model has the narrower condition, but no uncommitted rejoins, so it shows neither the fault nor its fix.
+
 **Tests.** `HealthyDiskTest`, `DiscardedFilesTest`, `FeedCheckpointTest`, `RestartRulesTest`. With the old rules, the model finds the blocked election in 304 states
 and the discard in 304,438; the new ones hold in 31,404,868 and 2,330,139 states. In 4,000 seeds, 800 of them with an upgrade, no undamaged replica was discarded.

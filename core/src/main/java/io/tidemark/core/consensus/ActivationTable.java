@@ -48,7 +48,7 @@ final class ActivationTable {
   }
 
   /**
-   * Returns the term of the last of {@code starts}, the histories of this log, that lies between the leader's activation
+   * Returns the term of the last of {@code starts}, the histories of this log, that is between the leader's activation
    * and the table's later one for that node, or 0. Every voter stores the activations of an election that starts a
    * history, so a leader whose log lacks that start was elected in another history. An activation that the table lacks
    * is no evidence: release 0.1.0 stores none, and the table is pruned.

@@ -62,7 +62,7 @@ class HealthyDiskTest extends Scenario {
         .allSatisfy(reason -> assertThat(reason).isNotEmpty().doesNotContain("another history"));
   }
 
-  /** In the table of node A, the uncommitted rejoin looks like an activation by the election that started the history. */
+  /** To node A, the uncommitted rejoin looks like an activation by the election that started the history. */
   @Test
   void keepsReplicaThatAloneKnowsRejoinOfLeadersReplacement() {
     losePowerAndRestartAll();
