@@ -21,7 +21,8 @@ class PackageDependencyTest {
 
   @Test
   void corePackagesDependOnlyOnLowerLayers() {
-    checkLayers("core", ROOT_PACKAGE, "log", "watermark", "consensus", "session", "space", "retention", "state",
+    checkLayers("core", ROOT_PACKAGE, "log", "watermark", "leadership", "consensus", "session", "space", "retention",
+        "state",
         "replica", "placement");
   }
 

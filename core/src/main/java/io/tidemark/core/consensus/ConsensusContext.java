@@ -1,5 +1,6 @@
 package io.tidemark.core.consensus;
 
+import io.tidemark.core.leadership.LeadershipPolicy;
 import io.tidemark.core.log.Entry;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.Membership;
@@ -7,15 +8,20 @@ import java.time.Duration;
 
 /** The parts of a replica that all of its roles share. */
 record ConsensusContext(ConsensusConfig config, ReplicaHost host, ReplicaLog log, ActivationTable activations,
-    RestartGuard guard, Outbox outbox) {
+    RestartGuard guard, Outbox outbox, ConsensusClock clock) {
   /**
    * How long after a peer's last message a frame may begin and still stand in for its messages. Its replica of this log
    * may have stopped. Nothing overtakes a frame, so the time that this one takes does not count.
    */
   static final long MAX_FRAME_WAIT_NANOS = Duration.ofSeconds(15).toNanos();
 
+  /** Returns the clock of consensus timeouts. Unlike the host's, it stops while the replica sleeps. */
   long getNanoTime() {
-    return host.getNanoTime();
+    return clock.getNanoTime();
+  }
+
+  LeadershipPolicy getPolicy() {
+    return new LeadershipPolicy(config.logId(), config.timeouts().getTransferBackoffNanos());
   }
 
   /** Returns what this node is in the current membership. */

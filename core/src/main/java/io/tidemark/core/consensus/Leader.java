@@ -93,20 +93,6 @@ public final class Leader {
     return replicators.values().stream().map(Replicator::getStatus).toList();
   }
 
-  /**
-   * Returns whether a follower answers so much later than a majority does that it would be a slow leader. If so, a new
-   * round repeats the measurement, since a sleeping leader sends none.
-   */
-  public boolean checkSlowFollower(int nodeId) {
-    long majorityNanos = -Quorums.findReachedValue(log.getMembership(), voter -> -getRoundTripNanos(voter));
-    boolean isSlow = RoundTrips.isMuchSlower(getRoundTripNanos(nodeId), majorityNanos);
-    if (isSlow) {
-      rounds.requestRound();
-      context.host().requestDrain();
-    }
-    return isSlow;
-  }
-
   /** Returns a buffer for {@link #appendEntry}, positioned at the payload. */
   public ByteBuf allocateFrame(int payloadBytes) {
     int frameBytes = EntryHeader.BYTES + payloadBytes;
@@ -170,8 +156,7 @@ public final class Leader {
 
   /** Returns whether a majority has answered the latest round, and no read, change, commit or deletion is pending. */
   boolean isSettled() {
-    // The clock of a sleeping log stops, so the pause after a failed transfer would never end.
-    return rounds.isSettled() && transfer.isIdle()
+    return rounds.isSettled() && !transfer.isInProgress()
         && !membershipChange.isInProgress() && replicators.values().stream().noneMatch(Replicator::hasDeferredCommit)
         && log.getStorage().getUndeletedBytePosition() >= log.getSegments().getFirstStart().bytePosition();
   }
@@ -206,26 +191,22 @@ public final class Leader {
     return watchdog.isBlocked(replicators, rounds.getRound());
   }
 
-  /** Records that an append was refused because this replica has yet to delete segments. */
-  void recordWaitForDeletion() {
-    watchdog.recordWaitForDeletion();
+  ProgressWatchdog getWatchdog() {
+    return watchdog;
   }
 
-  /** Returns whether this node is no longer a voter, and has told a successor to campaign or found none. */
-  boolean hasHandedOver() {
-    return leaving && !transfer.isWaitingForTarget();
+  /** Returns whether a membership in which this node is no voter is committed. */
+  boolean isLeaving() {
+    return leaving;
   }
 
-  /** Appends the next entry of a membership change if it is due. A leader that the change has removed hands over. */
+  /** Appends the next entry of a membership change if it is due. */
   void continueMembershipChange() {
     if (leaving) {
       return;
     }
     if (!isVoter(config.nodeId()) && log.getMemberships().isCurrentCommitted()) {
       leaving = true;
-      if (!transfer.isInProgress()) {
-        transfer.startTransfer(0, "this node is no longer a voter");
-      }
       context.host().requestDrain();
     } else if (membershipChange.appendNextEntry()) {
       updateReplicators(true);
@@ -332,11 +313,6 @@ public final class Leader {
     return log.getMembership().isQuorum(
         voter -> voter != config.nodeId()
             && Objects.requireNonNull(replicators.get(voter)).wasResponsiveSince(nanoTime));
-  }
-
-  private long getRoundTripNanos(int nodeId) {
-    Replicator replicator = replicators.get(nodeId);
-    return replicator == null ? 0 : replicator.getRoundTripNanos();
   }
 
   private boolean isVoter(int nodeId) {

@@ -1,96 +1,44 @@
 package io.tidemark.core.consensus;
 
+import io.tidemark.core.leadership.LeadershipInput;
+import io.tidemark.core.leadership.LeadershipReason;
 import io.tidemark.protocol.message.ConsensusMessage;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
-
-/** Hands the leadership of one term to a follower: on request, or because the leader's disk has stalled. */
+/** Carries out the transfers of one term's leadership, and remembers how they ended. It uses the host's clock. */
 public final class LeadershipTransfer {
   /** Appends stop until the successor has every entry, so it may lag the commit point by no more than this. */
   private static final int MAX_SUCCESSOR_LAG_ENTRIES = 64;
   /** A restarted JVM is still compiling the data path for about this long. */
-  private static final long WARM_UP_MILLIS = Duration.ofSeconds(30).toMillis();
+  private static final long WARM_UP_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final ConsensusContext context;
-  private final ConsensusConfig config;
+  private final ReplicaHost host;
   private final ReplicaLog log;
   private final Leader leader;
   /** A follower that this leader reaches may be unable to win an election, so repeated transfers change the target. */
   private final Map<Integer, Integer> failedTransferCounts = new TreeMap<>();
   /** For each target of a failed transfer, the end of the log at that time. */
   private final Map<Integer, Long> failedIndexesByFollower = new TreeMap<>();
-  private final Map<Integer, Long> restartMillisByFollower = new TreeMap<>();
-
+  private final Map<Integer, Long> warmUpEndNanosByFollower = new TreeMap<>();
+  private LeadershipInput.TransferPhase phase = LeadershipInput.TransferPhase.NONE;
   private int targetId;
-  private boolean campaignRequested;
-  /** The timeout of the current transfer. Without one, the earliest time at which a stall may start the next. */
+  /** Whether the target is told to campaign at the deadline even if it lacks entries. */
+  private boolean forced;
   private long deadlineNanos;
-  /** Whether the others have committed entries that this disk lacks, and since when without interruption. */
-  private boolean behindCommit;
-  private long behindSinceNanos;
+  private long failureNanos;
 
   LeadershipTransfer(ConsensusContext context, Leader leader) {
     this.context = context;
     this.leader = leader;
-    config = context.config();
+    host = context.host();
     log = context.log();
-    deadlineNanos = context.getNanoTime();
   }
 
   /** Returns the follower to which leadership is being handed, or 0. */
   public int getTargetId() {
     return targetId;
-  }
-
-  /**
-   * Stops appending and hands leadership to a follower once that has every entry.
-   *
-   * @param nodeId the follower, or 0 for the most current of those with the fewest failed transfers
-   * @return false if there is no such voter that is active and responsive
-   */
-  public boolean startTransfer(int nodeId, String reason) {
-    Optional<FollowerStatus> target = leader.listUsableVoters().stream()
-        .filter(follower -> nodeId == 0 || follower.nodeId() == nodeId)
-        .max(Comparator.<FollowerStatus>comparingInt(
-            follower -> -failedTransferCounts.getOrDefault(follower.nodeId(), 0))
-            .thenComparingLong(follower -> follower.durable().getIndex()));
-    // A repeated request must not extend the time for which appends wait.
-    target.filter(follower -> follower.nodeId() != targetId).ifPresent(follower -> {
-      targetId = follower.nodeId();
-      campaignRequested = false;
-      deadlineNanos = context.getNanoTime() + config.timeouts().getTransferTimeoutNanos();
-      context.host().reportEvent(ReplicaEvent.TRANSFER_STARTED, "to node " + targetId + ": " + reason);
-      context.host().requestDrain();
-    });
-    return target.isPresent();
-  }
-
-  /**
-   * Returns the voter to which a planned transfer should go: one that is current and, if possible, has not just
-   * restarted.
-   *
-   * @param rotation selects among equally good voters
-   */
-  public Optional<Integer> chooseSuccessor(Set<Integer> eligibleIds, long rotation) {
-    List<Integer> currentIds = leader.listUsableVoters().stream().map(FollowerStatus::nodeId)
-        .filter(nodeId -> eligibleIds.contains(nodeId) && !isCatchingUp(nodeId)).toList();
-    long warmBeforeMillis = getUptimeMillis() - WARM_UP_MILLIS;
-    List<Integer> warmIds = currentIds.stream()
-        .filter(nodeId -> restartMillisByFollower.getOrDefault(nodeId, Long.MIN_VALUE) < warmBeforeMillis).toList();
-    return warmIds.isEmpty()
-        ? currentIds.stream().min(Comparator.comparing(restartMillisByFollower::get))
-        : Optional.of(warmIds.get(Math.floorMod(rotation, warmIds.size())));
-  }
-
-  /** Returns whether no transfer is in progress, and appends have had their turn since the last one failed. */
-  public boolean isIdle() {
-    return targetId == 0 && context.getNanoTime() - deadlineNanos >= 0;
   }
 
   /**
@@ -109,54 +57,76 @@ public final class LeadershipTransfer {
     return targetId != 0;
   }
 
-  /** Returns whether a transfer is in progress whose target has yet to be told to campaign. */
-  boolean isWaitingForTarget() {
-    return isInProgress() && !campaignRequested;
+  LeadershipInput.TransferPhase getPhase() {
+    return phase;
+  }
+
+  /** Returns the time since a transfer last timed out, or {@link Long#MAX_VALUE}. */
+  long getNanosSinceFailure() {
+    return failedTransferCounts.isEmpty() ? Long.MAX_VALUE : host.getNanoTime() - failureNanos;
+  }
+
+  int getFailedTransferCount(int followerId) {
+    return failedTransferCounts.getOrDefault(followerId, 0);
+  }
+
+  long getRemainingWarmUpNanos(int followerId) {
+    long now = host.getNanoTime();
+    return Math.max(0, warmUpEndNanosByFollower.getOrDefault(followerId, now) - now);
   }
 
   void recordRestart(int followerId) {
-    restartMillisByFollower.put(followerId, getUptimeMillis());
+    warmUpEndNanosByFollower.put(followerId, host.getNanoTime() + WARM_UP_NANOS);
   }
 
-  private long getUptimeMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(context.host().getUptimeNanos());
+  /** Stops appending, and hands the leadership to an active voter once that has every entry. */
+  void startTransfer(int nodeId, LeadershipReason reason) {
+    // A repeated request must not extend the time for which appends wait.
+    if (nodeId != targetId) {
+      targetId = nodeId;
+      // Slow links can need longer than any timeout for the uncommitted entries. Their clients send them again.
+      forced = reason == LeadershipReason.SLOW_LINKS;
+      restartTimeout();
+      host.reportEvent(ReplicaEvent.TRANSFER_STARTED, "to node " + nodeId + ": " + reason.getDescription());
+      enterPhase(LeadershipInput.TransferPhase.WAITING_FOR_TARGET);
+    }
   }
 
-  /** Starts a transfer if the disk has stalled, or ends one that has timed out, or tells its target to campaign. */
+  /** Tells the target to campaign once it is ready, or ends a transfer that has timed out. */
   void continueTransfer() {
-    updateDiskLag();
-    boolean pastDeadline = context.getNanoTime() - deadlineNanos >= 0;
-    if (targetId == 0) {
-      if (pastDeadline && isDiskStalled()) {
-        startTransfer(0, "a flush has taken " + Duration.ofNanos(log.getFlushAgeNanos()).toMillis() + " ms");
+    if (!isInProgress()) {
+      return;
+    }
+    boolean isWaiting = phase == LeadershipInput.TransferPhase.WAITING_FOR_TARGET;
+    long lastIndex = log.getTail().getIndex();
+    if (host.getNanoTime() - deadlineNanos < 0) {
+      if (isWaiting && log.getCommittedPrefix().index() == lastIndex
+          && leader.findFollower(targetId).orElseThrow().durable().getIndex() == lastIndex) {
+        requestCampaign();
       }
-    } else if (pastDeadline) {
+    } else if (isWaiting && forced) {
+      restartTimeout();
+      requestCampaign();
+    } else {
       failedTransferCounts.merge(targetId, 1, Integer::sum);
-      failedIndexesByFollower.put(targetId, log.getTail().getIndex());
+      failedIndexesByFollower.put(targetId, lastIndex);
+      failureNanos = host.getNanoTime();
       targetId = 0;
-      deadlineNanos = context.getNanoTime() + config.timeouts().getTransferBackoffNanos();
-      context.host().requestDrain();
-    } else if (!campaignRequested && log.getCommittedPrefix().index() == log.getTail().getIndex()
-        && leader.findFollower(targetId).orElseThrow().durable().getIndex() == log.getTail().getIndex()) {
-      campaignRequested = true;
-      context.outbox().send(targetId, new ConsensusMessage.TimeoutNow());
-      context.host().requestDrain();
+      enterPhase(LeadershipInput.TransferPhase.NONE);
     }
   }
 
-  private void updateDiskLag() {
-    if (!behindCommit) {
-      behindSinceNanos = context.getNanoTime();
-    }
-    behindCommit = log.getWatermarks().getCommit().getIndex() > log.getWatermarks().getDurable().getIndex();
+  private void requestCampaign() {
+    context.outbox().send(targetId, new ConsensusMessage.TimeoutNow());
+    enterPhase(LeadershipInput.TransferPhase.CAMPAIGN_REQUESTED);
   }
 
-  /**
-   * A handover helps only if the other disks are faster by the whole limit. Where all are slow, it would stop appends
-   * and add an election to the load; see journal/measurements/61-many-logs-under-overload.md.
-   */
-  private boolean isDiskStalled() {
-    long limitNanos = config.timeouts().getFlushStallTimeoutNanos(leader.canAppend());
-    return behindCommit && Math.min(log.getFlushAgeNanos(), context.getNanoTime() - behindSinceNanos) > limitNanos;
+  private void restartTimeout() {
+    deadlineNanos = host.getNanoTime() + context.config().timeouts().getTransferTimeoutNanos();
+  }
+
+  private void enterPhase(LeadershipInput.TransferPhase next) {
+    phase = next;
+    host.requestDrain();
   }
 }

@@ -23,6 +23,9 @@ final class ProgressWatchdog {
   private long awaitedBytePosition = -1;
   private long deletionWaitNanos;
   private boolean deletionHung;
+  /** Whether the others have committed entries that this disk lacks, and since when without interruption. */
+  private boolean behindCommit;
+  private long behindSinceNanos;
 
   ProgressWatchdog(ConsensusContext context) {
     this.context = context;
@@ -55,6 +58,20 @@ final class ProgressWatchdog {
       }
     }
     return deletionHung || isLongAgo(lastProgressNanos);
+  }
+
+  /**
+   * Returns whether the other disks are faster than the leader's by the whole timeout. Where all are slow, a transfer
+   * would only add an election to the load; see journal/measurements/61-many-logs-under-overload.md. Call it each turn.
+   */
+  boolean isDiskStalled(boolean canAppend) {
+    long now = context.getNanoTime();
+    if (!behindCommit) {
+      behindSinceNanos = now;
+    }
+    behindCommit = log.getWatermarks().getCommit().getIndex() > log.getWatermarks().getDurable().getIndex();
+    long timeoutNanos = timeouts.getFlushStallTimeoutNanos(canAppend);
+    return behindCommit && now - behindSinceNanos > timeoutNanos && log.getFlushAgeNanos() > timeoutNanos;
   }
 
   /** Records that an append was refused because this replica has yet to delete segments. */

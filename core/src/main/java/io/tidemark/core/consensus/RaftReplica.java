@@ -40,6 +40,8 @@ public final class RaftReplica {
   private final ReadReplicaStreams readReplicaStreams;
 
   private final LeaderContact contact;
+  private final LeadershipController leadership;
+  private final SleepController sleep;
   private @Nullable Leader leader;
 
   /** Starts a replica. {@code founding} is true only in the run for which the log was created. */
@@ -49,7 +51,8 @@ public final class RaftReplica {
     log = new ReplicaLog(config, host, storage, recovered);
     ActivationTable activations = new ActivationTable(log);
     guard = new RestartGuard(config, host, log, activations, durabilityMarkerStore);
-    context = new ConsensusContext(config, host, log, activations, guard, new Outbox(config, host, log, guard));
+    context = new ConsensusContext(config, host, log, activations, guard, new Outbox(config, host, log, guard),
+        new ConsensusClock(host));
     snapshots = new SnapshotRecovery(context);
     this.stateMachine = stateMachine;
     applier = new Applier(context, stateMachine, recovered.checkpoint());
@@ -57,6 +60,8 @@ public final class RaftReplica {
     barriers = new ReadBarriers(context);
     readReplicaStreams = new ReadReplicaStreams(context, applier);
     contact = new LeaderContact(context, applier);
+    leadership = new LeadershipController(context, this);
+    sleep = new SleepController(context, this);
     guard.start(founding);
   }
 
@@ -72,7 +77,7 @@ public final class RaftReplica {
   public boolean mustReclaimBefore(long endBytePosition) {
     boolean mustWait = applier.mustReclaimBefore(endBytePosition, 0);
     if (mustWait && leader != null) {
-      leader.recordWaitForDeletion();
+      leader.getWatchdog().recordWaitForDeletion();
     }
     return mustWait;
   }
@@ -123,6 +128,14 @@ public final class RaftReplica {
   /** Returns the leader role, if this replica has it. */
   public @Nullable Leader getLeader() {
     return leader;
+  }
+
+  public LeadershipController getLeadership() {
+    return leadership;
+  }
+
+  public SleepController getSleep() {
+    return sleep;
   }
 
   /** Returns the leader that this replica is in contact with, or 0. */
@@ -199,7 +212,7 @@ public final class RaftReplica {
   }
 
   /**
-   * Returns whether the replica has a leader and waits for nothing, so that its host may stop its clock. A leader's
+   * Returns whether the replica has a leader and waits for nothing, so that it may sleep. A leader's
    * followers may still be behind. A log with read replicas is never idle, because their streams depend on timers.
    */
   public boolean isIdle() {
@@ -210,9 +223,10 @@ public final class RaftReplica {
         && getMembership().readReplicas().isEmpty();
   }
 
-  /** Returns when {@link #drain} must run next, even without an event. */
+  /** Returns when, on the host's clock, {@link #drain} must run next without an event, unless the replica sleeps. */
   public long getDeadlineNanos() {
-    return leader != null ? leader.getDeadlineNanos() : election.getDeadlineNanos();
+    long deadlineNanos = leader != null ? leader.getDeadlineNanos() : election.getDeadlineNanos();
+    return context.clock().toHostNanos(deadlineNanos);
   }
 
   /** Calls back with true once the visible point covers all that is committed now, or with false after a timeout. */
@@ -289,6 +303,7 @@ public final class RaftReplica {
     boolean currentTerm = envelope.term() == log.getTerm();
     switch (envelope.body()) {
       case ConsensusMessage.PreVoteRequest request -> {
+        sleep.suspectLeader();
         if (leader == null && senderId == getLeaderId() && currentTerm && request.round() > 0) {
           // The leader has stepped down.
           contact.markDisconnected();
@@ -334,16 +349,8 @@ public final class RaftReplica {
     }
   }
 
-  /**
-   * Makes {@code nodeId} send a round of heartbeats if it leads, whatever its term. The request is a pre-vote of round
-   * 0, which no campaign uses, for an empty log, which takes precedence over no candidate that has an entry.
-   */
-  public void requestHeartbeat(int nodeId) {
-    context.outbox().send(nodeId, new ConsensusMessage.PreVoteRequest(0, 0, 0, false));
-  }
-
-  /** Ends the leadership without a timeout, because the host has found that it cannot reach a majority. */
-  public void onQuorumLost() {
+  /** Ends the leadership without a timeout, because the failure detector reaches no majority. */
+  void onQuorumLost() {
     stepDown("the nodes of a majority are down");
     context.host().requestDrain();
   }
@@ -377,6 +384,7 @@ public final class RaftReplica {
 
   public void close() {
     stepDown("the replica is stopping");
+    sleep.close();
     barriers.failAll();
     contact.close();
     readReplicaStreams.close();
@@ -386,10 +394,8 @@ public final class RaftReplica {
   private void updateRole() {
     if (leader != null && !leader.hasQuorum()) {
       stepDown("no majority of active replicas answers");
-    } else if (leader != null && leader.isBlocked()) {
-      stepDown("its appends make no progress; a disk may be hung");
-    } else if (leader != null && leader.hasHandedOver()) {
-      stepDown("this node is no longer a voter");
+    } else if (leader != null) {
+      leadership.checkLeader(leader);
     }
     if (leader != null) {
       return;
@@ -466,7 +472,7 @@ public final class RaftReplica {
     return getLeaderId() != 0 && getLeaderSilenceNanos() < election.getLiveLeaderTimeoutNanos();
   }
 
-  private void stepDown(String reason) {
+  void stepDown(String reason) {
     if (leader != null) {
       leader.close();
       leader = null;

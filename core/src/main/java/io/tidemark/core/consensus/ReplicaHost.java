@@ -11,10 +11,8 @@ import java.util.Optional;
 
 /** The clocks and the effects of a replica, other than its disk. No method blocks or calls back into the replica. */
 public interface ReplicaHost {
+  /** Returns a monotonic clock, which also runs while the replica sleeps. */
   long getNanoTime();
-
-  /** Returns a monotonic clock that, unlike {@link #getNanoTime}, also runs while the replica sleeps. */
-  long getUptimeNanos();
 
   /** Returns the wall clock, which may jump. */
   long getTimeMillis();
@@ -59,6 +57,8 @@ public interface ReplicaHost {
 
   /** Returns whether this replica holds every stored snapshot that its applied state retains. */
   boolean holdsRequiredSnapshots();
+
+  FailureDetector getFailureDetector();
 
   /** Returns the rack of a node, if the node is known. */
   Optional<String> findRack(int nodeId);

@@ -179,7 +179,7 @@ final class ReplicaLog {
       committedTerm = entry.header().term();
     }
     memberships.onEntryAppended(entry);
-    cache.addEntry(entry, host.getUptimeNanos());
+    cache.addEntry(entry, host.getNanoTime());
     storage.appendEntry(entry);
     unflushedBytes += entry.getSize();
     bytesSinceFlushStart += entry.getSize();
@@ -296,7 +296,7 @@ final class ReplicaLog {
     while (cache.getFirstIndex() <= Math.min(maxIndex, unneededIndex)) {
       cache.removeFirst();
     }
-    long nowNanos = host.getUptimeNanos();
+    long nowNanos = host.getNanoTime();
     long maxBytes = Math.min(config.tailCacheBytes(), memory.getFreeCacheBytes());
     while (cache.getFirstIndex() <= maxIndex
         && (cache.getSizeBytes() > maxBytes || nowNanos - cache.getFirstArrivalNanos() > CACHE_AGE_NANOS)) {

@@ -52,10 +52,6 @@ final class Replicator {
   private long lastAdvanceNanos;
   private long flushWaitNanos;
   private long lastProgressNanos;
-  /** The round whose answer is being timed, or 0, and when it was sent, on the clock that never stops. */
-  private long timedRound;
-  private long timedRoundNanos;
-  private long roundTripNanos;
 
   Replicator(ConsensusContext context, RelayPlanner relays, int nodeId, boolean probing) {
     this.context = context;
@@ -111,11 +107,6 @@ final class Replicator {
     return receivedIndex >= index;
   }
 
-  /** Returns the time that the last timed heartbeat took to be answered, or 0. */
-  long getRoundTripNanos() {
-    return roundTripNanos;
-  }
-
   long getReadRound() {
     return readRound;
   }
@@ -161,10 +152,6 @@ final class Replicator {
     }
     commitNoticeOptional = progress.commitNoticeOptional();
     readRound = Math.max(readRound, progress.readRound());
-    if (timedRound != 0 && readRound >= timedRound) {
-      timedRound = 0;
-      roundTripNanos = context.host().getUptimeNanos() - timedRoundNanos;
-    }
     boolean isWaitingForFlush = receivedIndex > durable.getIndex() && progress.durable().index() <= durable.getIndex();
     flushWaitNanos = isWaitingForFlush ? flushWaitNanos + lastReplyNanos - lastProgressNanos : 0;
     lastProgressNanos = lastReplyNanos;
@@ -223,10 +210,6 @@ final class Replicator {
 
   /** Sends a heartbeat, unless no reply is required and the follower needs no new commit point. */
   void sendHeartbeat(long round, boolean replyRequired) {
-    if (replyRequired && timedRound == 0) {
-      timedRound = round;
-      timedRoundNanos = context.host().getUptimeNanos();
-    }
     CommitPoint commit = log.getWatermarks().getCommit();
     if (replyRequired || (!commitNoticeOptional && commit.getIndex() > sentCommitIndex && getStatus().responsive())) {
       sentCommitIndex = commit.getIndex();

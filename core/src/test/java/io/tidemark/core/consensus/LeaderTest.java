@@ -2,6 +2,7 @@ package io.tidemark.core.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.leadership.LeadershipReason;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.model.LogPosition;
@@ -146,7 +147,7 @@ class LeaderTest extends ReplicaFixture {
     completeFlush();
     List.of(3, 4).forEach(nodeId -> reportDurable(nodeId, 4));
 
-    raft.getLeader().getTransfer().startTransfer(2, "the test asked for it");
+    raft.getLeadership().requestTransfer(LeadershipReason.OPERATOR, 2);
 
     assertThat(drainReplica()).isEmpty();
     assertThat(reportDurable(2, 4)).containsExactly("to 2: term=2 TimeoutNow");

@@ -36,6 +36,7 @@ final class RecordingHost implements ReplicaHost, DurabilityMarkerStore {
 
   private final List<String> effects = new ArrayList<>();
   private Optional<DurabilityMarker> durabilityMarker = Optional.empty();
+  private final FakeFailureDetector failureDetector = new FakeFailureDetector();
   private long nanoTime;
   private boolean isDrainRequested;
   private boolean rotatesRelays;
@@ -115,8 +116,8 @@ final class RecordingHost implements ReplicaHost, DurabilityMarkerStore {
   }
 
   @Override
-  public long getUptimeNanos() {
-    return nanoTime;
+  public FakeFailureDetector getFailureDetector() {
+    return failureDetector;
   }
 
   @Override

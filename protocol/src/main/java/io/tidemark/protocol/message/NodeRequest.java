@@ -16,6 +16,13 @@ public sealed interface NodeRequest extends Message {
   @WireTag(1)
   record Ping() implements NodeRequest {}
 
+  /**
+   * Asks the node to send a ping with a large payload to each of {@code peerIds}. Answered with
+   * {@link StatusResponse.LinkProbe} once {@code requiredCount} of them have replied. Needs format 3.
+   */
+  @WireTag(166)
+  record ProbeLinks(List<Integer> peerIds, int requiredCount) implements NodeRequest {}
+
   /** Answered with {@link Response.ClusterDescription}. */
   @WireTag(2)
   record DescribeCluster() implements NodeRequest {}

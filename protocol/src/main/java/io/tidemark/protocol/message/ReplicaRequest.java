@@ -44,11 +44,18 @@ public sealed interface ReplicaRequest extends LogRequest {
   }
 
   /**
-   * Asks the leader to hand leadership to a voter, or with {@code nodeId} 0 to the most current one. Answered with
+   * Tells the leader of {@code term} that a client reaches voter {@code nodeId} but not the leader. Answered with
+   * {@link Response.Done}. Needs format 3.
+   */
+  @WireTag(168)
+  record ReportUnreachableLeader(long logId, int nodeId, long term) implements ReplicaRequest {}
+
+  /**
+   * Asks the leader to hand leadership to a voter, or with {@code nodeId} 0 to the best successor. Answered with
    * {@link Response.Done} once the handover has started.
    *
    * @param term the only term in which the request applies, or 0 for any
-   * @param balancing whether the transfer only spreads load, so that a voter with slow links is refused
+   * @param balancing whether the transfer only spreads load, so that a slow or faulty voter is refused
    */
   @WireTag(26)
   record TransferLeadership(long logId, int nodeId, long term, boolean balancing) implements ReplicaRequest {

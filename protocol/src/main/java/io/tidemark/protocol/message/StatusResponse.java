@@ -55,6 +55,10 @@ public sealed interface StatusResponse extends Response {
     }
   }
 
+  /** The round trip of the last required ping of {@link NodeRequest.ProbeLinks}, or its timeout. */
+  @WireTag(167)
+  record LinkProbe(long durationNanos) implements StatusResponse {}
+
   @WireTag(170)
   record MembershipReport(MembershipStatus status) implements StatusResponse {}
 }

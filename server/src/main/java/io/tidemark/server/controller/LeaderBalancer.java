@@ -4,8 +4,6 @@ import io.tidemark.core.placement.LeaderPlanner;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.server.catalog.LogMetadata;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,20 +43,10 @@ final class LeaderBalancer {
     if (outdated) {
       LOGGER.info("moving the leaders of {} logs to nodes with less traffic", transfers.size());
     }
-    transfers.stream().collect(Collectors.groupingBy(LeaderPlanner.Transfer::nodeId, TreeMap::new, Collectors.toList()))
-        .forEach((nodeId, incoming) -> pacer.submitCall(() -> probeTarget(nodeId, incoming)));
+    transfers.forEach(transfer -> pacer.submitCall(() -> requestTransfer(transfer)));
   }
 
-  /** An idle follower looks current although its disk hangs or is full. */
-  private void probeTarget(int nodeId, List<LeaderPlanner.Transfer> transfers) {
-    context.loop.probeDisk(nodeId, ControllerContext.CALL_TIMEOUT).thenAccept(hasFlushed -> {
-      if (hasFlushed) {
-        transfers.forEach(transfer -> pacer.submitCall(() -> requestTransfer(transfer)));
-      }
-    });
-  }
-
-  /** A transfer that fails is planned again, because the new leader's report is what changes the input. */
+  /** The leader refuses a faulty target. A failed transfer is planned again, since the input has not changed. */
   private void requestTransfer(LeaderPlanner.Transfer transfer) {
     logs.findLog(transfer.logId()).ifPresent(log -> context.client.callLeader(logs.locateLog(log.getEntry()),
         new ReplicaRequest.TransferLeadership(transfer.logId(), transfer.nodeId(), log.getTerm(), true),

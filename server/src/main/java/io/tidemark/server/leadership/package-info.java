@@ -1,4 +1,4 @@
-/** Services that let an idle log sleep, and replace a slow or unreachable leader. */
+/** Connects a replica's leadership policy to requests and to the node's failure detector. */
 @NullMarked
 package io.tidemark.server.leadership;
 

@@ -10,7 +10,6 @@ import io.tidemark.server.cluster.ClusterClock;
 import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metrics.Meters;
-import io.tidemark.server.peer.PeerLatencies;
 import io.tidemark.server.peer.PeerLinks;
 import io.tidemark.server.runtime.CoalescingPolicy;
 import io.tidemark.server.runtime.NodeEnvironment;
@@ -32,7 +31,6 @@ public final class EventLoopContext {
   private final EventLoop eventLoop;
   private final SplittableRandom random;
   private final AsyncClient client;
-  private final PeerLatencies peerLatencies;
   private final CoalescingPolicy coalescing;
   private final Meters meters = new Meters();
   private final PeerLinks peerLinks;
@@ -50,7 +48,6 @@ public final class EventLoopContext {
         .actor(NODE_ACTOR_PREFIX + config.nodeId()).build();
     client = new AsyncClient(network, eventLoop, List.of(config.getOwnNode().address()), options, random.split(),
         config::getDialAddress, new ClusterPin(config.clusterId(), nodeDirectory.getIdentity()::getUuid));
-    peerLatencies = new PeerLatencies(client);
     peerLinks = new PeerLinks(config, network, nodeDirectory, clock, eventLoopIndex);
   }
 
@@ -84,20 +81,8 @@ public final class EventLoopContext {
                 : Optional.empty());
   }
 
-  /** Completes with whether the node has written and flushed a file within {@code timeout}. */
-  public CompletableFuture<Boolean> probeDisk(int nodeId, Duration timeout) {
-    return nodeDirectory.findDialedNode(nodeId)
-        .map(node -> client.callNode(node, new NodeRequest.DescribeNode(true), timeout)
-            .thenApply(StatusResponse.NodeDescription.class::isInstance))
-        .orElseGet(() -> CompletableFuture.completedFuture(false));
-  }
-
   public SplittableRandom random() {
     return random;
-  }
-
-  public PeerLatencies getPeerLatencies() {
-    return peerLatencies;
   }
 
   public CoalescingPolicy coalescing() {

@@ -3,7 +3,8 @@ package io.tidemark.server.loop;
 import io.tidemark.server.cluster.ClusterClock;
 import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.peer.PeerMonitor;
+import io.tidemark.server.peer.PeerHealth;
+import io.tidemark.server.peer.PeerProbes;
 import io.tidemark.server.runtime.CatchUpBudget;
 import io.tidemark.server.runtime.FetchRanges;
 import io.tidemark.server.runtime.NodeEnvironment;
@@ -19,7 +20,7 @@ import java.util.stream.IntStream;
  * @param serviceLoop the element of {@code loops} that runs the timers of these services and other node-wide tasks
  */
 public record NodeServices(List<EventLoopContext> loops, EventLoopContext serviceLoop, NodeDirectory nodeDirectory,
-    ClusterClock clock, PeerMonitor peerMonitor, NodeResources resources, CatchUpBudget catchUpBudget,
+    ClusterClock clock, PeerHealth peerHealth, NodeResources resources, CatchUpBudget catchUpBudget,
     ScrubScheduler scrubScheduler, FetchRanges fetchRanges) {
   public static NodeServices create(NodeConfig config, NodeEnvironment environment) {
     List<? extends EventLoop> eventLoops = environment.network().getEventLoops();
@@ -29,9 +30,10 @@ public record NodeServices(List<EventLoopContext> loops, EventLoopContext servic
     List<EventLoopContext> loops = IntStream.range(0, eventLoops.size())
         .mapToObj(index -> new EventLoopContext(config, environment, nodeDirectory, clock, index)).toList();
     EventLoopContext serviceLoop = loops.getFirst();
-    var peerMonitor =
-        new PeerMonitor(timerLoop, serviceLoop.peerLinks(), clock, serviceLoop.random(), config.electionTimeout());
-    return new NodeServices(loops, serviceLoop, nodeDirectory, clock, peerMonitor,
+    var peerHealth =
+        new PeerHealth(timerLoop, serviceLoop.peerLinks(), clock, serviceLoop.random(), config.electionTimeout(),
+            new PeerProbes(config.nodeId(), serviceLoop.client(), nodeDirectory));
+    return new NodeServices(loops, serviceLoop, nodeDirectory, clock, peerHealth,
         new NodeResources(environment.limits(), timerLoop),
         new CatchUpBudget(config.catchUpBytesPerSecond(), timerLoop.getNanoTime()), new ScrubScheduler(timerLoop),
         new FetchRanges());
@@ -41,7 +43,7 @@ public record NodeServices(List<EventLoopContext> loops, EventLoopContext servic
   public void close() {
     for (EventLoopContext loop : loops) {
       loop.client().close();
-      peerMonitor.close();
+      peerHealth.close();
       loop.eventLoop().execute(loop.peerLinks()::close);
     }
   }

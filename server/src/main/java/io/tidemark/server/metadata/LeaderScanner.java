@@ -1,12 +1,10 @@
 package io.tidemark.server.metadata;
 
-import io.netty.buffer.Unpooled;
-import io.tidemark.core.consensus.FollowerStatus;
 import io.tidemark.core.consensus.Leader;
+import io.tidemark.core.leadership.LeadershipReason;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.message.ControllerRequest;
-import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.replica.LogReplica;
@@ -17,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Visits the logs that this node leads on one event loop. It sends no message and wakes no idle log. */
@@ -32,7 +29,6 @@ final class LeaderScanner {
     /** Whether the next scan must look at the log even if it has applied nothing, because its rate is falling. */
     boolean hasRate;
     RetentionResponse.@Nullable Usage reported;
-    int handoverCount;
 
     LedLog(long term) {
       this.term = term;
@@ -41,7 +37,6 @@ final class LeaderScanner {
 
   private final ReplicaManager replicas;
   private final EventLoopContext loop;
-  private final SuccessorProbes probes;
   private final Map<Long, LedLog> logsById = new HashMap<>();
   private long scannedTurnCount;
   private boolean hasRates;
@@ -49,7 +44,6 @@ final class LeaderScanner {
   LeaderScanner(ReplicaManager replicas, EventLoopContext loop) {
     this.replicas = replicas;
     this.loop = loop;
-    probes = new SuccessorProbes(loop);
   }
 
   EventLoop getEventLoop() {
@@ -60,10 +54,10 @@ final class LeaderScanner {
    * Returns the logs whose leader, budget or use differs noticeably from their last report.
    *
    * @param reportAll whether to disregard the earlier reports
-   * @param successorIds present if this node is drained: the nodes to which it hands its leaderships
+   * @param isDrained whether this node must transfer its leaderships
    */
-  List<ControllerRequest.LogReport> scanLogs(boolean reportAll, Optional<Set<Integer>> successorIds) {
-    if (!reportAll && successorIds.isEmpty() && !hasRates && scannedTurnCount == loop.getReplicaTurnCount()) {
+  List<ControllerRequest.LogReport> scanLogs(boolean reportAll, boolean isDrained) {
+    if (!reportAll && !isDrained && !hasRates && scannedTurnCount == loop.getReplicaTurnCount()) {
       return List.of();
     }
     scannedTurnCount = loop.getReplicaTurnCount();
@@ -83,8 +77,9 @@ final class LeaderScanner {
       if (reportAll) {
         log.reported = null;
       }
-      successorIds.filter(_ -> leader.getTransfer().isIdle())
-          .ifPresent(nodeIds -> handOver(logId, logReplica, leader, log, nodeIds));
+      if (isDrained) {
+        replica.getRaft().getLeadership().requestProbedTransfer(LeadershipReason.DRAINED, 0, _ -> {});
+      }
       if (logId != LogDescriptor.METADATA_LOG_ID) {
         // An append that waits for room applies nothing. The flag also causes one scan after the wait has ended.
         boolean isBlocked = replica.getRetention().getRequestedBudgetBytes() > 0;
@@ -131,14 +126,4 @@ final class LeaderScanner {
             .max(MIN_RATE_STEP_BYTES_PER_SECOND, higherRate / 4);
   }
 
-  /** The log id picks the successor, which spreads the node's logs. After a failed attempt the next one is tried. */
-  private void handOver(long logId, LogReplica logReplica, Leader leader, LedLog log, Set<Integer> nodeIds) {
-    probes.findHealthyNodes(leader.getFollowers().stream().filter(FollowerStatus::responsive)
-        .map(FollowerStatus::nodeId).filter(nodeIds::contains).toList()).flatMap(healthyIds -> {
-          long rotation = logId + log.handoverCount++;
-          return leader.getTransfer().chooseSuccessor(healthyIds, rotation)
-              .or(() -> leader.getTransfer().chooseSuccessor(nodeIds, rotation));
-        }).ifPresent(nodeId -> logReplica.submitRequest(new ReplicaRequest.TransferLeadership(logId, nodeId),
-            Unpooled.EMPTY_BUFFER, (_, _) -> {}));
-  }
 }

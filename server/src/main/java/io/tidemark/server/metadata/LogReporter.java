@@ -5,17 +5,12 @@ import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.server.catalog.Catalog;
-import io.tidemark.server.catalog.NodeEntry;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
-
 /**
  * Sends the controller the changes of the logs that this node leads, in one message for all of them, so that the
  * controller polls none. While the node is drained, the same pass hands those logs over.
@@ -49,13 +44,11 @@ public final class LogReporter {
     Catalog catalog = metadataLog.getCatalog();
     boolean isNewController = controllerEpoch != catalog.getControllerEpoch();
     controllerEpoch = catalog.getControllerEpoch();
-    Optional<Set<Integer>> successorIds = catalog.findNode(nodeId).filter(node -> node.state() != NodeState.ACTIVE)
-        .map(_ -> catalog.getNodes().stream().filter(NodeEntry::isServing).map(NodeEntry::getNodeId)
-            .collect(Collectors.toSet()));
+    boolean isDrained = catalog.findNode(nodeId).filter(node -> node.state() != NodeState.ACTIVE).isPresent();
     runningScanCount = scanners.size();
     for (LeaderScanner scanner : scanners) {
       scanner.getEventLoop().dispatch(() -> {
-        List<ControllerRequest.LogReport> reports = scanner.scanLogs(isNewController, successorIds);
+        List<ControllerRequest.LogReport> reports = scanner.scanLogs(isNewController, isDrained);
         eventLoop.dispatch(() -> {
           reports.forEach(report -> unsentReports.put(report.logId(), report));
           if (--runningScanCount == 0) {

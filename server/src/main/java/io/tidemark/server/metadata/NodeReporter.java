@@ -10,7 +10,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.server.catalog.NodeEntry;
-import io.tidemark.server.peer.PeerMonitor;
+import io.tidemark.server.peer.PeerHealth;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
@@ -38,7 +38,7 @@ public final class NodeReporter {
   private final long capacityBytes;
   private final long bootNonce;
   private final MetadataLog metadataLog;
-  private final PeerMonitor peerMonitor;
+  private final PeerHealth peerHealth;
   private final EventLoop eventLoop;
   private final Consumer<Throwable> onFatalError;
   private final Set<Integer> reportingNodeIds = new HashSet<>();
@@ -56,7 +56,7 @@ public final class NodeReporter {
     this.onFatalError = onFatalError;
     ownNode = replicas.getConfig().getOwnNode();
     bootNonce = replicas.getBootNonce();
-    peerMonitor = replicas.getPeerMonitor();
+    peerHealth = replicas.getPeerHealth();
     eventLoop = replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID).eventLoop();
     lastSilenceCheckNanos = eventLoop.getNanoTime();
   }
@@ -71,7 +71,7 @@ public final class NodeReporter {
     if (ownEntry.filter(entry -> entry.state() == NodeState.REMOVED).isPresent()) {
       if (!removalLogged) {
         removalLogged = true;
-        peerMonitor.watchPeers(this, Set.of(), _ -> {});
+        peerHealth.watchPeers(this, Set.of(), _ -> {});
         LOGGER.warn("node {} is decommissioned and can be stopped; to use this host again, start it with an empty data"
             + " directory and a new node-id", ownNode.nodeId());
       }
@@ -111,7 +111,7 @@ public final class NodeReporter {
       ringOutdated = false;
       List<Integer> upNodeIds = metadataLog.getCatalog().getNodes().stream().filter(NodeReporter::isListedAsUp)
           .map(NodeEntry::getNodeId).toList();
-      peerMonitor.watchPeers(this,
+      peerHealth.watchPeers(this,
           new TreeSet<>(NodeRing.findSuccessors(ownNode.nodeId(), upNodeIds, RING_SUCCESSOR_COUNT)), _ -> {});
     }
   }
@@ -119,7 +119,7 @@ public final class NodeReporter {
   /** A peer is reported once it is down at two checks in a row, so that a quick restart changes nothing. */
   private void reportSilentPeers() {
     Set<Integer> previous = silentNodeIds;
-    silentNodeIds = new TreeSet<>(peerMonitor.listDownPeers());
+    silentNodeIds = new TreeSet<>(peerHealth.listDownPeers());
     for (int nodeId : silentNodeIds) {
       if (previous.contains(nodeId)
           && metadataLog.getCatalog().findNode(nodeId).filter(NodeReporter::isListedAsUp).isPresent()

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** What a {@link PeerMonitor} knows about one other node. Changed only on the monitor's event loop. */
+/** What a {@link PeerHealth} knows about one other node. Changed only on the monitor's event loop. */
 final class PeerState {
   /** The unanswered probes after which a peer is down. */
   static final int MAX_PROBE_COUNT = 4;
@@ -16,7 +16,7 @@ final class PeerState {
   private record Announcement(long term, long sequence) {}
 
   /** The callbacks of those who need to know about this peer, by their keys. */
-  final Map<Object, PeerMonitor.Watcher> watchers = new LinkedHashMap<>();
+  final Map<Object, PeerHealth.Watcher> watchers = new LinkedHashMap<>();
   /** By log id, the terms in which the peer says that it leads a sleeping log. Read from any thread. */
   private final Map<Long, Long> receivedSleepTerms = new ConcurrentHashMap<>();
   private final Map<Long, Long> ownSleepTerms = new TreeMap<>();

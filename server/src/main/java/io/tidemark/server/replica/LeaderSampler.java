@@ -10,14 +10,14 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.metrics.ReplicaSample;
-import io.tidemark.server.peer.PeerMonitor;
+import io.tidemark.server.peer.PeerHealth;
 import io.tidemark.server.service.ReplicaService;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Describes a log from its leader's own state, without a barrier, a message or a timer. */
-record LeaderSampler(long logId, RaftReplica raft, ReplicaService retention, PeerMonitor peers) {
+record LeaderSampler(long logId, RaftReplica raft, ReplicaService retention, PeerHealth peers) {
 
   Optional<ReplicaSample.LeaderView> takeSample() {
     Leader leader = raft.getLeader();

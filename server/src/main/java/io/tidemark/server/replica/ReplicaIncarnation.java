@@ -3,23 +3,23 @@ package io.tidemark.server.replica;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.core.consensus.ConsensusConfig;
+import io.tidemark.core.consensus.FailureDetector;
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.consensus.ReplicaHost;
 import io.tidemark.core.consensus.ReplicationMemory;
+import io.tidemark.core.consensus.SleepController;
 import io.tidemark.core.consensus.Timeouts;
 import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.replica.Replica;
-import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PeerMessage;
-import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.RackRelayMode;
-import io.tidemark.server.leadership.SleepController;
+import io.tidemark.server.leadership.ReplicaFailureDetector;
 import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.peer.RackRelay;
@@ -56,6 +56,7 @@ final class ReplicaIncarnation implements ReplicaHost {
   private final Replica replica;
   private final ReplicaServices services;
   private final RackRelay relay;
+  private final ReplicaFailureDetector failureDetector;
   private final SleepController sleep;
   private final Runnable scrubTurn;
   private boolean closed;
@@ -84,9 +85,11 @@ final class ReplicaIncarnation implements ReplicaHost {
     LogDescriptor descriptor = setup.descriptor();
     ConsensusConfig consensusConfig = new ConsensusConfig(descriptor.logId(), config.nodeId(), descriptor.membership(),
         setup.loop().random().nextLong() | 1, timeouts, config.tailCacheBytes(), config.maxUnflushedBytes());
-    sleep = new SleepController(consensusConfig, setup.services().peerMonitor(), eventLoop, this::requestDrain);
+    failureDetector = new ReplicaFailureDetector(descriptor.logId(), setup.services(), eventLoop, this::executeAndDrain,
+        this::onPeersChanged);
     replica = new Replica(consensusConfig, descriptor, this, setup.store(), setup.store().getRecoveredLog(),
         durabilityMarkerStore, founding);
+    sleep = replica.getRaft().getSleep();
     services = new ReplicaServices(owner, setup, replica, task -> eventLoop.execute(() -> runGuarded(task)));
     nextCheckNanos = eventLoop.getNanoTime();
     lingerEndNanos = nextCheckNanos;
@@ -116,19 +119,11 @@ final class ReplicaIncarnation implements ReplicaHost {
   }
 
   void handleRequest(LogRequest request, ByteBuf payload, Responder responder) {
-    if (request instanceof ReplicaRequest.DescribeReplica describe && describe.maxWaitMillis() > 0
-        && describe.knownTerm() == replica.getRaft().getTerm()) {
-      // The client waits for the successor of the current leader.
-      sleep.suspectLeader();
-    }
     services.getRequests().handleRequest(request, payload, responder);
   }
 
   void handlePeerMessage(int senderId, PeerMessage.Consensus envelope, List<Entry> entries) {
     relay.onMessage(senderId, envelope.body());
-    if (envelope.body() instanceof ConsensusMessage.PreVoteRequest) {
-      sleep.suspectLeader();
-    }
     replica.getRaft().onMessage(senderId, envelope, entries);
   }
 
@@ -154,6 +149,17 @@ final class ReplicaIncarnation implements ReplicaHost {
     }
   }
 
+  private void executeAndDrain(Runnable task) {
+    eventLoop.execute(() -> {
+      runOrFail(task);
+      requestDrain();
+    });
+  }
+
+  private void onPeersChanged(boolean isLoss) {
+    sleep.onPeersChanged(isLoss);
+  }
+
   private void runOrFail(Runnable task) {
     if (isClosed()) {
       return;
@@ -171,7 +177,7 @@ final class ReplicaIncarnation implements ReplicaHost {
     if (timer != null) {
       timer.cancel();
     }
-    sleep.close();
+    failureDetector.close();
     setup.services().scrubScheduler().removeReplica(scrubTurn);
     replica.close();
     services.close();
@@ -180,12 +186,12 @@ final class ReplicaIncarnation implements ReplicaHost {
 
   @Override
   public long getNanoTime() {
-    return sleep.getNanoTime();
+    return eventLoop.getNanoTime();
   }
 
   @Override
-  public long getUptimeNanos() {
-    return eventLoop.getNanoTime();
+  public FailureDetector getFailureDetector() {
+    return failureDetector;
   }
 
   @Override
@@ -317,11 +323,11 @@ final class ReplicaIncarnation implements ReplicaHost {
     if (owner.getLeaderId() != replica.getRaft().getLeaderId()) {
       owner.setLeaderId(replica.getRaft().getLeaderId());
     }
-    sleep.updateState(replica.getRaft(), isCheckDue);
+    sleep.updateState(isCheckDue);
     active |= !sleep.isAsleep() || !isCheckDue;
     long now = eventLoop.getNanoTime();
     if (!sleep.isAsleep()) {
-      long delayNanos = replica.getRaft().getDeadlineNanos() - getNanoTime();
+      long delayNanos = replica.getRaft().getDeadlineNanos() - now;
       scheduleTimer(Math.min(delayNanos, nextCheckNanos - now));
     } else if (active) {
       scheduleTimer(nextCheckNanos - now);

@@ -7,7 +7,7 @@ import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.loop.NodeServices;
-import io.tidemark.server.peer.PeerMonitor;
+import io.tidemark.server.peer.PeerHealth;
 import io.tidemark.server.runtime.LoopLayout;
 import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.server.runtime.NodeResources;
@@ -73,8 +73,8 @@ public final class ReplicaManager {
     return services;
   }
 
-  public PeerMonitor getPeerMonitor() {
-    return services.peerMonitor();
+  public PeerHealth getPeerHealth() {
+    return services.peerHealth();
   }
 
   public ClusterClock getClock() {

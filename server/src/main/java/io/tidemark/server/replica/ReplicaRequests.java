@@ -2,14 +2,12 @@ package io.tidemark.server.replica;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.replica.Replica;
-import io.tidemark.core.state.CommandDeduplicationTable;
 import io.tidemark.core.state.DataEntries;
 import io.tidemark.core.state.Proposal;
 import io.tidemark.core.watermark.Watermarks;
@@ -86,8 +84,6 @@ final class ReplicaRequests {
     openRequests.add(responder);
     switch (request) {
       case LogRequest.Control control -> handleControl(control, responder);
-      case ReplicaRequest.TransferLeadership transfer ->
-          responder.respond(transferLeadership(transfer.nodeId(), transfer.term(), transfer.balancing()));
       case ReplicaRequest.ChangeMembership change -> responder.respond(replica.changeMembership(change));
       case LogRequest.Inspect inspect -> raft.addReadBarrier(passed -> {
         if (passed) {
@@ -137,30 +133,6 @@ final class ReplicaRequests {
         && !(control.command() instanceof PolicyCommand.RecordTrustedDisk)) {
       throw new IllegalArgumentException("only nodes write to log " + context.descriptor().name());
     }
-  }
-
-  private Response transferLeadership(int nodeId, long term, boolean isBalancing) {
-    Leader leader = raft.getLeader();
-    if (leader == null) {
-      return replica.createNotLeaderFailure();
-    }
-    if (term != 0 && term != raft.getTerm() && nodeId != context.config().nodeId()) {
-      return CommandDeduplicationTable
-          .createExpiry("the transfer was requested in term " + term + ", not in " + raft.getTerm());
-    }
-    if (leader.getTransfer().isCatchingUp(nodeId)) {
-      return Failure.of(ErrorCode.OVERLOADED, "node " + nodeId + " is still catching up with log "
-          + context.descriptor().name() + "; retry after 'tidemark node wait-ready " + nodeId + "'");
-    }
-    if (isBalancing && leader.checkSlowFollower(nodeId)) {
-      return Failure.of(ErrorCode.INVALID_ARGUMENT,
-          "node " + nodeId + " answers much later than most voters of log " + context.descriptor().name());
-    }
-    if (nodeId == context.config().nodeId() || leader.getTransfer().startTransfer(nodeId, "an operator asked for it")) {
-      return Response.DONE;
-    }
-    return Failure.of(ErrorCode.INVALID_ARGUMENT, (nodeId == 0 ? "no node is" : "node " + nodeId + " is not")
-        + " an active, reachable voter of log " + context.descriptor().name() + "; see 'log status'");
   }
 
   private void answerQuery(LogRequest.Inspect inspect, Responder responder) {

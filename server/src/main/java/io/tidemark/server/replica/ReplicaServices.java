@@ -4,8 +4,7 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.leadership.SlowLeaderService;
-import io.tidemark.server.leadership.UnreachableLeaderService;
+import io.tidemark.server.leadership.LeadershipService;
 import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.read.FanOut;
@@ -46,10 +45,9 @@ final class ReplicaServices {
     space = new SpaceService(context, owner.getSpaceAccount());
     var retention = new RetentionService(context, space);
     all = List.of(space, retention, repair, new GapService(context, owner::discardFiles),
-        new TrustService(context), new UnreachableLeaderService(context),
-        new SlowLeaderService(context, loop.getPeerLatencies()), new StatusService(context),
+        new TrustService(context), new LeadershipService(context), new StatusService(context),
         new OutageReporter(context));
-    sampler = new LeaderSampler(setup.descriptor().logId(), replica.getRaft(), retention, node.peerMonitor());
+    sampler = new LeaderSampler(setup.descriptor().logId(), replica.getRaft(), retention, node.peerHealth());
     recordSource = new ReplicaRecordSource(replica);
     fanOut = new FanOut(recordSource,
         new ReadContext("node " + config.nodeId(), setup.descriptor().name(), loop.eventLoop(), guardedExecutor,

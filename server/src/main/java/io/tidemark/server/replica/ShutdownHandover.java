@@ -3,16 +3,16 @@ package io.tidemark.server.replica;
 import io.tidemark.core.consensus.FollowerStatus;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.core.leadership.LeadershipReason;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.server.loop.EventLoopContext;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-
 /**
  * Hands over the leaderships of one event loop before the node stops, so that no log waits for an election. The old
  * leader keeps voting until it follows its successor. Used on that event loop.
@@ -50,7 +50,7 @@ public final class ShutdownHandover {
   private void pollLogs() {
     long now = loop.eventLoop().getNanoTime();
     int runningCount = 0;
-    Map<Long, Leader> leadersByLogId = new TreeMap<>();
+    Map<Long, RaftReplica> leadersByLogId = new TreeMap<>();
     for (Map.Entry<Long, LogReplica> entry : replicas.getReplicasOf(loop).entrySet()) {
       RaftReplica raft = entry.getValue().getRunningReplica().map(Replica::getRaft).orElse(null);
       if (raft == null) {
@@ -62,10 +62,10 @@ public final class ShutdownHandover {
           && (leader != null || raft.getLeaderId() == 0)) {
         runningCount++;
       } else if (leader != null) {
-        leadersByLogId.put(entry.getKey(), leader);
+        leadersByLogId.put(entry.getKey(), raft);
       }
     }
-    for (Map.Entry<Long, Leader> entry : leadersByLogId.entrySet()) {
+    for (Map.Entry<Long, RaftReplica> entry : leadersByLogId.entrySet()) {
       if (runningCount < MAX_CONCURRENT_TRANSFERS && startAttempt(entry.getKey(), entry.getValue(), now)) {
         runningCount++;
       }
@@ -77,22 +77,18 @@ public final class ShutdownHandover {
     }
   }
 
-  private boolean startAttempt(long logId, Leader leader, long now) {
+  private boolean startAttempt(long logId, RaftReplica raft, long now) {
+    List<FollowerStatus> followers = Objects.requireNonNull(raft.getLeader()).getFollowers();
     Attempt previous = attemptsByLogId.get(logId);
     int count = previous == null ? 0 : previous.count();
-    Set<Integer> upNodeIds = leader.getFollowers().stream().map(FollowerStatus::nodeId)
-        .filter(replicas.getPeerMonitor()::isUp).collect(Collectors.toSet());
+    long upCount = followers.stream().map(FollowerStatus::nodeId).filter(replicas.getPeerHealth()::isUp).count();
     // Without a majority of the other voters, a successor could commit nothing after this node has stopped.
-    if (count == MAX_ATTEMPTS_PER_LOG || 2 * upNodeIds.size() <= leader.getFollowers().size() + 1) {
+    if (count == MAX_ATTEMPTS_PER_LOG || 2 * upCount <= followers.size() + 1) {
       return false;
     }
     attemptsByLogId.put(logId, new Attempt(count + 1, now));
-    Set<Integer> servingIds = upNodeIds.stream().filter(nodeId -> !replicas.getNodeDirectory().isDrained(nodeId))
-        .collect(Collectors.toSet());
     // A leader that was just elected knows no successor yet; the attempt then only waits for its followers.
-    leader.getTransfer().chooseSuccessor(servingIds, logId + count)
-        .or(() -> leader.getTransfer().chooseSuccessor(upNodeIds, logId + count))
-        .ifPresent(nodeId -> leader.getTransfer().startTransfer(nodeId, "this node is shutting down"));
+    raft.getLeadership().requestTransfer(LeadershipReason.SHUTDOWN, 0);
     return true;
   }
 }

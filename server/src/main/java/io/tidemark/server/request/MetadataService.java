@@ -28,6 +28,7 @@ import io.tidemark.server.metadata.MetadataLocator;
 import io.tidemark.server.metadata.MetadataLog;
 import io.tidemark.server.metadata.NodeReporter;
 import io.tidemark.server.metadata.ReplicaReconciler;
+import io.tidemark.server.peer.PeerProbes;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.server.runtime.Responder;
@@ -79,6 +80,7 @@ public final class MetadataService {
   private final AdoptionReporter adoptionReporter;
   private final ControllerHost controllerHost;
   private final DiskProbe diskProbe;
+  private final PeerProbes peerProbes;
   /** When a current catalog first lacked a log that is newer than it. */
   private OptionalLong firstUnlistedNanos = OptionalLong.empty();
   private boolean closed;
@@ -119,6 +121,7 @@ public final class MetadataService {
     adoptionReporter = new AdoptionReporter(replicas, metadataLog);
     duplicateCheck = new DuplicateCheck(loop, catalog, config.getOwnNode(), processNonce, onFatalError);
     controllerHost = new ControllerHost(replicas, metadataLog, environment);
+    peerProbes = replicas.getPeerHealth().getProbes();
     diskProbe = new DiskProbe(environment.storage(), config.dataDirectory(), eventLoop);
     executor = new ResponseExecutor(eventLoop);
   }
@@ -159,7 +162,8 @@ public final class MetadataService {
   }
 
   void registerHandlers(RequestTable.Builder table) {
-    new NodeStatusHandlers(executor, this::describeCluster, this::describeNode, diskProbe).registerHandlers(table);
+    new NodeStatusHandlers(executor, this::describeCluster, this::describeNode, diskProbe,
+        peerProbes).registerHandlers(table);
     new CatalogHandlers(executor, logLookup, administration).registerHandlers(table);
     new ControllerHandlers(executor, metadataLog, controllerHost).registerHandlers(table);
   }

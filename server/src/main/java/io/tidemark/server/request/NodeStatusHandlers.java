@@ -5,17 +5,19 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.metadata.DiskProbe;
+import io.tidemark.server.peer.PeerProbes;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Answers pings at once, and describes the node and its cluster on the metadata log's event loop. */
 record NodeStatusHandlers(ResponseExecutor executor, Supplier<Response> clusterDescription,
-    Supplier<Response> nodeDescription, DiskProbe diskProbe) {
+    Supplier<Response> nodeDescription, DiskProbe diskProbe, PeerProbes peerProbes) {
   void registerHandlers(RequestTable.Builder table) {
     table.addUncountedHandler(NodeRequest.Ping.class, (_, context) -> context.responder().respond(Response.DONE));
     table.addNodeHandler(NodeRequest.DescribeCluster.class,
         executor.wrapHandler(_ -> CompletableFuture.completedFuture(clusterDescription.get())));
     table.addNodeHandler(NodeRequest.DescribeNode.class, executor.wrapHandler(this::describeNode));
+    table.addNodeHandler(NodeRequest.ProbeLinks.class, executor.wrapHandler(peerProbes::probeOwnLinks));
   }
 
   private CompletableFuture<Response> describeNode(NodeRequest.DescribeNode request) {

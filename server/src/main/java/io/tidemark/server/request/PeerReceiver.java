@@ -68,7 +68,7 @@ final class PeerReceiver implements ConnectionListener {
     }
     carriesHeartbeats = true;
     replicas.getClock().recordPeerTime(hello.senderId(), heartbeat.timeMillis(), heartbeat.agreedTimeMillis());
-    replicas.getPeerMonitor().submitHeartbeat(hello.senderId(), heartbeat);
+    replicas.getPeerHealth().submitHeartbeat(hello.senderId(), heartbeat);
   }
 
   private void forwardToTargets(PeerMessage.Relay relay, ByteBuf payload) {
@@ -105,7 +105,7 @@ final class PeerReceiver implements ConnectionListener {
     frameStartNanos = frameStartNanos == null ? now : frameStartNanos;
     long frameAgeNanos = now - frameStartNanos;
     if (carriesHeartbeats) {
-      replicas.getPeerMonitor().submitFrameProgress(hello.senderId());
+      replicas.getPeerHealth().submitFrameProgress(hello.senderId());
     }
     for (long logId : logIds) {
       LogReplica replica = replicas.findReplica(logId);
@@ -118,7 +118,7 @@ final class PeerReceiver implements ConnectionListener {
   @Override
   public void onClosed(Connection connection, String reason) {
     if (carriesHeartbeats) {
-      replicas.getPeerMonitor().submitDisconnection(hello.senderId());
+      replicas.getPeerHealth().submitDisconnection(hello.senderId());
     }
     for (long logId : logIds) {
       LogReplica replica = replicas.findReplica(logId);

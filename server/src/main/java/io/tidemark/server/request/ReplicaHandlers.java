@@ -13,6 +13,7 @@ final class ReplicaHandlers {
     table.addHandler(LogRequest.Inspect.class, ReplicaHandlers::submitToReplica);
     table.addHandler(ReplicaRequest.DescribeReplica.class, ReplicaHandlers::submitToReplica);
     table.addHandler(ReplicaRequest.TrustDisk.class, ReplicaHandlers::submitToReplica);
+    table.addHandler(ReplicaRequest.ReportUnreachableLeader.class, ReplicaHandlers::submitToReplica);
     table.addHandler(ReplicaRequest.TransferLeadership.class, ReplicaHandlers::submitToReplica);
     table.addHandler(ReplicaRequest.FetchEntries.class, ReplicaHandlers::submitToReplica);
     table.addHandler(ReplicaRequest.FetchRaftSnapshot.class, ReplicaHandlers::submitToReplica);

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.replica.Replica;
-import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
@@ -12,7 +11,6 @@ import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.storage.ReplicaStore;
 import io.tidemark.transport.EventLoop;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -26,7 +24,6 @@ import java.util.concurrent.Executor;
 public record ReplicaContext(NodeConfig config, LogDescriptor descriptor, NodeDirectory nodeDirectory,
     Replica replica, ReplicaStore store, EventLoop eventLoop, Executor guardedExecutor, ByteBufAllocator allocator,
     AsyncClient client) {
-  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
 
   /** Has {@link ReplicaService#getDeadlineNanos} read again, after a callback of {@code store} or {@code client}. */
   public void requestDeadlineCheck() {
@@ -44,11 +41,4 @@ public record ReplicaContext(NodeConfig config, LogDescriptor descriptor, NodeDi
     return locateLog().replicas().stream().filter(node -> node.nodeId() != config.nodeId()).toList();
   }
 
-  /** Asks the leader of the current term, once, to hand over to this node. */
-  public void requestLeadership() {
-    var transfer =
-        new ReplicaRequest.TransferLeadership(descriptor.logId(), config.nodeId(), replica.getRaft().getTerm());
-    listPeers().stream().filter(peer -> peer.nodeId() == replica.getRaft().getLeaderId())
-        .forEach(leader -> client.callNode(leader, transfer, TRANSFER_TIMEOUT));
-  }
 }

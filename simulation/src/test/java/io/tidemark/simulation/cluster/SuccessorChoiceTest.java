@@ -1,7 +1,6 @@
 package io.tidemark.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.NodeRequest;
@@ -41,23 +40,13 @@ class SuccessorChoiceTest extends ControllerScenario {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"HUNG_DISK", "FULL_DISK"})
+  @EnumSource(names = {"SLOW_LINK", "HUNG_DISK", "FULL_DISK"})
   void balancerSkipsFaultyVoter(Fault fault) {
     startWithOneLeader("10s", fault);
 
     cluster.runFor(Duration.ofSeconds(35));
 
     assertThat(targetIds).isNotEmpty().doesNotContain(faultyId);
-  }
-
-  /** A known issue: the balancer tests the disk of its target, but does not compare the delay of its links. */
-  @Test
-  void expectedToFailBalancerSkipsVoterWithSlowLinks() {
-    startWithOneLeader("10s", Fault.SLOW_LINK);
-
-    cluster.runFor(Duration.ofSeconds(35));
-
-    assertThatThrownBy(() -> assertThat(targetIds).doesNotContain(faultyId)).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -109,7 +109,7 @@ class ReachableMajorityTest extends Scenario {
   }
 
   @Test
-  void drainedNodeDoesNotAskASlowLeaderForTheLeadership() {
+  void slowLeaderSkipsDrainedVoter() {
     cluster.awaitResult(cluster.getClient().getAsyncClient()
         .callAnyNode(new NodeRequest.SetNodeState(nodeB.getNodeId(), NodeState.DRAINED, "operator"), TIMEOUT));
     long term = getStatus(nodeA).term();
@@ -122,14 +122,14 @@ class ReachableMajorityTest extends Scenario {
   }
 
   @Test
-  void drainedNodeDoesNotAskAnUnreachableLeaderForTheLeadership() {
+  void unreachableLeaderSkipsDrainedVoters() {
     List.of(nodeB, nodeC).forEach(node -> cluster.awaitResult(client.getAsyncClient()
         .callAnyNode(new NodeRequest.SetNodeState(node.getNodeId(), NodeState.DRAINED, "operator"), TIMEOUT)));
     cluster.awaitConvergence(LogDescriptor.METADATA_LOG_ID);
-    List<Integer> requesterIds = new ArrayList<>();
+    List<Integer> targetIds = new ArrayList<>();
     cluster.getNetwork().addObserver(frame -> {
-      if (frame.message() instanceof ReplicaRequest.TransferLeadership transfer && transfer.logId() == logId) {
-        requesterIds.add(transfer.nodeId());
+      if (frame.findConsensusBody(logId, ConsensusMessage.TimeoutNow.class).isPresent()) {
+        targetIds.add(frame.receiverId());
       }
     });
 
@@ -138,7 +138,7 @@ class ReachableMajorityTest extends Scenario {
       cluster.runFor(ofMillis(500));
     }
 
-    assertThat(requesterIds).isNotEmpty().doesNotContain(nodeB.getNodeId(), nodeC.getNodeId());
+    assertThat(targetIds).isNotEmpty().doesNotContain(nodeB.getNodeId(), nodeC.getNodeId());
   }
 
   @Test

@@ -1,11 +1,7 @@
-package io.tidemark.server.leadership;
+package io.tidemark.core.consensus;
 
-import io.tidemark.core.consensus.ConsensusConfig;
-import io.tidemark.core.consensus.FollowerStatus;
-import io.tidemark.core.consensus.Leader;
-import io.tidemark.core.consensus.RaftReplica;
-import io.tidemark.server.peer.PeerMonitor;
-import io.tidemark.transport.EventLoop;
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.model.Membership;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -15,56 +11,52 @@ import java.util.TreeSet;
  * replica still handles every event, and no safety rule reads the clock.
  *
  * <p>
- * A leader sleeps once every follower that is up has all entries, and announces that through the {@link PeerMonitor}.
- * A follower sleeps while that announcement stands and the leader's node is up. Used on the replica's event loop.
+ * A leader sleeps once every follower that is up has all entries, and announces that through the
+ * {@link FailureDetector}. A follower sleeps while that announcement stands and the leader's node is up.
  */
 public final class SleepController {
   private final ConsensusConfig config;
-  private final PeerMonitor monitor;
-  private final EventLoop eventLoop;
-  private final PeerMonitor.Watcher watcher;
-  private final Runnable onAnnouncementChanged;
+  private final ReplicaHost host;
+  private final FailureDetector detector;
+  private final ConsensusClock clock;
+  private final Outbox outbox;
+  private final RaftReplica raft;
   private Set<Integer> watchedNodeIds = Set.of();
   private Set<Integer> announcedNodeIds = Set.of();
-  private boolean asleep;
-  private long sleepStartNanos;
-  private long totalSleepNanos;
   /** The term and the leader when the peers were last chosen, and the last index at the last activity. */
   private long term;
   private int leaderId;
   private long lastIndex;
   private long earliestSleepNanos;
   private long nextWakeRequestNanos;
-  /** On the event loop's clock, which does not stop. */
+  /** On the host's clock, which does not stop. */
   private long lastEntryNanos;
   private boolean peerChanged;
   private boolean peerLost;
   private boolean followersProbed;
 
-  /** {@code requestDrain} must lead to a call of {@link #updateState}. */
-  public SleepController(ConsensusConfig config, PeerMonitor monitor, EventLoop eventLoop, Runnable requestDrain) {
-    this.config = config;
-    this.monitor = monitor;
-    this.eventLoop = eventLoop;
-    earliestSleepNanos = eventLoop.getNanoTime();
+  SleepController(ConsensusContext context, RaftReplica raft) {
+    this.raft = raft;
+    config = context.config();
+    host = context.host();
+    detector = host.getFailureDetector();
+    clock = context.clock();
+    outbox = context.outbox();
+    earliestSleepNanos = host.getNanoTime();
     nextWakeRequestNanos = earliestSleepNanos;
     lastEntryNanos = earliestSleepNanos;
-    onAnnouncementChanged = () -> eventLoop.execute(requestDrain);
-    watcher = isLoss -> eventLoop.execute(() -> {
-      peerLost |= isLoss;
-      peerChanged |= !isLoss;
-      requestDrain.run();
-    });
-    monitor.addSleepListener(config.logId(), onAnnouncementChanged);
   }
 
+  /** Returns whether the replica has no deadline, so that only an event requires a turn. */
   public boolean isAsleep() {
-    return asleep;
+    return clock.isAsleep();
   }
 
-  /** Returns the consensus clock: the monotonic clock without the time spent asleep. */
-  public long getNanoTime() {
-    return (asleep ? sleepStartNanos : eventLoop.getNanoTime()) - totalSleepNanos;
+  /** Reports that a watched peer has gone down, or else that one is up or the watched peers have changed. */
+  public void onPeersChanged(boolean isLoss) {
+    peerLost |= isLoss;
+    peerChanged |= !isLoss;
+    host.requestDrain();
   }
 
   /**
@@ -72,61 +64,60 @@ public final class SleepController {
    *
    * @param isCheckDue whether to do the checks that are too costly for every turn of a busy log
    */
-  public void updateState(RaftReplica raft, boolean isCheckDue) {
+  public void updateState(boolean isCheckDue) {
     if (peerLost) {
       peerLost = false;
-      handlePeerLoss(raft);
+      handlePeerLoss();
     }
     boolean roleChanged = raft.getTerm() != term || raft.getLeaderId() != leaderId;
     if (isCheckDue || roleChanged) {
-      watchPeers(raft);
+      watchPeers();
     }
     if (roleChanged || peerChanged) {
       // The leader takes this long to find out which followers still answer.
-      recordActivity(raft, config.timeouts().getFollowerReplyTimeoutNanos());
+      recordActivity(config.timeouts().getFollowerReplyTimeoutNanos());
     } else if (raft.getTail().getIndex() != lastIndex) {
-      recordEntry(raft);
+      recordEntry();
     }
     Leader leader = raft.getLeader();
     if (leader != null) {
-      setAsleep(updateLeader(raft, leader));
+      clock.setAsleep(updateLeader(leader));
       return;
     }
-    if (asleep && leaderId != 0 && !monitor.isUp(leaderId)) {
-      // The monitor has already waited longer than an election timeout.
+    if (isAsleep() && leaderId != 0 && !detector.isUp(leaderId)) {
+      // The failure detector has already waited longer than an election timeout.
       raft.onPeerDisconnected(leaderId);
     }
-    setAsleep(raft.isIdle() && monitor.getSleepTerm(leaderId, config.logId()) == term);
+    clock.setAsleep(raft.isIdle() && detector.getSleepTerm(leaderId) == term);
     if (leaderId == 0) {
-      wakeSleepingLeaders(raft);
+      wakeSleepingLeaders();
     }
   }
 
   /** A follower that sleeps has no timeout of its own, so it has the leader's node probed when somebody misses it. */
   public void suspectLeader() {
-    if (asleep && leaderId != config.nodeId()) {
-      monitor.suspectPeer(leaderId);
+    if (isAsleep() && leaderId != config.nodeId()) {
+      detector.suspectPeer(leaderId);
     }
   }
 
-  public void close() {
+  void close() {
     withdrawAnnouncement();
-    monitor.removeSleepListener(config.logId(), onAnnouncementChanged);
-    monitor.watchPeers(this, Set.of(), _ -> {});
+    detector.watchPeers(Set.of());
   }
 
   /**
    * A leader that keeps its majority does not wake, so the loss of a rack wakes only the logs that need an election. A
-   * sleeping leader without one steps down, because the monitor has already waited for its followers.
+   * sleeping leader without one steps down, because the failure detector has already waited for its followers.
    */
-  private void handlePeerLoss(RaftReplica raft) {
+  private void handlePeerLoss() {
     Leader leader = raft.getLeader();
     if (leader == null) {
       return;
     }
     Set<Integer> upNodeIds = new TreeSet<>(Set.of(config.nodeId()));
     for (FollowerStatus follower : leader.getFollowers()) {
-      if (monitor.isUp(follower.nodeId())) {
+      if (detector.isUp(follower.nodeId())) {
         upNodeIds.add(follower.nodeId());
       } else {
         leader.markUnresponsive(follower.nodeId());
@@ -135,7 +126,7 @@ public final class SleepController {
     if (raft.getMembership().isQuorum(upNodeIds::contains)) {
       return;
     }
-    if (asleep) {
+    if (isAsleep()) {
       raft.onQuorumLost();
     } else {
       peerChanged = true;
@@ -147,17 +138,17 @@ public final class SleepController {
    * run's pre-votes may not reach it: the replica's membership can lack the leader, or forbid a campaign. The node
    * still has the leader's announcement, which depends on no membership.
    */
-  private void wakeSleepingLeaders(RaftReplica raft) {
+  private void wakeSleepingLeaders() {
     long intervalNanos = config.timeouts().getWakeRequestIntervalNanos();
-    if (raft.getLeaderSilenceNanos() >= intervalNanos && getNanoTime() - nextWakeRequestNanos >= 0) {
-      nextWakeRequestNanos = getNanoTime() + intervalNanos;
-      monitor.listSleepingLeaders(config.logId()).forEach(raft::requestHeartbeat);
+    if (raft.getLeaderSilenceNanos() >= intervalNanos && clock.getNanoTime() - nextWakeRequestNanos >= 0) {
+      nextWakeRequestNanos = clock.getNanoTime() + intervalNanos;
+      detector.listSleepingLeaders().forEach(this::requestHeartbeat);
     }
   }
 
   /** A round of heartbeats for a reader runs the clock, but does not withdraw the announcement. */
-  private boolean updateLeader(RaftReplica raft, Leader leader) {
-    if (getNanoTime() - earliestSleepNanos <= 0 || !raft.isIdle()) {
+  private boolean updateLeader(Leader leader) {
+    if (clock.getNanoTime() - earliestSleepNanos <= 0 || !raft.isIdle()) {
       return false;
     }
     List<FollowerStatus> awaited =
@@ -165,34 +156,39 @@ public final class SleepController {
     if (!awaited.isEmpty()) {
       if (!followersProbed && !hasRecentEntry()) {
         followersProbed = true;
-        awaited.forEach(follower -> monitor.suspectPeer(follower.nodeId()));
+        awaited.forEach(follower -> detector.suspectPeer(follower.nodeId()));
       }
       return false;
     }
     if (announcedNodeIds.isEmpty()) {
       announcedNodeIds = watchedNodeIds;
-      monitor.announceSleep(config.logId(), term, announcedNodeIds, eventLoop, () -> watcher.onPeersChanged(false));
+      detector.announceSleep(term, announcedNodeIds);
     }
     return true;
   }
 
   private boolean isCurrentOrDown(FollowerStatus follower) {
     return (follower.active() && follower.responsive() && follower.durable().getIndex() == lastIndex)
-        || !monitor.isUp(follower.nodeId());
+        || !detector.isUp(follower.nodeId());
   }
 
   /** A replica without a leader keeps watching its last peers, whose failure may be the cause. */
-  private void watchPeers(RaftReplica raft) {
+  private void watchPeers() {
     Leader leader = raft.getLeader();
     Set<Integer> nodeIds = new TreeSet<>();
     if (leader != null) {
       leader.getFollowers().forEach(follower -> nodeIds.add(follower.nodeId()));
     } else if (raft.getLeaderId() != 0) {
       nodeIds.add(raft.getLeaderId());
+      if (raft.getMembership().getRole(config.nodeId()) == Membership.Role.VOTER) {
+        // An election then finds open connections, and skips the successors that are down.
+        nodeIds.addAll(raft.getMembership().listMembers(Membership.Role.VOTER));
+        nodeIds.remove(config.nodeId());
+      }
     }
     if (raft.getLeaderId() != 0 && !nodeIds.equals(watchedNodeIds)) {
       watchedNodeIds = nodeIds;
-      monitor.watchPeers(this, nodeIds, watcher);
+      detector.watchPeers(nodeIds);
     }
   }
 
@@ -200,25 +196,25 @@ public final class SleepController {
    * After an isolated entry the announcement stands, and the leader sleeps as soon as its followers are current. Rounds
    * of heartbeats and a new announcement would take more messages than the entry itself.
    */
-  private void recordEntry(RaftReplica raft) {
+  private void recordEntry() {
     if (announcedNodeIds.isEmpty() || hasRecentEntry()) {
-      recordActivity(raft, config.timeouts().getIdleTimeoutNanos());
+      recordActivity(config.timeouts().getIdleTimeoutNanos());
     } else {
       lastIndex = raft.getTail().getIndex();
       followersProbed = false;
     }
-    lastEntryNanos = eventLoop.getNanoTime();
+    lastEntryNanos = host.getNanoTime();
   }
 
   private boolean hasRecentEntry() {
-    return eventLoop.getNanoTime() - lastEntryNanos < config.timeouts().getIdleTimeoutNanos();
+    return host.getNanoTime() - lastEntryNanos < config.timeouts().getIdleTimeoutNanos();
   }
 
-  private void recordActivity(RaftReplica raft, long awakeNanos) {
+  private void recordActivity(long awakeNanos) {
     term = raft.getTerm();
     leaderId = raft.getLeaderId();
     lastIndex = raft.getTail().getIndex();
-    earliestSleepNanos = getNanoTime() + Math.max(awakeNanos, earliestSleepNanos - getNanoTime());
+    earliestSleepNanos = clock.getNanoTime() + Math.max(awakeNanos, earliestSleepNanos - clock.getNanoTime());
     peerChanged = false;
     followersProbed = false;
     withdrawAnnouncement();
@@ -226,17 +222,16 @@ public final class SleepController {
 
   private void withdrawAnnouncement() {
     if (!announcedNodeIds.isEmpty()) {
-      monitor.withdrawSleep(config.logId(), announcedNodeIds);
+      detector.withdrawSleep(announcedNodeIds);
       announcedNodeIds = Set.of();
     }
   }
 
-  private void setAsleep(boolean value) {
-    if (value && !asleep) {
-      sleepStartNanos = eventLoop.getNanoTime();
-    } else if (asleep && !value) {
-      totalSleepNanos += eventLoop.getNanoTime() - sleepStartNanos;
-    }
-    asleep = value;
+  /**
+   * Makes {@code nodeId} send a round of heartbeats if it leads, whatever its term. The request is a pre-vote of round
+   * 0, which no campaign uses, for an empty log, which takes precedence over no candidate that has an entry.
+   */
+  private void requestHeartbeat(int nodeId) {
+    outbox.send(nodeId, new ConsensusMessage.PreVoteRequest(0, 0, 0, false));
   }
 }

@@ -17,15 +17,15 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exchanges heartbeats with the nodes that this one shares logs with: one stream for each pair, whatever the number of
- * logs. A peer is <em>up</em> while the two hear each other. The heartbeats also say which logs sleep, and then stand
- * in for those logs' own heartbeats. Only liveness depends on them. Thread-safe.
+ * The node's failure detector. It exchanges heartbeats with the nodes that this one shares logs with: one stream for
+ * each pair, whatever the number of logs. A peer is <em>up</em> while the two hear each other. The heartbeats also say
+ * which logs sleep, and then stand in for those logs' own heartbeats. Only liveness depends on them. Thread-safe.
  *
  * <p>
  * Regular heartbeats are infrequent, because they are most of an idle node's work. A peer whose heartbeat is late, or
  * for which a log waits, is <em>probed</em>: it must answer within about the timeout of a log that is awake.
  */
-public final class PeerMonitor {
+public final class PeerHealth {
   private static final long INTERVAL_NANOS = Duration.ofMillis(800).toNanos();
   private static final long MIN_PROBE_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
   /** A timer that fires this much before an instant of the wall clock counts for that instant. */
@@ -42,6 +42,7 @@ public final class PeerMonitor {
   }
 
   private final PeerLinks links;
+  private final PeerProbes probes;
   private final ClusterClock clock;
   private final EventLoop eventLoop;
   private final long processNonce;
@@ -58,8 +59,9 @@ public final class PeerMonitor {
   private boolean closed;
 
   /** A probed peer is down after {@code electionTimeout} without an answer, but no less than 500 ms. */
-  public PeerMonitor(EventLoop eventLoop, PeerLinks links, ClusterClock clock, RandomGenerator random,
-      Duration electionTimeout) {
+  public PeerHealth(EventLoop eventLoop, PeerLinks links, ClusterClock clock, RandomGenerator random,
+      Duration electionTimeout, PeerProbes probes) {
+    this.probes = probes;
     this.eventLoop = eventLoop;
     this.links = links;
     this.clock = clock;
@@ -73,9 +75,19 @@ public final class PeerMonitor {
     return peer != null && peer.isUp();
   }
 
+  /** Returns whether the peer is watched, and its last reported transition was to down. */
+  public boolean isDown(int nodeId) {
+    PeerState peer = peers.get(nodeId);
+    return peer != null && peer.isReportedDown();
+  }
+
+  public PeerProbes getProbes() {
+    return probes;
+  }
+
   /** Returns the watched peers whose last reported transition was to down. */
   public List<Integer> listDownPeers() {
-    return peers.entrySet().stream().filter(peer -> peer.getValue().isReportedDown()).map(Map.Entry::getKey).toList();
+    return peers.keySet().stream().filter(this::isDown).toList();
   }
 
   /** Returns the term in which a peer that is up says that it leads the log and lets it sleep, or 0. */

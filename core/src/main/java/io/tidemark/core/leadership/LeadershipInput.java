@@ -1,0 +1,20 @@
+package io.tidemark.core.leadership;
+
+import java.util.List;
+import java.util.Map;
+/**
+ * Everything on which a {@link LeadershipDecision} depends.
+ *
+ * @param durationsByReason the reasons that apply, each with the nanoseconds for which it has applied; 0 if not timed
+ * @param requestedId the only acceptable successor for an operator's or the balancer's request, or 0 for any
+ * @param candidates the other voters that are active and responsive
+ * @param nanosSinceFailure the time since a transfer of this term last timed out, or {@link Long#MAX_VALUE}
+ * @param slowLinkTransferCount this replica's recent transfers for {@link LeadershipReason#SLOW_LINKS}, in any term
+ */
+public record LeadershipInput(Map<LeadershipReason, Long> durationsByReason, int requestedId,
+    List<Candidate> candidates, TransferPhase transferPhase, long nanosSinceFailure, int slowLinkTransferCount) {
+  /** The progress of the current transfer. */
+  public enum TransferPhase {
+    NONE, WAITING_FOR_TARGET, CAMPAIGN_REQUESTED
+  }
+}

@@ -1,0 +1,34 @@
+package io.tidemark.core.leadership;
+
+/** Why a leader gives up its leadership. */
+public enum LeadershipReason {
+  /** A client sent a transfer request. */
+  OPERATOR("an operator asked for it"),
+  /** The controller sent one. */
+  BALANCING("the controller balances the leaders"),
+  /** The process is stopping. */
+  SHUTDOWN("this node is shutting down"),
+  /** The catalog lists the node as drained or decommissioning. */
+  DRAINED("this node is drained"),
+  /** A membership without this voter is committed. */
+  REMOVED("this node is no longer a voter"),
+  /** The other voters keep committing entries that the leader's disk has not flushed. */
+  DISK_STALLED("this node's flush has stalled"),
+  /** Nothing is flushed, applied or deleted although entries wait. */
+  NO_PROGRESS("its appends make no progress; a disk may be hung"),
+  /** Commits are slow, and probes show that another voter reaches a majority much sooner. */
+  SLOW_LINKS("this node's links are much slower than its successor's"),
+  /** Clients reach only followers, and the log takes no records. */
+  UNREACHABLE("clients reach the successor but not this node");
+
+  private final String description;
+
+  LeadershipReason(String description) {
+    this.description = description;
+  }
+
+  /** Returns the text for the operator's log. */
+  public String getDescription() {
+    return description;
+  }
+}

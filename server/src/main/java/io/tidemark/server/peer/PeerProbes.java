@@ -1,0 +1,134 @@
+package io.tidemark.server.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidemark.client.internal.AsyncClient;
+import io.tidemark.core.leadership.LeadershipPolicy;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StatusResponse;
+import io.tidemark.server.cluster.NodeDirectory;
+import io.tidemark.transport.EventLoop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+/**
+ * Measures the disks and links of other nodes on demand. All logs of the node share each measurement. Thread-safe; the
+ * results complete on the event loop of {@code client}.
+ */
+public final class PeerProbes {
+  private static final Duration DISK_TIMEOUT = Duration.ofSeconds(1);
+  private static final long DISK_LIFETIME_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
+  /** Covers two pings by the peer, and the delays of a slow link to it. */
+  private static final Duration REMOTE_PROBE_TIMEOUT = Duration.ofSeconds(6);
+  private static final long LINK_LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final byte[] PING_PAYLOAD = new byte[LeadershipPolicy.LINK_PROBE_BYTES];
+
+  /** {@code durationNanos} is empty if the probe has failed. */
+  private record Probe(long startNanos, CompletableFuture<OptionalLong> durationNanos) {}
+
+  private final int ownNodeId;
+  private final AsyncClient client;
+  private final EventLoop eventLoop;
+  private final NodeDirectory nodeDirectory;
+  private final Map<Integer, Probe> diskProbes = new HashMap<>();
+  private final Map<Integer, Probe> linkProbes = new HashMap<>();
+
+  public PeerProbes(int ownNodeId, AsyncClient client, NodeDirectory nodeDirectory) {
+    this.ownNodeId = ownNodeId;
+    this.client = client;
+    this.nodeDirectory = nodeDirectory;
+    eventLoop = client.getEventLoop();
+  }
+
+  /** Completes with the time that each node took to answer after a flush. One that failed to do so is absent. */
+  public CompletableFuture<Map<Integer, Long>> probeDisks(List<Integer> nodeIds) {
+    return collectDurations(nodeIds, nodeIds.size(), nodeId -> shareProbe(diskProbes, nodeId, DISK_LIFETIME_NANOS,
+        () -> timeRequest(nodeId, new NodeRequest.DescribeNode(true), List::of, DISK_TIMEOUT)));
+  }
+
+  /** Completes with the result of {@link #probeOwnLinks} on each node that answers, towards the others but this one. */
+  public CompletableFuture<Map<Integer, Long>> probeLinks(List<Integer> nodeIds, int requiredCount) {
+    return collectDurations(nodeIds, nodeIds.size(), nodeId -> {
+      var request = new NodeRequest.ProbeLinks(
+          nodeIds.stream().filter(peerId -> peerId != nodeId && peerId != ownNodeId).toList(), requiredCount);
+      CompletableFuture<Response> result =
+          nodeId == ownNodeId ? probeOwnLinks(request) : callNode(nodeId, request, List::of, REMOTE_PROBE_TIMEOUT);
+      return result.thenApply(response -> response instanceof StatusResponse.LinkProbe(long durationNanos)
+          ? OptionalLong.of(durationNanos)
+          : OptionalLong.empty());
+    });
+  }
+
+  /** Answers {@code request}. Each peer gets two pings, of which the first opens the connection and its window. */
+  public CompletableFuture<Response> probeOwnLinks(NodeRequest.ProbeLinks request) {
+    return collectDurations(request.peerIds(), request.requiredCount(),
+        nodeId -> shareProbe(linkProbes, nodeId, LINK_LIFETIME_NANOS, () -> timePing(nodeId)
+            .thenCompose(first -> first.isPresent() ? timePing(nodeId) : CompletableFuture.completedFuture(first))))
+        .thenApply(durations -> new StatusResponse.LinkProbe(durations.values().stream().sorted()
+            .skip(Math.max(0, request.requiredCount() - 1L)).findFirst().orElse(PING_TIMEOUT.toNanos())));
+  }
+
+  /** Completes once {@code requiredCount} probes have succeeded, or all have ended. */
+  private CompletableFuture<Map<Integer, Long>> collectDurations(List<Integer> nodeIds, int requiredCount,
+      IntFunction<CompletableFuture<OptionalLong>> startProbe) {
+    CompletableFuture<Map<Integer, Long>> result = new CompletableFuture<>();
+    Map<Integer, Long> durations = new TreeMap<>();
+    Set<Integer> pendingIds = new HashSet<>(nodeIds);
+    Runnable completeIfDone = () -> {
+      if (pendingIds.isEmpty() || durations.size() >= requiredCount) {
+        result.complete(new TreeMap<>(durations));
+      }
+    };
+    eventLoop.execute(() -> {
+      nodeIds.forEach(nodeId -> startProbe.apply(nodeId).thenAccept(duration -> {
+        pendingIds.remove(nodeId);
+        duration.ifPresent(nanos -> durations.put(nodeId, nanos));
+        // The result must include every shared probe that has already ended, not only the first ones.
+        eventLoop.execute(completeIfDone);
+      }));
+      completeIfDone.run();
+    });
+    return result;
+  }
+
+  private CompletableFuture<OptionalLong> shareProbe(Map<Integer, Probe> probes, int nodeId, long lifetimeNanos,
+      Supplier<CompletableFuture<OptionalLong>> startProbe) {
+    long now = eventLoop.getNanoTime();
+    probes.values().removeIf(probe -> probe.durationNanos().isDone() && now - probe.startNanos() >= lifetimeNanos);
+    return probes.computeIfAbsent(nodeId, _ -> new Probe(now, startProbe.get())).durationNanos();
+  }
+
+  private CompletableFuture<OptionalLong> timePing(int nodeId) {
+    return timeRequest(nodeId, new NodeRequest.Ping(), () -> List.of(Unpooled.wrappedBuffer(PING_PAYLOAD)),
+        PING_TIMEOUT);
+  }
+
+  private CompletableFuture<OptionalLong> timeRequest(int nodeId, NodeRequest request, Supplier<List<ByteBuf>> payload,
+      Duration timeout) {
+    long startNanos = eventLoop.getNanoTime();
+    return callNode(nodeId, request, payload, timeout).thenApply(response -> response instanceof Failure
+        ? OptionalLong.empty()
+        : OptionalLong.of(eventLoop.getNanoTime() - startNanos));
+  }
+
+  private CompletableFuture<Response> callNode(int nodeId, NodeRequest request, Supplier<List<ByteBuf>> payload,
+      Duration timeout) {
+    CompletableFuture<Response> result = new CompletableFuture<>();
+    nodeDirectory.findDialedNode(nodeId).ifPresentOrElse(
+        node -> client.callNode(node, request, payload.get(), timeout, (response, _) -> result.complete(response)),
+        () -> result.complete(Failure.of(ErrorCode.UNREACHABLE, "the address of node " + nodeId + " is not known")));
+    return result;
+  }
+}
