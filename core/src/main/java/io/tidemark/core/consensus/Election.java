@@ -39,6 +39,9 @@ final class Election {
 
   private record HeldVote(int candidateId, long candidateNonce) {}
 
+  private record RefusedPreVote(int senderId, PeerMessage.Consensus envelope, ConsensusMessage.PreVoteRequest request,
+      long receivedNanos) {}
+
   private final ConsensusContext context;
   private final ConsensusConfig config;
   private final ReplicaLog log;
@@ -51,6 +54,7 @@ final class Election {
   private final VoteHistory history;
   private final StateMachine stateMachine;
   private final VoterTimelines voterTimelines;
+  private final ElectionTimer timer;
   private final long startNanos;
 
   private Phase phase = Phase.IDLE;
@@ -59,10 +63,8 @@ final class Election {
   private @Nullable VoteTally campaign;
   private long round;
   private boolean transferring;
-  private long deadlineNanos;
-  private int failedCampaignCount;
-  /** The pre-vote rounds since a leader was last known. */
-  private long preVoteCount;
+  /** The last request that was refused because the leader seemed alive. */
+  private @Nullable RefusedPreVote refusedPreVote;
   /** The vote of the current term, possibly for this replica, until it is durable. */
   private @Nullable HeldVote heldVote;
 
@@ -75,12 +77,11 @@ final class Election {
     history = new VoteHistory(log, config.nonce());
     voterTimelines = new VoterTimelines(config.nodeId());
     preVoteTally = createTally();
-    List<Integer> voters = preVoteTally.getVoters();
-    scheduleAfterRank(voters.get((int) (config.logId() % voters.size())) - 1);
+    timer = new ElectionTimer(context);
   }
 
-  long getDeadlineNanos() {
-    return deadlineNanos;
+  ElectionTimer getTimer() {
+    return timer;
   }
 
   /** Returns the peers that have not answered a pre-vote recently. */
@@ -101,10 +102,6 @@ final class Election {
     return hasResponsiveQuorum(activeVoters) || hasResponsiveQuorum(otherHistoryVoters);
   }
 
-  long getLiveLeaderTimeoutNanos() {
-    return config.timeouts().getLiveLeaderTimeoutNanos(context.host().isCoalescing());
-  }
-
   /** Returns how long a peer may leave pre-votes unanswered before it counts as silent. */
   long getSilenceTimeoutNanos() {
     return config.timeouts().getPreVoteSilenceTimeoutNanos();
@@ -115,19 +112,19 @@ final class Election {
     return Optional.ofNullable(campaign).filter(tally -> tally.hasGrant(config.nodeId()) && tally.isWon());
   }
 
-  /** Ends any campaign, because the term has a leader, and restarts the election timeout. */
-  void onLeaderKnown() {
+  /** Ends any campaign, because this replica's leadership has begun or ended. */
+  void onOwnLeadershipChanged() {
     campaign = null;
     phase = Phase.IDLE;
-    failedCampaignCount = 0;
-    preVoteCount = 0;
-    restartTimeout();
+    timer.onOwnLeadershipChanged();
   }
 
-  /** Like {@link #onLeaderKnown}, except that a pre-vote that the leader asked for goes on. */
-  void onLeaderMessage() {
+  /** Ends any campaign, because the term has a leader. A pre-vote that the leader asked for goes on. */
+  void onLeaderMessage(int leaderId) {
     if (phase != Phase.PRE_VOTE || !transferring) {
-      onLeaderKnown();
+      campaign = null;
+      phase = Phase.IDLE;
+      timer.onLeaderMessage(leaderId);
     }
   }
 
@@ -137,20 +134,20 @@ final class Election {
     heldVote = null;
   }
 
-  /** Campaigns almost at once. Voters take turns, beginning after {@code nodeId}, so that they rarely split a vote. */
-  void scheduleAfterRank(int nodeId) {
-    long rank = listPeers().stream()
-        .filter(voter -> Integer.compareUnsigned(voter - nodeId - 1, config.nodeId() - nodeId - 1) < 0).count();
-    deadlineNanos = context.getNanoTime() + config.timeouts().getCampaignDelayNanos(rank);
+  /** Schedules this replica's turn. A successor that noticed the loss a moment earlier gets a second reply. */
+  void onLeaderLost(int leaderId) {
+    timer.onLeaderLost(leaderId);
+    RefusedPreVote refused = refusedPreVote;
+    refusedPreVote = null;
+    if (refused != null
+        && context.getNanoTime() - refused.receivedNanos() < config.timeouts().getPreVoteIntervalNanos(0)) {
+      onPreVoteRequest(refused.senderId(), refused.envelope(), refused.request(), false);
+    }
   }
 
-  /**
-   * Starts a round, which invalidates the replies to the previous one. The interval doubles while rounds fail, so that
-   * overloaded voters get fewer requests and more time to reply.
-   */
+  /** Starts a round, which invalidates the replies to the previous one. */
   void startPreVote(boolean transfer) {
-    long intervalNanos = config.timeouts().getPreVoteIntervalNanos(preVoteCount);
-    deadlineNanos = context.getNanoTime() + intervalNanos + context.host().nextRandom(intervalNanos);
+    timer.scheduleNextRound();
     if (heldVote != null || log.getFlushAgeNanos() > config.timeouts().getCandidateFlushTimeoutNanos()
         || log.getReadAgeNanos() > config.timeouts().getReadStallTimeoutNanos()) {
       // A replica that cannot record its own vote, or read what its followers lack, would only disturb the others.
@@ -173,7 +170,7 @@ final class Election {
     preVoteTally = createTally();
     addOwnGrant(preVoteTally);
     round++;
-    preVoteCount++;
+    timer.countRound();
     listPeers().forEach(this::sendPreVoteRequest);
     startCampaignIfViable();
   }
@@ -185,9 +182,10 @@ final class Election {
     }
     boolean granted = (!hasLiveLeader || request.transfer()) && envelope.term() >= log.getTerm() && heldVote == null
         && isAtLeastAsCurrent(request.lastIndex(), request.lastTerm());
-    long delayNanos = config.timeouts().getPreVoteGrantDelayNanos();
-    if (granted && phase != Phase.VOTE && deadlineNanos - context.getNanoTime() < delayNanos) {
-      deadlineNanos = context.getNanoTime() + delayNanos + context.host().nextRandom(delayNanos);
+    if (granted && phase != Phase.VOTE) {
+      timer.onPreVoteGranted();
+    } else if (!granted && hasLiveLeader) {
+      refusedPreVote = new RefusedPreVote(senderId, envelope, request, context.getNanoTime());
     }
     if (granted && phase == Phase.PRE_VOTE && hasPrecedence(senderId, request)) {
       // Two candidates that both completed their rounds would split the vote, which costs an election timeout.
@@ -201,6 +199,17 @@ final class Election {
         && !isAtLeastAsCurrent(request.lastIndex(), request.lastTerm())) {
       // The sender is reachable, has no leader and cannot get this vote, so it need not wait for the next round.
       sendPreVoteRequest(senderId);
+    }
+  }
+
+  /**
+   * Continues a transfer whose target lacks entries that this follower has. That happens only if the leader did not
+   * wait for the target, because its links are slow.
+   */
+  void takeOverTransfer(ConsensusMessage.PreVoteRequest request) {
+    if (phase == Phase.IDLE && !isAtLeastAsCurrent(request.lastIndex(), request.lastTerm())
+        && !context.host().getFailureDetector().isDrained(config.nodeId())) {
+      startPreVote(true);
     }
   }
 
@@ -281,10 +290,8 @@ final class Election {
         && (request.transfer() || isAhead || computeRank(senderId) < computeRank(config.nodeId()));
   }
 
-  /** Rotates with the log's id, so that no node wins every tie. */
-  private int computeRank(int nodeId) {
-    List<Integer> voters = preVoteTally.getVoters();
-    return Math.floorMod(voters.indexOf(nodeId) - config.logId(), voters.size());
+  private long computeRank(int nodeId) {
+    return context.getPolicy().computeTieBreaker(nodeId);
   }
 
   private void sendPreVoteRequest(int peer) {
@@ -340,14 +347,7 @@ final class Election {
     context.activations().mergeActivations(peerActivations);
     history.recordVote(electorate);
     heldVote = vote;
-    restartTimeout();
-    failedCampaignCount++;
-  }
-
-  /** The timeout grows while elections fail, so that they succeed on disks and links slower than the timeout. */
-  private void restartTimeout() {
-    long timeoutNanos = config.timeouts().getCampaignTimeoutNanos(context.host().isCoalescing(), failedCampaignCount);
-    deadlineNanos = context.getNanoTime() + timeoutNanos + context.host().nextRandom(timeoutNanos / 2);
+    timer.onVoteCast();
   }
 
   private void addOwnGrant(VoteTally tally) {

@@ -175,14 +175,13 @@ public final class Leader {
   boolean hasQuorum() {
     long confirmationNanos = rounds.getLastConfirmationNanos();
     long silenceNanos = context.getNanoTime() - confirmationNanos;
-    boolean coalescing = context.host().isCoalescing();
-    long timeoutNanos = config.timeouts().getQuorumTimeoutNanos(coalescing);
+    long timeoutNanos = config.timeouts().getQuorumTimeoutNanos();
     if (silenceNanos < timeoutNanos
         || log.getMembership().isQuorum(voter -> isInContact(voter, timeoutNanos))) {
       return true;
     }
     boolean hasSentLate = rounds.getUnconfirmedRoundsNanos() < timeoutNanos * 3 / 4;
-    return silenceNanos < config.timeouts().getOverloadQuorumTimeoutNanos(coalescing)
+    return silenceNanos < config.timeouts().getOverloadQuorumTimeoutNanos()
         && (hasSentLate || !hadResponsiveQuorumOfFollowers(confirmationNanos));
   }
 

@@ -225,7 +225,7 @@ public final class RaftReplica {
 
   /** Returns when, on the host's clock, {@link #drain} must run next without an event, unless the replica sleeps. */
   public long getDeadlineNanos() {
-    long deadlineNanos = leader != null ? leader.getDeadlineNanos() : election.getDeadlineNanos();
+    long deadlineNanos = leader != null ? leader.getDeadlineNanos() : election.getTimer().getDeadlineNanos();
     return context.clock().toHostNanos(deadlineNanos);
   }
 
@@ -312,6 +312,8 @@ public final class RaftReplica {
         if (leader != null) {
           // The sender misses heartbeats, and a leader whose clock is stopped would send none.
           leader.requestRound();
+        } else if (request.transfer() && currentTerm) {
+          election.takeOverTransfer(request);
         }
       }
       case ConsensusMessage.PreVoteReply reply -> election.onPreVoteReply(senderId, envelope, reply);
@@ -336,7 +338,7 @@ public final class RaftReplica {
     if (leader != null) {
       leader.onFrameProgress(nodeId, frameAgeNanos);
     } else if (contact.acceptFrameProgress(nodeId, frameAgeNanos)) {
-      election.onLeaderMessage();
+      election.onLeaderMessage(nodeId);
     }
   }
 
@@ -344,7 +346,7 @@ public final class RaftReplica {
   public void onPeerDisconnected(int nodeId) {
     if (leader == null && getLeaderId() == nodeId) {
       contact.markDisconnected();
-      election.scheduleAfterRank(nodeId);
+      election.onLeaderLost(nodeId);
       context.host().requestDrain();
     }
   }
@@ -385,6 +387,7 @@ public final class RaftReplica {
   public void close() {
     stepDown("the replica is stopping");
     sleep.close();
+    election.getTimer().releasePermit();
     barriers.failAll();
     contact.close();
     readReplicaStreams.close();
@@ -402,10 +405,10 @@ public final class RaftReplica {
     }
     Optional<VoteTally> tally = election.findWonTally();
     if (tally.isPresent()) {
-      election.onLeaderKnown();
+      election.onOwnLeadershipChanged();
       leader = new Leader(context, stateMachine, barriers, tally.get());
       context.host().reportEvent(ReplicaEvent.ELECTED, "term " + log.getTerm());
-    } else if (context.getNanoTime() - election.getDeadlineNanos() >= 0) {
+    } else if (election.getTimer().pollRound()) {
       contact.markDisconnected();
       election.startPreVote(false);
     }
@@ -450,7 +453,7 @@ public final class RaftReplica {
     Follower follower = contact.recordMessage(leaderId);
     Invariants.checkInvariant(leader == null && follower.getLeaderId() == leaderId,
         "node %s is a second leader of term %s", leaderId, log.getTerm());
-    election.onLeaderMessage();
+    election.onLeaderMessage(leaderId);
     if (follower.detectUnverifiableDisk(envelope, message) || follower.detectAbandonedHistory(message)) {
       return;
     }
@@ -469,7 +472,7 @@ public final class RaftReplica {
   }
 
   private boolean hasLiveLeader() {
-    return getLeaderId() != 0 && getLeaderSilenceNanos() < election.getLiveLeaderTimeoutNanos();
+    return getLeaderId() != 0 && getLeaderSilenceNanos() < config.timeouts().getLiveLeaderTimeoutNanos();
   }
 
   void stepDown(String reason) {
@@ -477,7 +480,7 @@ public final class RaftReplica {
       leader.close();
       leader = null;
       contact.resetSilence();
-      election.onLeaderKnown();
+      election.onOwnLeadershipChanged();
       context.host().reportEvent(ReplicaEvent.STEPPED_DOWN, reason);
     }
   }

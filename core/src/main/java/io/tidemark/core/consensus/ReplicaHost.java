@@ -60,6 +60,8 @@ public interface ReplicaHost {
 
   FailureDetector getFailureDetector();
 
+  CampaignPermit getCampaignPermit();
+
   /** Returns the rack of a node, if the node is known. */
   Optional<String> findRack(int nodeId);
 

@@ -3,8 +3,8 @@ package io.tidemark.core.consensus;
 import java.time.Duration;
 
 /**
- * Derives the timeouts and intervals of consensus from a node's three settings. Only liveness depends on them. A
- * parameter {@code coalescing} is the value of {@link ReplicaHost#isCoalescing}.
+ * Derives the timeouts and intervals of consensus from a node's three settings. Only liveness depends on them.  Load
+ * changes no timeout.
  */
 public final class Timeouts {
   private static final int MAX_BACKOFF_SHIFT = 3;
@@ -26,24 +26,29 @@ public final class Timeouts {
     return coalescing ? Math.clamp(electionNanos / 3, heartbeatNanos, 2 * heartbeatNanos) : heartbeatNanos;
   }
 
-  /** Returns the silence after which a peer is presumed down. Under load, elections would only add to the load. */
-  private long getElectionTimeoutNanos(boolean coalescing) {
-    return coalescing ? 2 * electionNanos : electionNanos;
+  /** Returns the silence after which a leader is presumed down. */
+  public long getElectionTimeoutNanos() {
+    return electionNanos;
   }
 
   /** Returns the election timeout with backoff, before jitter. */
-  long getCampaignTimeoutNanos(boolean coalescing, int failedCampaignCount) {
-    return getElectionTimeoutNanos(coalescing) << Math.min(failedCampaignCount / 2, MAX_BACKOFF_SHIFT);
+  long getCampaignTimeoutNanos(int failedCampaignCount) {
+    return getElectionTimeoutNanos() << Math.min(failedCampaignCount / 2, MAX_BACKOFF_SHIFT);
   }
 
   /** Returns for how long after its leader's last message a voter refuses pre-votes. */
-  long getLiveLeaderTimeoutNanos(boolean coalescing) {
-    return getElectionTimeoutNanos(coalescing) - heartbeatNanos;
+  long getLiveLeaderTimeoutNanos() {
+    return getElectionTimeoutNanos() - heartbeatNanos;
   }
 
   /** Returns the delay of an immediate campaign, if {@code rank} other voters campaign first. */
   long getCampaignDelayNanos(long rank) {
-    return heartbeatNanos * (1 + 8 * rank) / 25;
+    return heartbeatNanos * 8 * rank / 25;
+  }
+
+  /** Returns the time between the start of a replica and the first voter's turn. */
+  long getStartDelayNanos() {
+    return heartbeatNanos / 25;
   }
 
   /** Returns the duration of a pre-vote round after {@code preVoteCount} failed ones, before jitter. */
@@ -72,13 +77,13 @@ public final class Timeouts {
   }
 
   /** Returns the time without a majority after which a leader steps down; see {@link Leader#hasQuorum}. */
-  long getQuorumTimeoutNanos(boolean coalescing) {
-    return 2 * getElectionTimeoutNanos(coalescing);
+  long getQuorumTimeoutNanos() {
+    return 2 * getElectionTimeoutNanos();
   }
 
   /** Returns the quorum timeout of a leader that has evidence of overload. */
-  long getOverloadQuorumTimeoutNanos(boolean coalescing) {
-    return 8 * getElectionTimeoutNanos(coalescing);
+  long getOverloadQuorumTimeoutNanos() {
+    return 8 * getElectionTimeoutNanos();
   }
 
   /** Returns the time without a reply after which a leader counts a follower as unresponsive. */

@@ -54,7 +54,13 @@ public record LeadershipPolicy(long logId, long minBackoffNanos) {
 
   /** Returns the candidates, best first. Voters that know the same about them compute the same order. */
   public List<Candidate> rankSuccessors(List<Candidate> candidates) {
-    return candidates.stream().sorted(RANKING.thenComparingLong(this::computeTieBreaker)).toList();
+    return candidates.stream().sorted(RANKING.thenComparingLong(candidate -> computeTieBreaker(candidate.nodeId())))
+        .toList();
+  }
+
+  /** Orders equally good candidates by rendezvous hashing, so the order of two does not depend on the others. */
+  public long computeTieBreaker(int nodeId) {
+    return new SplittableRandom((logId << Integer.SIZE) + nodeId).nextLong();
   }
 
   /** Returns the nodes whose disk probe took not much longer than the median of {@code durationsByNodeId}. */
@@ -116,8 +122,4 @@ public record LeadershipPolicy(long logId, long minBackoffNanos) {
     return minBackoffNanos << Math.clamp(doublingCount, 0, MAX_BACKOFF_SHIFT);
   }
 
-  /** Rendezvous hashing: the order of two voters does not depend on which others are candidates. */
-  private long computeTieBreaker(Candidate candidate) {
-    return new SplittableRandom((logId << Integer.SIZE) + candidate.nodeId()).nextLong();
-  }
 }

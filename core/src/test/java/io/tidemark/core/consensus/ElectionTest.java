@@ -104,6 +104,8 @@ class ElectionTest extends ReplicaFixture {
   @ParameterizedTest
   @CsvSource({"2, 2, granted", "3, 2, granted", "1, 3, granted", "1, 2, refused", "9, 1, refused"})
   void grantsPreVoteOnlyToALogAtLeastAsCurrentAndKeepsItsTerm(long lastIndex, long lastTerm, String expected) {
+    // A drained voter does not campaign at once itself.
+    host.getFailureDetector().drainedNodeIds.add(1);
     raft.onPeerDisconnected(2);
 
     assertThat(receiveMessage(3, 7, new ConsensusMessage.PreVoteRequest(1, lastIndex, lastTerm, false)))
@@ -151,5 +153,63 @@ class ElectionTest extends ReplicaFixture {
   void campaignsAtOnceWhenItsLeaderHandsOver() {
     assertThat(receiveMessage(2, 2, new ConsensusMessage.TimeoutNow()))
         .containsExactly("to 2,3,4,5: term=2 pre-vote? last=2@2 transfer");
+  }
+
+  @Test
+  void designatedSuccessorCampaignsAtOnce() {
+    raft.onPeerDisconnected(2);
+
+    assertThat(drainReplica()).containsExactly("to 2,3,4,5: term=2 pre-vote? last=2@2");
+  }
+
+  @Test
+  void drainedVoterWaitsOneTurnForEachSuccessorThatIsNotDown() {
+    host.getFailureDetector().drainedNodeIds.add(1);
+    host.getFailureDetector().downNodeIds.add(3);
+    raft.onPeerDisconnected(2);
+
+    assertThat(advanceTime(Duration.ofMillis(31))).isEmpty();
+    assertThat(advanceTime(Duration.ofMillis(1))).containsExactly("to 2,3,4,5: term=2 pre-vote? last=2@2");
+  }
+
+  @Test
+  void reportsSilentLeaderAndWaitsForCampaignPermit() {
+    host.setCampaignPermitted(false);
+
+    assertThat(advanceTime(ELECTION_TIMEOUT)).isEmpty();
+    assertThat(host.getFailureDetector().suspectedNodeIds).containsExactly(2);
+    host.setCampaignPermitted(true);
+    assertThat(drainReplica()).containsExactly("to 2,3,4,5: term=2 pre-vote? last=2@2");
+  }
+
+  @Test
+  void grantsRefusedPreVoteOnceItLosesTheLeaderToo() {
+    assertThat(receiveMessage(3, 2, new ConsensusMessage.PreVoteRequest(1, 2, 2, false)))
+        .containsExactly("to 3: term=2 pre-vote refused");
+
+    raft.onPeerDisconnected(2);
+
+    assertThat(drainReplica()).containsExactly("to 3: term=2 pre-vote granted");
+  }
+
+  @Test
+  void takesOverTransferWhoseTargetHasAnOlderLog() {
+    assertThat(receiveMessage(3, 2, new ConsensusMessage.PreVoteRequest(1, 1, 1, true)))
+        .containsExactly("to 3: term=2 pre-vote refused", "to 2,3,4,5: term=2 pre-vote? last=2@2 transfer");
+  }
+
+  @Test
+  void sleepsWithoutTimeoutUntilTheLeadersNodeIsDown() {
+    receiveMessage(2, 2, createHeartbeat(LAST, 1));
+    host.getFailureDetector().sleepTermsByNodeId.put(2, 2L);
+    raft.getSleep().updateState(true);
+
+    assertThat(raft.getSleep().isAsleep()).isTrue();
+    assertThat(advanceTime(Duration.ofHours(1))).isEmpty();
+
+    host.getFailureDetector().downNodeIds.add(2);
+    raft.getSleep().updateState(true);
+
+    assertThat(drainReplica()).containsExactly("to 2,3,4,5: term=2 pre-vote? last=2@2");
   }
 }

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** A host with a manual clock and no randomness, which records the effects of a replica in their order. */
-final class RecordingHost implements ReplicaHost, DurabilityMarkerStore {
+final class RecordingHost implements ReplicaHost, CampaignPermit, DurabilityMarkerStore {
   private static final class UnlimitedMemory implements ReplicationMemory {
     @Override
     public long getLimitBytes() {
@@ -37,6 +37,7 @@ final class RecordingHost implements ReplicaHost, DurabilityMarkerStore {
   private final List<String> effects = new ArrayList<>();
   private Optional<DurabilityMarker> durabilityMarker = Optional.empty();
   private final FakeFailureDetector failureDetector = new FakeFailureDetector();
+  private boolean permitsCampaign = true;
   private long nanoTime;
   private boolean isDrainRequested;
   private boolean rotatesRelays;
@@ -119,6 +120,23 @@ final class RecordingHost implements ReplicaHost, DurabilityMarkerStore {
   public FakeFailureDetector getFailureDetector() {
     return failureDetector;
   }
+
+  void setCampaignPermitted(boolean isPermitted) {
+    permitsCampaign = isPermitted;
+  }
+
+  @Override
+  public CampaignPermit getCampaignPermit() {
+    return this;
+  }
+
+  @Override
+  public boolean tryAcquire() {
+    return permitsCampaign;
+  }
+
+  @Override
+  public void release() {}
 
   @Override
   public long getTimeMillis() {

@@ -29,7 +29,8 @@ abstract class ReplicaFixture {
   static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(50);
   static final Duration ELECTION_TIMEOUT = Duration.ofMillis(300);
   static final int MAX_UNFLUSHED_BYTES = 64 << 10;
-  private static final long LOG_ID = 5;
+  /** Makes node 1 the first candidate of the new log, and the designated successor of every other node. */
+  private static final long LOG_ID = 35;
 
   private static final class EmptyStateMachine implements StateMachine {
     @Override

@@ -11,6 +11,7 @@ import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metrics.Meters;
 import io.tidemark.server.peer.PeerLinks;
+import io.tidemark.server.runtime.CampaignLimiter;
 import io.tidemark.server.runtime.CoalescingPolicy;
 import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.transport.EventLoop;
@@ -32,6 +33,7 @@ public final class EventLoopContext {
   private final SplittableRandom random;
   private final AsyncClient client;
   private final CoalescingPolicy coalescing;
+  private final CampaignLimiter campaignLimiter;
   private final Meters meters = new Meters();
   private final PeerLinks peerLinks;
   private long replicaTurnCount;
@@ -43,6 +45,7 @@ public final class EventLoopContext {
     Network network = environment.network();
     eventLoop = network.getEventLoops().get(eventLoopIndex);
     coalescing = new CoalescingPolicy(config.coalescing(), eventLoop::setMinIterationInterval);
+    campaignLimiter = new CampaignLimiter(eventLoop::getNanoTime, config.getTimeouts().getElectionTimeoutNanos());
     random = new SplittableRandom(environment.random().nextLong());
     ClientOptions options = ClientOptions.builder().rack(config.getOwnNode().rack())
         .actor(NODE_ACTOR_PREFIX + config.nodeId()).build();
@@ -83,6 +86,10 @@ public final class EventLoopContext {
 
   public SplittableRandom random() {
     return random;
+  }
+
+  public CampaignLimiter getCampaignLimiter() {
+    return campaignLimiter;
   }
 
   public CoalescingPolicy coalescing() {

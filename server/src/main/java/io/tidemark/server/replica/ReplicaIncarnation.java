@@ -2,6 +2,7 @@ package io.tidemark.server.replica;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.core.consensus.CampaignPermit;
 import io.tidemark.core.consensus.ConsensusConfig;
 import io.tidemark.core.consensus.FailureDetector;
 import io.tidemark.core.consensus.ReplicaEvent;
@@ -15,6 +16,7 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.config.NodeConfig;
@@ -25,6 +27,7 @@ import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.peer.RackRelay;
 import io.tidemark.server.read.Subscription;
 import io.tidemark.server.repair.RepairService;
+import io.tidemark.server.runtime.CampaignLimiter;
 import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.server.runtime.Responder;
@@ -34,6 +37,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +61,7 @@ final class ReplicaIncarnation implements ReplicaHost {
   private final ReplicaServices services;
   private final RackRelay relay;
   private final ReplicaFailureDetector failureDetector;
+  private final CampaignLimiter.Permit campaignPermit;
   private final SleepController sleep;
   private final Runnable scrubTurn;
   private boolean closed;
@@ -87,6 +92,7 @@ final class ReplicaIncarnation implements ReplicaHost {
         setup.loop().random().nextLong() | 1, timeouts, config.tailCacheBytes(), config.maxUnflushedBytes());
     failureDetector = new ReplicaFailureDetector(descriptor.logId(), setup.services(), eventLoop, this::executeAndDrain,
         this::onPeersChanged);
+    campaignPermit = setup.loop().getCampaignLimiter().createPermit(this::requestDrain);
     replica = new Replica(consensusConfig, descriptor, this, setup.store(), setup.store().getRecoveredLog(),
         durabilityMarkerStore, founding);
     sleep = replica.getRaft().getSleep();
@@ -119,6 +125,9 @@ final class ReplicaIncarnation implements ReplicaHost {
   }
 
   void handleRequest(LogRequest request, ByteBuf payload, Responder responder) {
+    if (request instanceof ReplicaRequest.DescribeReplica describe && describe.maxWaitMillis() > 0) {
+      campaignPermit.raisePriority(TimeUnit.MILLISECONDS.toNanos(describe.maxWaitMillis()));
+    }
     services.getRequests().handleRequest(request, payload, responder);
   }
 
@@ -192,6 +201,11 @@ final class ReplicaIncarnation implements ReplicaHost {
   @Override
   public FailureDetector getFailureDetector() {
     return failureDetector;
+  }
+
+  @Override
+  public CampaignPermit getCampaignPermit() {
+    return campaignPermit;
   }
 
   @Override

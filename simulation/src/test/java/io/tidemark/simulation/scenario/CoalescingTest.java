@@ -1,7 +1,6 @@
 package io.tidemark.simulation.scenario;
 
 import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.consensus.ReplicaEvent;
@@ -80,15 +79,15 @@ class CoalescingTest extends Scenario {
   }
 
   @Test
-  void keepsLeaderThroughPauseOfOneElectionTimeoutAndReplacesItLater() {
+  void replacesPausedLeaderAfterTheConfiguredElectionTimeout() {
     long campaignCount = countEvents(ReplicaEvent.CAMPAIGN_STARTED);
     producer.appendRecord();
+
     nodeA.pause();
+    cluster.runFor(ofMillis(280));
 
-    cluster.runFor(ofMillis(500));
     assertThat(countEvents(ReplicaEvent.CAMPAIGN_STARTED)).isEqualTo(campaignCount);
-
     cluster.runUntil("another leader", () -> cluster.getMembers(logId).stream()
-        .anyMatch(node -> node != nodeA && isLeader(node)), ofSeconds(1));
+        .anyMatch(node -> node != nodeA && isLeader(node)), ofMillis(20).plus(NORMAL_LATENCY));
   }
 }
