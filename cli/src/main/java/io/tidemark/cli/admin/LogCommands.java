@@ -32,7 +32,8 @@ import picocli.CommandLine.Option;
         ReplicaCommands.AddReadReplica.class, ReplicaCommands.RemoveReadReplica.class})
 public final class LogCommands {
   private static final String SET_DESCRIPTION = "A log setting: max-bytes, retain-bytes, segment-bytes, "
-      + "max-record-bytes, snapshot-policy (required or position), snapshot-kinds, snapshots-per-kind or "
+      + "max-record-bytes, snapshot-policy (required or position), snapshot-kinds, snapshots-per-kind, "
+      + "snapshot-bytes or "
       + "allow-non-idempotent. Repeatable.";
 
   private LogCommands() {}

@@ -24,6 +24,11 @@ record FloorLimit(RetentionExplanation.Type type, String name, long offset, bool
     return type == RetentionExplanation.Type.EVICTABLE_CONSUMER;
   }
 
+  /** Returns whether a new snapshot of {@code kind} moves this limit. */
+  boolean isReleasedBy(String kind) {
+    return isSnapshot() && (name.isEmpty() || name.equals(kind));
+  }
+
   String formatDescription() {
     String snapshot = name.isEmpty() ? "snapshot" : "snapshot of kind '" + name + "'";
     return switch (type) {

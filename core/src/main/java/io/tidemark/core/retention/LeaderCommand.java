@@ -73,7 +73,10 @@ public sealed interface LeaderCommand {
     }
   }
 
-  /** Removes an older snapshot whose room an upload needs, unless a consumer restores from it. Needs format 2. */
+  /**
+   * Removes an older snapshot whose room an upload needs, unless a consumer restores from it. Needs format 2. From
+   * format 3 on, it first evicts those consumers if all are evictable.
+   */
   @WireTag(9)
   record RemoveSnapshot(long snapshotId) implements LeaderCommand {}
 

@@ -25,7 +25,7 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
   /** Lowering {@code max-bytes} takes effect at once; raising it does when the controller has made room. */
   Response updateSettings(PolicyCommand.UpdateSettings command) {
     LogSettings previous = data.budget.settings();
-    LogSettings settings = validateInput(() -> previous.withChanges(command.changes()));
+    LogSettings settings = validateInput(() -> previous.withChanges(command.changes(), data.formatVersion));
     settings.snapshotKinds().stream().filter(kind -> !previous.snapshotKinds().contains(kind))
         .forEach(SnapshotCommands::validateKind);
     if (!settings.equals(previous)) {
@@ -55,7 +55,7 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     changeBudget(command.budgetBytes(), data.budget.settings());
     if (data.formatVersion >= FormatVersion.V2) {
       data.extraUploadBytes = command.budgetBytes() - data.budget.totalBytes();
-      data.reservesFirstSnapshot = command.reservesFirstSnapshot();
+
     }
     return new Response.Settings(data.budget.settings(), data.budget.totalBytes());
   }
@@ -119,7 +119,9 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     if (decisions.isPageDue() && command.pageIndex() == decisions.getNextPageIndex()) {
       decisions.sealNextPage();
       if (decisions.expirePages(data.budget)) {
-        addDecision(Decision.Type.DECISION_EXPIRY, data.getLogName(), "the pages reached their limit; decisions up "
+        // The reason is part of the hash chain, so older formats keep their wording.
+        String subject = data.formatVersion < FormatVersion.V3 ? "the archives" : "the decision pages";
+        addDecision(Decision.Type.DECISION_EXPIRY, data.getLogName(), subject + " reached their limit; decisions up "
             + "to " + decisions.getFirstPageIndex() * DecisionLog.DECISIONS_PER_PAGE + " are removed");
       }
     }

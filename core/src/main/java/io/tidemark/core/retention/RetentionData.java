@@ -40,7 +40,7 @@ final class RetentionData {
       boolean deleted, long originTimeMillis, Optional<Refusal> refusal, List<ConsumerRecord> consumers,
       SnapshotCatalog.Image snapshots, DecisionLog.Image decisions, int formatVersion, long generationId,
       List<String> unregisteredNames, List<Long> abortedUploadIds, Map<String, Long> restoredEndOffsetsByName,
-      long extraUploadBytes, boolean reservesFirstSnapshot, long epochBase) {}
+      long extraUploadBytes, boolean unusedFlag, long epochBase) {}
 
   final LogDescriptor descriptor;
   final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
@@ -64,8 +64,6 @@ final class RetentionData {
   boolean canGrow;
   /** What the controller has granted beyond max-bytes, for uploads that free the log; 0 in format 1. */
   long extraUploadBytes;
-  /** Whether the disks have no room for a first snapshot beyond max-bytes; false in format 1. */
-  boolean reservesFirstSnapshot;
   boolean deleted;
   /** The time of the first record; until there is one, that of the first retention entry, or 0. */
   long originTimeMillis;
@@ -93,7 +91,6 @@ final class RetentionData {
     fencingToken = image.fencingToken();
     canGrow = image.canGrow();
     extraUploadBytes = image.extraUploadBytes();
-    reservesFirstSnapshot = image.reservesFirstSnapshot();
     deleted = image.deleted();
     originTimeMillis = image.originTimeMillis();
     refusal = image.refusal();
@@ -115,7 +112,7 @@ final class RetentionData {
     Image image = new Image(floorOffset, budget.settings(), budget.totalBytes(), fencingToken, canGrow, deleted,
         originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage(),
         formatVersion, generationId, List.copyOf(unregisteredNames), List.copyOf(abortedUploadIds),
-        new TreeMap<>(restoredEndOffsetsByName), extraUploadBytes, reservesFirstSnapshot, epochBase);
+        new TreeMap<>(restoredEndOffsetsByName), extraUploadBytes, false, epochBase);
     return () -> CODEC.encode(image);
   }
 
@@ -172,8 +169,16 @@ final class RetentionData {
         .filter(snapshot -> !seenKinds.add(snapshot.kind()) && SnapshotCatalog.getStoredSize(snapshot) > 0).toList();
   }
 
-  long sumReplacedBytes() {
-    return listReplacedSnapshots().stream().mapToLong(SnapshotCatalog::getStoredSize).sum();
+  /** Returns the replaced snapshots that only evictable consumers restore from; none before format 3. */
+  List<SnapshotInfo> listEvictableSnapshots() {
+    return listReplacedSnapshots().stream().filter(snapshot -> formatVersion >= FormatVersion.V3
+        && listRestoringConsumers(snapshot).stream().allMatch(ConsumerRecord::evictable)).toList();
+  }
+
+  /** Returns the consumers that keep {@code snapshot} although it has a successor. */
+  List<ConsumerRecord> listRestoringConsumers(SnapshotInfo snapshot) {
+    return consumers.values().stream().filter(consumer -> consumer.getCheckpointOffset() == snapshot.offset()
+        && snapshots.listPinned(List.of(consumer), formatVersion).contains(snapshot)).toList();
   }
 
   List<SnapshotInfo> listPinnedSnapshots() {
@@ -216,11 +221,20 @@ final class RetentionData {
     return cachedBlobBytes;
   }
 
-  /** Returns the part of the budget that snapshots, uploads and the room for the next upload take. */
+  /** Returns the snapshot quota, or what snapshots, uploads and the room for the next one take if that is more. */
   long getSnapshotBytes() {
-    boolean keepsRoom = formatVersion >= FormatVersion.V2
-        && (budget.settings().maxBytes() == 0 || reservesFirstSnapshot) && awaitsFirstSnapshot();
-    return Math.max(snapshots.getReservedBytes(), keepsRoom ? budget.getSnapshotBytes() : 0);
+    boolean needsSnapshots = streamLimits(_ -> false).anyMatch(FloorLimit::isSnapshot);
+    return Math.max(snapshots.getReservedBytes(), budget.getSnapshotQuotaBytes(needsSnapshots));
+  }
+
+  /** Returns the part of the default snapshot quota that nothing uses. It counts toward a refusal, not an eviction. */
+  long getUnusedDefaultQuotaBytes() {
+    return budget.settings().snapshotBytes() > 0 ? 0 : getSnapshotBytes() - snapshots.getReservedBytes();
+  }
+
+  /** Returns the use at which evictable consumers are evicted. */
+  long getEvictionBytes() {
+    return budget.getEvictionBytes() + getUnusedDefaultQuotaBytes();
   }
 
   /** Returns the space that the controller has set aside for the log. */
@@ -228,22 +242,10 @@ final class RetentionData {
     return budget.totalBytes() + extraUploadBytes;
   }
 
-  /**
-   * Returns {@code usedBytes} with room for a first snapshot that is in proportion to the rest, as at the refusal
-   * threshold. The room itself follows the budget, so it must not keep a budget from shrinking. No upload can use room
-   * beyond the budget, so that must not be taken from other logs.
-   */
-  long scaleFirstSnapshotRoom(long usedBytes) {
-    long roomBytes = getSnapshotBytes() - snapshots.getReservedBytes();
-    long otherBytes = usedBytes - roomBytes;
-    return otherBytes + Math.clamp(budget.totalBytes() - otherBytes, 0, Math.min(roomBytes, otherBytes / 70 * 25));
-  }
-
-  /** Returns whether a kind is declared, and nothing can be cut or evicted until the log has its first snapshot. */
-  boolean awaitsFirstSnapshot() {
-    return snapshots.findNewest("").isEmpty()
-        && streamLimits(_ -> false).anyMatch(limit -> limit.isSnapshot() && !limit.name().isEmpty())
-        && streamLimits(ConsumerRecord::evictable).anyMatch(FloorLimit::isSnapshot);
+  /** Returns whether a new snapshot of {@code kind} would move a limit that is within the first segment. */
+  boolean isHoldingKind(SegmentTable segments, String kind) {
+    return !kind.isEmpty() && listLimits().stream().anyMatch(
+        limit -> limit.isReleasedBy(kind) && segments.findSegment(limit.offset()) == segments.findSegment(floorOffset));
   }
 
   /** Returns the use of the budget by a log that ends at {@code endBytePosition} and is cut at {@code offset}. */

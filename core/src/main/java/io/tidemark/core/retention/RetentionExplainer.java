@@ -54,12 +54,11 @@ public final class RetentionExplainer {
   }
 
   public RetentionResponse.Usage describeUsage() {
-    Admission admission = new Admission(data, extent.segments(), extent.end().bytePosition());
+    SnapshotQuota quota = new SnapshotQuota(data, extent.segments(), extent.end().bytePosition());
     return new RetentionResponse.Usage(data.getGrantedBytes(), data.budget.settings().maxBytes(),
-        admission.computeReportedBytes(data.floorOffset),
-        admission.computeReportedBytes(data.getSafeLimit()), appendBytesPerSecond, data.fencingToken,
-        data.canGrow, data.deleted, data.decisions.computeUncountedBytes(data.budget), data.requestedBudgetBytes,
-        data.awaitsFirstSnapshot(), data.reservesFirstSnapshot, data.budget.settings().retainBytes() > 0);
+        quota.computeReportedBytes(data.floorOffset),
+        quota.computeReportedBytes(data.getSafeLimit()), appendBytesPerSecond, data.fencingToken,
+        data.canGrow, data.deleted, data.decisions.computeUncountedBytes(data.budget), data.requestedBudgetBytes);
   }
 
   public RetentionExplanation explainRetention() {
@@ -71,7 +70,7 @@ public final class RetentionExplainer {
     long retainBytes = budget.getRetainBytes(data.getBlobBytes());
     long limitAfterEvictions = data.computeSafeLimit(ConsumerRecord::evictable);
     Optional<Long> millisUntilCut = estimateMillis(retainBytes - extent.getStoredBytesFrom(data.floorOffset), 1);
-    Optional<Long> millisUntilEviction = estimateMillisUntil(budget.getEvictionBytes(), limits.stream()
+    Optional<Long> millisUntilEviction = estimateMillisUntil(data.getEvictionBytes(), limits.stream()
         .filter(limit -> isEndedByEviction(limit) && isSegmentFreed(limit.offset(), limitAfterEvictions)));
     Optional<Long> millisUntilRefusal = data.refusal.map(_ -> 0L).or(() -> estimateMillisUntil(
         budget.getRefusalBytes(), limits.stream().filter(limit -> !isEndedByEviction(limit))));

@@ -64,7 +64,7 @@ public final class RetentionPlanner {
 
   /** Returns whether the log has reached the eviction threshold. */
   public boolean isUnderPressure() {
-    return demandBytes >= data.budget.getEvictionBytes();
+    return demandBytes >= data.getEvictionBytes();
   }
 
   /**
@@ -161,7 +161,7 @@ public final class RetentionPlanner {
 
   /** Returns the lowest segment start at which a floor brings the log below the eviction threshold. */
   private long findEvictionTargetOffset() {
-    return extent.findChargedOffsetFrom(demandBytePosition + data.getBlobBytes() - data.budget.getEvictionBytes() + 1);
+    return extent.findChargedOffsetFrom(demandBytePosition + data.getBlobBytes() - data.getEvictionBytes() + 1);
   }
 
   private long computeLimitAfterEviction(long targetOffset) {

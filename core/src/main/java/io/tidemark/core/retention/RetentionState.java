@@ -390,9 +390,9 @@ public final class RetentionState {
    */
   public long computeBudgetForAppend(SegmentTable segments, long endBytePosition) {
     long pinnedBytes = data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition);
-    // The room for a first snapshot is 25% of whatever the budget becomes.
-    long roomBytes = data.getSnapshotBytes() - data.snapshots.getReservedBytes();
-    long bytes = Budget.computeTotalBytes(pinnedBytes - roomBytes, roomBytes > 0 ? 70 : 95);
+    // The default quota is 4% of whatever the budget becomes.
+    long quotaBytes = data.getUnusedDefaultQuotaBytes();
+    long bytes = Budget.computeTotalBytes(pinnedBytes - quotaBytes, quotaBytes > 0 ? 91 : 95);
     long maxBytes = getSettings().maxBytes();
     return maxBytes == 0 || bytes <= maxBytes ? bytes : 0;
   }
@@ -412,13 +412,13 @@ public final class RetentionState {
 
   /** Returns what to request from the controller for the upload, which is above {@link #getGrantedBytes}, or 0. */
   public long computeBudgetForUpload(SegmentTable segments, long endBytePosition, SnapshotCommand.BeginSnapshot begin) {
-    return new Admission(data, segments, endBytePosition).computeBudgetForUpload(begin);
+    return new SnapshotQuota(data, segments, endBytePosition).computeRequestedBytes(begin);
   }
 
   /** Returns the older snapshots whose room the upload needs, once {@code begin} has been applied. */
   public List<SnapshotInfo> selectSnapshotsToRemove(SegmentTable segments, long endBytePosition,
       SnapshotCommand.BeginSnapshot begin) {
-    return new Admission(data, segments, endBytePosition).selectSnapshotsToRemove(begin);
+    return new SnapshotQuota(data, segments, endBytePosition).selectSnapshotsToRemove(begin);
   }
 
   /** Returns the budget, plus what the controller has granted beyond max-bytes for uploads. */

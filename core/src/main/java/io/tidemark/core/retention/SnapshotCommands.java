@@ -65,6 +65,11 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
   }
 
   Response removeSnapshot(long snapshotId) {
+    ConsumerCommands consumers = new ConsumerCommands(data, entry, actor);
+    data.listEvictableSnapshots().stream().filter(snapshot -> snapshot.snapshotId() == snapshotId)
+        .flatMap(snapshot -> data.listRestoringConsumers(snapshot).stream())
+        .forEach(consumer -> consumers.recordEviction(consumer, "appends are refused, and the snapshot that frees the "
+            + "log needs the space of the replaced snapshot " + snapshotId + " at this consumer's checkpoint"));
     data.snapshots.removeSnapshots(
         data.listOlderSnapshots().stream().filter(snapshot -> snapshot.snapshotId() == snapshotId).toList());
     return Response.DONE;

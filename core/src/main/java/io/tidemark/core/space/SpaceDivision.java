@@ -14,11 +14,10 @@ import java.util.stream.IntStream;
  * A division of the nodes' disks between logs, as a pure function of their use.
  *
  * <p>
- * Every log first keeps what it needs of the budget that it has, so that the growth of one log never pushes another
- * toward eviction. What is left goes to logs below their {@code max-bytes}, then to sharing logs below their need, and
- * the surplus to all sharing logs by write rate, except that none loses records for a surplus that another is not about
- * to fill. A smaller budget causes cuts, so no log shrinks for a creation or a
- * {@code max-bytes} that cannot be granted in full.
+ * Every log has a guaranteed minimum: its {@code max-bytes}, or what a sharing log pins plus headroom. Sharing logs
+ * divide the rest by max-min fairness, weighted by write rate: first up to what each is about to fill, then without a
+ * limit. A smaller budget causes cuts, so no log shrinks for a creation, a {@code max-bytes} or a request that cannot
+ * be granted in full.
  */
 public final class SpaceDivision {
   /**
@@ -29,12 +28,15 @@ public final class SpaceDivision {
 
   /** A budget that is needed is one of which the pinned bytes take this much, which is below the eviction threshold. */
   private static final double TARGET_UTILIZATION = 0.8;
-  /** With a budget of this multiple of its use, a log is just below the default {@code retain-bytes}. */
-  private static final double UNCUT_BUDGET_FACTOR = 1.7;
-  /** The same for a log that sets {@code retain-bytes}, whose budget causes a cut only at 85%. */
-  private static final double RETAIN_BYTES_BUDGET_FACTOR = 1.2;
-  /** With this multiple, the use can grow by half before a cut. */
-  private static final double GROWING_BUDGET_FACTOR = 2.5;
+  /** A sharing log's demand is this multiple of its use, with which it can grow by half before a cut. */
+  private static final double DEMAND_FACTOR = 2.5;
+
+  /** The hysteresis: a log that has its minimum grows only by more than this fraction of its budget. */
+  private static final int MIN_GROWTH_DIVISOR = 4;
+
+  /** Bounds the progressive filling. Each round saturates a node or satisfies a log, and most do many of both. */
+  private static final int MAX_FILLING_ROUNDS = 8;
+
   /** A log also needs room for its appends of this long, unless those of all logs exceed a fraction of the space. */
   private static final int LOOKAHEAD_SECONDS = 10;
   private static final int LOOKAHEAD_SPACE_DIVISOR = 4;
@@ -60,16 +62,19 @@ public final class SpaceDivision {
    * @param usedBytes the use, including the records that nothing pins
    * @param peakPinnedBytes the highest recent value of {@code pinnedBytes}
    * @param requestedBytes the lowest budget that admits a waiting append or upload, or 0
-   * @param hasRetainBytes whether the log sets {@code retain-bytes}
    */
   public record Claim(String name, List<Integer> voters, long maxBytes, long budgetBytes, long occupiedBytes,
       long usedBytes, long pinnedBytes, long peakPinnedBytes, long appendBytesPerSecond, Certainty certainty,
-      long requestedBytes, boolean hasRetainBytes) {
+      long requestedBytes) {
     /** Describes a log whose figures are complete, and all of whose use is pinned. */
     public Claim(String name, List<Integer> voters, long maxBytes, long budgetBytes, long occupiedBytes,
         long pinnedBytes, long peakPinnedBytes, long appendBytesPerSecond) {
       this(name, voters, maxBytes, budgetBytes, occupiedBytes, pinnedBytes, pinnedBytes, peakPinnedBytes,
-          appendBytesPerSecond, Certainty.COMPLETE, 0, false);
+          appendBytesPerSecond, Certainty.COMPLETE, 0);
+    }
+
+    long computeRequiredBytes() {
+      return SpaceDivision.computeRequiredBytes(maxBytes, budgetBytes, pinnedBytes);
     }
 
     boolean isCreation() {
@@ -92,10 +97,8 @@ public final class SpaceDivision {
    *        most that it could get
    * @param nextBytes the budget to set now; raising every log to it overcommits no node
    * @param canGrow whether a later division could give it noticeably more than {@code targetBytes}
-   * @param lacksUploadCapacity whether the log has {@code max-bytes}, and its nodes have no room for a snapshot beyond
-   *        that
    */
-  public record Allocation(long targetBytes, long nextBytes, boolean canGrow, boolean lacksUploadCapacity) {}
+  public record Allocation(long targetBytes, long nextBytes, boolean canGrow) {}
 
   private final List<Claim> claims;
   private final boolean expectsCreations;
@@ -108,6 +111,7 @@ public final class SpaceDivision {
   private final long[] overflowBytes;
   private final long[] neededBytes;
   private final long[] targetBytes;
+  private final long[] weights;
 
   private SpaceDivision(List<Claim> claims, Map<Integer, Long> capacitiesByNodeId, boolean expectsCreations,
       Map<Integer, Long> unmetClaims) {
@@ -129,6 +133,7 @@ public final class SpaceDivision {
     overflowBytes = sumByNode(index -> claims.get(index).computeOverflowBytes());
     neededBytes = new long[claims.size()];
     targetBytes = new long[claims.size()];
+    weights = new long[claims.size()];
   }
 
   /** Returns the smallest budget for a new log with the setting {@code maxBytes}, which is 0 if it shares space. */
@@ -169,21 +174,20 @@ public final class SpaceDivision {
   private List<Allocation> computeAllocations() {
     long[] sharedCounts = sumByNode(index -> claims.get(index).isShared() ? 1 : 0);
     computeNeeds(sharedCounts);
-    Arrays.setAll(targetBytes, index -> Math.min(claims.get(index).budgetBytes(), neededBytes[index]));
-    relieveOvercommittedNodes();
-    fillDeficitsInOrder(false);
-    fillSharedDeficitsEvenly(index -> neededBytes[index]);
-    fillDeficitsInOrder(true);
+    computeWeights();
+    // A log keeps what it needs of its present budget, so that the growth of another never pushes it toward eviction.
+    Arrays.setAll(targetBytes, index -> Math.min(neededBytes[index], claims.get(index).computeRequiredBytes()));
+    fillFairly(index -> Math.min(claims.get(index).budgetBytes(), neededBytes[index]));
+    grantFixedBudgets();
+    fillFairly(index -> neededBytes[index]);
     grantRequests();
-    boolean[] lacksUploadCapacity = grantUploadsBeyondMaxBytes();
     long[] surplus = computeFreeBytes(index -> targetBytes[index]);
     long[] potentialBytes = new long[claims.size()];
     Arrays.setAll(potentialBytes, index -> targetBytes[index] + findMinimum(index, node -> surplus[node]));
-    if (IntStream.range(0, claims.size()).anyMatch(this::exceedsMaxBytes)) {
-      // Space beyond max-bytes was granted on the premise that the sharing logs keep their records.
-      fillSharedDeficitsEvenly(this::computeUncutBytes);
-    }
-    distributeSurplus(computeShares(computeFreeBytes(index -> targetBytes[index]), sharedCounts));
+    fillFairly(index -> (long) (claims.get(index).usedBytes() * DEMAND_FACTOR));
+    long[] idleBytes = computeFreeBytes(index -> targetBytes[index]);
+    Arrays.setAll(idleBytes, node -> idleBytes[node] - computePoolBytes(idleBytes[node], sharedCounts[node]));
+    fillFairly(_ -> Budget.MAX_BYTES, idleBytes);
     long[] nextBytes = computeNextSteps();
     List<Allocation> allocations = new ArrayList<>();
     for (int index = 0; index < claims.size(); index++) {
@@ -194,8 +198,8 @@ public final class SpaceDivision {
       boolean canGrow = (claims.get(index).isShared() || target < claims.get(index).maxBytes())
           && (potentialBytes[index] > target + target / 32 || nextBytes[index] < target - target / 32);
       allocations.add(isRefusedCreation(index)
-          ? new Allocation(Objects.requireNonNull(unmetClaims.get(index)), 0, false, false)
-          : new Allocation(target, nextBytes[index], canGrow, lacksUploadCapacity[index]));
+          ? new Allocation(Objects.requireNonNull(unmetClaims.get(index)), 0, false)
+          : new Allocation(target, nextBytes[index], canGrow));
     }
     return allocations;
   }
@@ -233,34 +237,25 @@ public final class SpaceDivision {
     return Math.clamp(addHeadroom(claim.pinnedBytes() + lookaheadBytes), claim.budgetBytes(), claim.maxBytes());
   }
 
-  /** A replica that moves to a node comes before the room that its logs keep for their peaks and next appends. */
-  private void relieveOvercommittedNodes() {
-    IntToLongFunction getSlack = index -> {
-      Claim claim = claims.get(index);
-      return targetBytes[index] - Math.min(targetBytes[index],
-          computeRequiredBytes(claim.maxBytes(), claim.budgetBytes(), claim.pinnedBytes()));
-    };
-    long[] totalSlack = sumByNode(getSlack);
-    long[] room = computeFreeBytes(index -> targetBytes[index] - getSlack.applyAsLong(index));
-    for (int index = 0; index < claims.size(); index++) {
-      long slack = getSlack.applyAsLong(index);
-      targetBytes[index] -= slack - Math.min(slack,
-          findMinimum(index, node -> scale(room[node], slack, totalSlack[node])));
-    }
+  /** A quarter of the space is divided equally, and the rest by write rate. */
+  private void computeWeights() {
+    long meanRate =
+        (long) claims.stream().filter(Claim::isShared).mapToLong(Claim::appendBytesPerSecond).average().orElse(0);
+    // The constant keeps the traffic of checkpoints and budget commands from deciding between idle logs.
+    Arrays.setAll(weights,
+        index -> claims.get(index).isShared() ? (64 << 10) + meanRate + 3 * claims.get(index).appendBytesPerSecond()
+            : 0);
   }
 
-  /**
-   * Gives each fixed or each sharing log what it lacks, as far as there is room; earlier claims come first. A fixed log
-   * for which there is too little is added to {@code unmetClaims}.
-   */
-  private void fillDeficitsInOrder(boolean shared) {
+  /** Gives each fixed log what it lacks, earlier claims first, or adds it to {@code unmetClaims}. */
+  private void grantFixedBudgets() {
     long[] room = computeFreeBytes(index -> targetBytes[index]);
     for (int index = 0; index < claims.size(); index++) {
-      if (claims.get(index).isShared() != shared) {
+      if (claims.get(index).isShared()) {
         continue;
       }
       long availableBytes = targetBytes[index] + findMinimum(index, node -> room[node]);
-      if (!shared && availableBytes < neededBytes[index] && !unmetClaims.containsKey(index)) {
+      if (availableBytes < neededBytes[index] && !unmetClaims.containsKey(index)) {
         unmetClaims.put(index, availableBytes);
       } else {
         targetBytes[index] += allocateBytes(room, index, neededBytes[index] - targetBytes[index]);
@@ -268,116 +263,61 @@ public final class SpaceDivision {
     }
   }
 
-  /** Grants each {@code requestedBytes} in full or not at all, since a part of it would cut other logs in vain. */
+  /**
+   * Grants each {@code requestedBytes} in full or not at all, since a part of it would cut other logs in vain. A fixed
+   * log requests more than its {@code max-bytes} only for a snapshot that frees it.
+   */
   private void grantRequests() {
     long[] room = computeFreeBytes(index -> targetBytes[index]);
     for (int index = 0; index < claims.size(); index++) {
       Claim claim = claims.get(index);
       long goalBytes = Math.min(addHeadroom(claim.requestedBytes()),
-          claim.isShared() ? Budget.MAX_BYTES : claim.maxBytes());
-      if (goalBytes > targetBytes[index] && claim.requestedBytes() <= Math.min(goalBytes,
-          targetBytes[index] + findMinimum(index, node -> room[node]))) {
-        targetBytes[index] += allocateBytes(room, index, goalBytes - targetBytes[index]);
+          claim.isShared() ? Budget.MAX_BYTES : Math.max(claim.maxBytes(), claim.requestedBytes()));
+      long heldBytes = targetBytes[index] + claim.computeOverflowBytes();
+      if (goalBytes > targetBytes[index]
+          && claim.requestedBytes() <= heldBytes + findMinimum(index, node -> room[node])) {
+        targetBytes[index] = heldBytes + allocateBytes(room, index, Math.max(0, goalBytes - heldBytes));
         neededBytes[index] = Math.max(neededBytes[index], targetBytes[index]);
-      }
-    }
-  }
-
-  /**
-   * Grants the requests of fixed logs above {@code max-bytes}, from space that no other log needs for its records.
-   * Returns {@link Allocation#lacksUploadCapacity} for each claim.
-   */
-  private boolean[] grantUploadsBeyondMaxBytes() {
-    long[] room = computeFreeBytes(index -> Math.max(targetBytes[index], claims.get(index).isShared()
-        ? computeUncutBytes(index)
-        : 0));
-    boolean[] lacksUploadCapacity = new boolean[claims.size()];
-    for (int index = 0; index < claims.size(); index++) {
-      Claim claim = claims.get(index);
-      if (claim.isShared()) {
-        continue;
-      }
-      long overflowPartBytes = claim.computeOverflowBytes();
-      long availableBytes = overflowPartBytes + findMinimum(index, node -> room[node]);
-      lacksUploadCapacity[index] = availableBytes < targetBytes[index] / 4;
-      long extraBytes = claim.requestedBytes() - claim.maxBytes();
-      if (targetBytes[index] == claim.maxBytes() && extraBytes > 0 && extraBytes <= availableBytes) {
-        targetBytes[index] +=
-            overflowPartBytes + allocateBytes(room, index, Math.max(0, extraBytes - overflowPartBytes));
-        neededBytes[index] = targetBytes[index];
         for (int node : hosts[index]) {
-          overflowBytes[node] -= overflowPartBytes;
+          overflowBytes[node] -= claim.computeOverflowBytes();
         }
       }
     }
-    return lacksUploadCapacity;
   }
 
-  /** Gives each sharing log what it lacks of a goal, or the same fraction of that if a node has too little. */
-  private void fillSharedDeficitsEvenly(IntToLongFunction getGoalBytes) {
-    long[] deficits = new long[claims.size()];
-    Arrays.setAll(deficits,
-        index -> claims.get(index).isShared() ? Math.max(0, getGoalBytes.applyAsLong(index) - targetBytes[index]) : 0);
-    long[] room = computeFreeBytes(index -> targetBytes[index]);
-    long[] totals = sumByNode(index -> deficits[index]);
-    for (int index = 0; index < claims.size(); index++) {
-      long deficit = deficits[index];
-      targetBytes[index] += Math.min(deficit,
-          findMinimum(index, node -> scale(room[node], deficit, totals[node])));
-    }
+  private void fillFairly(IntToLongFunction getGoalBytes) {
+    fillFairly(getGoalBytes, computeFreeBytes(index -> targetBytes[index]));
   }
 
-  /**
-   * Gives each log the part of its share that it is about to fill. The remainder first lets other logs keep the budgets
-   * that their records need, then raises those that are about to be cut, and only then completes the shares.
-   */
-  private void distributeSurplus(long[] shareBytes) {
-    Arrays.setAll(targetBytes,
-        index -> Math.clamp(scaleUse(index, GROWING_BUDGET_FACTOR), targetBytes[index], shareBytes[index]));
-    fillSharedDeficitsEvenly(this::computeUncutBytes);
-    fillSharedDeficitsEvenly(
-        index -> Math.min(claims.get(index).budgetBytes(), scaleUse(index, GROWING_BUDGET_FACTOR)));
-    fillSharedDeficitsEvenly(index -> scaleUse(index, GROWING_BUDGET_FACTOR));
-    fillSharedDeficitsEvenly(index -> shareBytes[index]);
-  }
-
-  /** Returns the part of its budget that a sharing log needs in order not to be cut. */
-  private long computeUncutBytes(int index) {
-    Claim claim = claims.get(index);
-    return Math.min(claim.budgetBytes(),
-        scaleUse(index, claim.hasRetainBytes() ? RETAIN_BYTES_BUDGET_FACTOR : UNCUT_BUDGET_FACTOR));
-  }
-
-  private boolean exceedsMaxBytes(int index) {
-    Claim claim = claims.get(index);
-    return !claim.isShared() && targetBytes[index] + claim.computeOverflowBytes() > claim.maxBytes();
-  }
-
-  private long scaleUse(int index, double factor) {
-    return (long) (claims.get(index).usedBytes() * factor);
-  }
-
-  /** Returns the targets with the surplus added: a quarter of it divided equally, and the rest by write rate. */
-  private long[] computeShares(long[] surplus, long[] sharedCounts) {
-    long meanRate = (long) claims.stream().filter(Claim::isShared).mapToLong(Claim::appendBytesPerSecond).average()
-        .orElse(0);
-    // The constant keeps the traffic of checkpoints and budget commands from deciding between idle logs.
-    IntToLongFunction getWeight = index -> claims.get(index).isShared()
-        ? (64 << 10) + meanRate + 3 * claims.get(index).appendBytesPerSecond()
-        : 0;
-    long[] totals = sumByNode(getWeight);
-    long[] shareBytes = targetBytes.clone();
-    for (int index = 0; index < claims.size(); index++) {
-      long weight = getWeight.applyAsLong(index);
-      shareBytes[index] += findMinimum(index, node -> {
-        long bytes = scale(surplus[node], weight, totals[node]);
-        if (expectsCreations) {
-          return bytes / 2;
+  /** Raises the sharing logs toward their goals by progressive filling, which gives weighted max-min fairness. */
+  private void fillFairly(IntToLongFunction getGoalBytes, long[] room) {
+    int[] activeIndexes = IntStream.range(0, claims.size()).filter(index -> weights[index] > 0).toArray();
+    for (int round = 0; round < MAX_FILLING_ROUNDS && activeIndexes.length > 0; round++) {
+      activeIndexes = Arrays.stream(activeIndexes).filter(
+          index -> targetBytes[index] < getGoalBytes.applyAsLong(index) && findMinimum(index, node -> room[node]) > 0)
+          .toArray();
+      double[] totalWeights = new double[room.length];
+      for (int index : activeIndexes) {
+        for (int node : hosts[index]) {
+          totalWeights[node] += (double) weights[index];
         }
-        return sharedCounts[node] >= MIN_LOG_COUNT_FOR_POOL ? bytes - bytes / 5 : bytes;
-      });
+      }
+      long[] initialRoom = room.clone();
+      for (int index : activeIndexes) {
+        long shareBytes =
+            findMinimum(index, node -> (long) Math.ceil(initialRoom[node] * (weights[index] / totalWeights[node])));
+        targetBytes[index] +=
+            allocateBytes(room, index, Math.min(shareBytes, getGoalBytes.applyAsLong(index) - targetBytes[index]));
+      }
     }
-    return shareBytes;
+  }
+
+  /** Returns the part of a node's {@code idleBytes} that stays free for creations. */
+  private long computePoolBytes(long idleBytes, long sharedCount) {
+    if (expectsCreations) {
+      return idleBytes / 2;
+    }
+    return sharedCount >= MIN_LOG_COUNT_FOR_POOL ? idleBytes / 5 : 0;
   }
 
   /** Grows a log only into space that is free now, and shrinks logs only on nodes that lack such space. */
@@ -424,7 +364,7 @@ public final class SpaceDivision {
     long growthBytes = targetBytes[index] - claim.budgetBytes();
     boolean isWorthwhile = isBelowNeed(index)
         ? growthBytes > 0
-        : growthBytes > claim.budgetBytes() / 4 && !expectsCreations;
+        : growthBytes > claim.budgetBytes() / MIN_GROWTH_DIVISOR && !expectsCreations;
     return isWorthwhile && targetBytes[index] >= Budget.MIN_BYTES ? growthBytes : 0;
   }
 

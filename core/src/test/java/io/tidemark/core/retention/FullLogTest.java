@@ -169,7 +169,8 @@ class FullLogTest {
   }
 
   @Test
-  void fullLogAcceptsTheFirstSnapshotOfADeclaredKind() {
+  void fullLogAcceptsAFirstSnapshotOfItsConfiguredQuota() {
+    setQuota(BUDGET_BYTES / 4);
     log.registerConsumer("indexer", 0, false, "index");
     assertThat(log.appendRecords(BUDGET_RECORD_COUNT)).isPresent();
     long endOffset = log.tail.getEndOffset();
@@ -182,25 +183,23 @@ class FullLogTest {
   }
 
   @Test
-  void roomForAFirstSnapshotDoesNotKeepAnEmptyLogFromShrinking() {
+  void defaultQuotaDoesNotKeepAnEmptyLogFromShrinking() {
     log.registerConsumer("indexer", 0, false, "index");
 
     assertThat(log.createExplainer(0).describeUsage().pinnedBytes()).isLessThan(1024);
     assertThat(checkCommand(0, new PolicyCommand.SetBudget(BUDGET_BYTES / 4))).isEmpty();
   }
 
-  /** A known issue: on full disks and without a declared kind, a first snapshot must fit into 4% of the budget. */
   @Test
-  void expectedToFailFullLogAcceptsAFirstSnapshotOfAnUndeclaredKind() {
-    long sizeBytes = BUDGET_BYTES / 10;
-    log.registerConsumer("indexer", 0, false, "");
-    assertThat(checkCommand(0, new SnapshotCommand.BeginSnapshot(0, "index", sizeBytes))).isEmpty();
+  void fullLogAcceptsAFirstSnapshotWithinTheDefaultQuota() {
+    log.applyCommand(new PolicyCommand.UpdateSettings(Map.of("snapshot-policy", "required")));
     assertThat(log.appendRecords(BUDGET_RECORD_COUNT)).isPresent();
+    long endOffset = log.tail.getEndOffset();
 
-    Optional<Failure> failure =
-        checkCommand(0, new SnapshotCommand.BeginSnapshot(log.tail.getEndOffset(), "index", sizeBytes));
-
-    assertThatThrownBy(() -> assertThat(failure).isEmpty()).isInstanceOf(AssertionError.class);
+    assertThat(checkCommand(0, new SnapshotCommand.BeginSnapshot(endOffset, "index", BUDGET_BYTES * 79 / 1000)))
+        .isEmpty();
+    assertThat(checkCommand(0, new SnapshotCommand.BeginSnapshot(endOffset, "index", BUDGET_BYTES / 10)))
+        .map(Failure::code).contains(ErrorCode.DISK_FULL);
   }
 
   @Test
@@ -293,27 +292,44 @@ class FullLogTest {
     assertThat(log.state.getSnapshots().listSnapshots()).extracting(SnapshotInfo::offset).containsExactly(8L, 32L);
   }
 
-  /** A known issue: on full disks, keeping it would leave no room for the upload that frees the log. */
   @Test
-  void expectedToFailUploadWithoutOtherRoomKeepsTheSnapshotAtTheCheckpointOfAConsumerOfAnotherKind() {
+  void uploadWithinTheQuotaKeepsTheSnapshotAtTheCheckpointOfAConsumerOfAnotherKind() {
+    setQuota(BUDGET_BYTES / 2);
     publishAroundCheckpointOfAnotherKind();
     log.appendRecords(BUDGET_RECORD_COUNT);
+    log.publishStored(log.tail.getEndOffset(), "index", BUDGET_BYTES / 10);
 
-    log.publishStored(log.tail.getEndOffset(), "index", BUDGET_BYTES / 4);
-
-    List<Long> offsets = log.state.getSnapshots().listSnapshots().stream().map(SnapshotInfo::offset).toList();
-    assertThat(offsets).contains(16L);
-    assertThatThrownBy(() -> assertThat(offsets).contains(8L)).isInstanceOf(AssertionError.class);
+    assertThat(log.state.getSnapshots().listSnapshots()).extracting(SnapshotInfo::offset).contains(8L, 16L).hasSize(3);
   }
 
-  /** A known issue: on full disks, 25% of the budget are reserved for the first snapshot. */
   @Test
-  void expectedToFailLogWithoutItsFirstSnapshotTakesRecordsUpToTheRefusalThreshold() {
-    log.registerConsumer("indexer", 0, false, "index");
-    assertThat(log.appendRecords(BUDGET_RECORD_COUNT * 69 / 100)).isEmpty();
+  void uploadBeyondTheQuotaDisplacesOnlyAnOlderSnapshot() {
+    publishAroundCheckpointOfAnotherKind();
+    log.appendRecords(BUDGET_RECORD_COUNT);
+    log.publishStored(log.tail.getEndOffset(), "index", BUDGET_BYTES / 4);
 
-    Optional<Failure> failure = log.appendRecords(BUDGET_RECORD_COUNT * 25 / 100);
-    assertThatThrownBy(() -> assertThat(failure).isEmpty()).isInstanceOf(AssertionError.class);
+    assertThat(log.state.getSnapshots().listSnapshots()).extracting(SnapshotInfo::offset).containsExactly(16L,
+        log.tail.getEndOffset());
+  }
+
+  @Test
+  void logWithoutItsFirstSnapshotTakesRecordsUpToTheQuota() {
+    log.registerConsumer("indexer", 0, false, "index");
+
+    assertThat(log.appendRecords(BUDGET_RECORD_COUNT * 90 / 100)).isEmpty();
+    assertThat(log.appendRecords(BUDGET_RECORD_COUNT * 2 / 100)).isPresent();
+  }
+
+  /** Six hours of 150 MB/s are 84% of the budget of a 4 TB disk. */
+  @Test
+  void unusedDefaultQuotaCausesNoEvictionAndNoRefusalBeforeOne() {
+    log.registerConsumer("indexer", 0, true, "index");
+
+    assertThat(log.appendRecords(BUDGET_RECORD_COUNT * 89 / 100)).isEmpty();
+    assertThat(log.listDecisions(Decision.Type.EVICTION)).isEmpty();
+    assertThat(log.appendRecords(BUDGET_RECORD_COUNT / 10)).isEmpty();
+    assertThat(log.listDecisions(Decision.Type.EVICTION)).hasSize(1);
+    assertThat(log.listDecisions(Decision.Type.REFUSAL_START)).isEmpty();
   }
 
   @Test
@@ -367,9 +383,9 @@ class FullLogTest {
     assertThat(List.of(usage.usedBytes(), usage.pinnedBytes())).containsOnly(BUDGET_BYTES);
   }
 
-  /** A known issue: on full disks, room is reserved for the first snapshot of only one kind. */
   @Test
-  void expectedToFailFullLogAcceptsTheFirstSnapshotsOfTwoDeclaredKinds() {
+  void fullLogAcceptsTheFirstSnapshotsOfTwoKindsWithinItsQuota() {
+    setQuota(BUDGET_BYTES / 3);
     List.of("ledger", "search").forEach(kind -> log.registerConsumer(kind, 0, false, kind));
     log.appendRecords(BUDGET_RECORD_COUNT);
     long endOffset = log.tail.getEndOffset();
@@ -377,7 +393,11 @@ class FullLogTest {
 
     Optional<Failure> failure =
         checkCommand(0, new SnapshotCommand.BeginSnapshot(endOffset, "search", BUDGET_BYTES / 6));
-    assertThatThrownBy(() -> assertThat(failure).isEmpty()).isInstanceOf(AssertionError.class);
+    assertThat(failure).isEmpty();
+  }
+
+  private void setQuota(long sizeBytes) {
+    log.applyCommand(new PolicyCommand.UpdateSettings(Map.of("snapshot-bytes", Long.toString(sizeBytes))));
   }
 
   private void publishAroundCheckpointOfAnotherKind() {
@@ -393,7 +413,7 @@ class FullLogTest {
 
   private static RetentionFixture createLog() {
     RetentionFixture created = RetentionFixture.createWithPositionPolicy();
-    created.applyLeaderCommand(new LeaderCommand.RaiseFormat(FormatVersion.V2));
+    created.applyLeaderCommand(new LeaderCommand.RaiseFormat(FormatVersion.CURRENT));
     return created;
   }
 }

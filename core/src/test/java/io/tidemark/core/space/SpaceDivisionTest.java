@@ -24,7 +24,7 @@ class SpaceDivisionTest {
   void singleLogGetsTheWholeDiskOnWhichSixHoursOfLagSurvive() {
     long usableBytes = SpaceDivision.computeUsableBytes(4_000_000_000_000L);
     Allocation allocation = SpaceDivision.divideSpace(List.of(createClaim(0, 0, 0)), Map.of(1, usableBytes)).getFirst();
-    assertThat(allocation).isEqualTo(new Allocation(usableBytes, usableBytes, false, false));
+    assertThat(allocation).isEqualTo(new Allocation(usableBytes, usableBytes, false));
     assertThat(new Budget(usableBytes, LogSettings.DEFAULTS).getEvictionBytes()).isGreaterThan(3_240_000_000_000L);
   }
 
@@ -75,7 +75,7 @@ class SpaceDivisionTest {
 
   private static Claim createUnpinnedClaim(long budgetBytes, long usedBytes, long appendBytesPerSecond) {
     return new Claim("", List.of(1), 0, budgetBytes, budgetBytes, usedBytes, 0, 0, appendBytesPerSecond,
-        SpaceDivision.Certainty.COMPLETE, 0, false);
+        SpaceDivision.Certainty.COMPLETE, 0);
   }
 
   @Property(tries = 3000, seed = "1")
@@ -132,7 +132,7 @@ class SpaceDivisionTest {
     List<Integer> voters = List.of(1);
     List<SpaceDivision.Claim> claims = List.of(
         new SpaceDivision.Claim("orders", voters, 0, 100 << 20, 100 << 20, 0, 0, 0, 0,
-            SpaceDivision.Certainty.PEAK_UNKNOWN, 0, false),
+            SpaceDivision.Certainty.PEAK_UNKNOWN, 0),
         new SpaceDivision.Claim("events", voters, 0, 140 << 20, 140 << 20, 0, 0, 500_000),
         new SpaceDivision.Claim("tiny", voters, 1 << 20, 0, 0, 0, 0, 0));
 
@@ -142,18 +142,17 @@ class SpaceDivisionTest {
   }
 
   @Test
-  void uploadBeyondMaxBytesLeavesEverySharingLogTheBudgetForItsRecords() {
+  void uploadBeyondMaxBytesLeavesEverySharingLogItsPinnedRecords() {
     SpaceDivision.Certainty certainty = SpaceDivision.Certainty.COMPLETE;
     List<Claim> claims = List.of(
-        new Claim("orders", List.of(1), 64 * GIB, 64 * GIB, 64 * GIB, 61 * GIB, 61 * GIB, 0, 0, certainty, 80 * GIB,
-            false),
-        new Claim("events", List.of(1), 0, 130 * GIB, 130 * GIB, 105 * GIB, 0, 0, 0, certainty, 0, true),
-        new Claim("audit", List.of(1), 0, 50 * GIB, 50 * GIB, 20 * GIB, 0, 0, 0, certainty, 0, false));
+        new Claim("orders", List.of(1), 64 * GIB, 64 * GIB, 64 * GIB, 61 * GIB, 61 * GIB, 0, 0, certainty, 80 * GIB),
+        new Claim("events", List.of(1), 0, 130 * GIB, 130 * GIB, 105 * GIB, 100 * GIB, 0, 0, certainty, 0),
+        new Claim("audit", List.of(1), 0, 50 * GIB, 50 * GIB, 20 * GIB, 20 * GIB, 0, 0, certainty, 0));
 
     List<SpaceDivision.Allocation> allocations = SpaceDivision.divideSpace(claims, Map.of(1, 245 * GIB));
 
     assertThat(allocations.get(0).targetBytes()).isEqualTo(80 * GIB);
-    assertThat(allocations.get(1).targetBytes() / 100 * 85).isGreaterThan(105 * GIB);
-    assertThat(allocations.get(2).targetBytes() / 100 * 60).isGreaterThan(20 * GIB);
+    assertThat(allocations.get(1).targetBytes()).isGreaterThanOrEqualTo(125 * GIB);
+    assertThat(allocations.get(2).targetBytes()).isGreaterThanOrEqualTo(25 * GIB);
   }
 }

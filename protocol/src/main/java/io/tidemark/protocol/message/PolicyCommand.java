@@ -31,15 +31,10 @@ public sealed interface PolicyCommand extends Command.RetentionCommand {
    * @param budgetBytes from format 2 on, the part above {@code max-bytes} is available to uploads that free the log
    * @param fencingToken rises with every command of every controller; a log refuses one below the last it applied
    * @param canGrow whether the shared space has room, so that the log waits for more before it evicts or refuses
-   * @param reservesFirstSnapshot whether a log with {@code max-bytes} must keep the room for its first snapshot within
-   *        its budget, because the disks have none beyond it; needs format 2
    */
   @WireTag(34)
-  record SetBudget(long budgetBytes, long fencingToken, boolean canGrow,
-      boolean reservesFirstSnapshot) implements PolicyCommand {
-    public SetBudget(long budgetBytes, long fencingToken, boolean canGrow) {
-      this(budgetBytes, fencingToken, canGrow, false);
-    }
+  record SetBudget(long budgetBytes, long fencingToken, boolean canGrow) implements PolicyCommand {
+    // Release 0.2.0 writes one more boolean, which a new component must skip.
 
     /** Creates the command of a sender that has no fencing token. */
     public SetBudget(long budgetBytes) {

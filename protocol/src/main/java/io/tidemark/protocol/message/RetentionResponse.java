@@ -23,13 +23,11 @@ public sealed interface RetentionResponse extends Response {
    * @param uncountedBytes the part of the decision pages that does not count toward the budget
    * @param requestedBytes the lowest budget that admits a waiting append or upload, or 0; above {@code maxBytes}
    *        only for an upload
-   * @param awaitsFirstSnapshot whether the log declares a kind, and cannot be cut until it has a snapshot
-   * @param reservesFirstSnapshot the value of the last {@link PolicyCommand.SetBudget}
-   * @param hasRetainBytes whether the log sets {@code retain-bytes}
    */
   @WireTag(151)
   record Usage(long budgetBytes, long maxBytes, long usedBytes, long pinnedBytes, long appendBytesPerSecond,
       long fencingToken, boolean canGrow, boolean deleted, long uncountedBytes,
-      long requestedBytes, boolean awaitsFirstSnapshot, boolean reservesFirstSnapshot,
-      boolean hasRetainBytes) implements RetentionResponse {}
+      long requestedBytes) implements RetentionResponse {
+    // Release 0.2.0 sends three more booleans, which a new component must skip.
+  }
 }

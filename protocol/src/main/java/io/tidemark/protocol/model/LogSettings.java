@@ -1,5 +1,6 @@
 package io.tidemark.protocol.model;
 
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -21,11 +23,13 @@ import java.util.function.Function;
  * @param allowNonIdempotent whether Kafka producers without idempotence may append. It is off because their retries are
  *        stored twice; turn it on for a log whose readers tolerate duplicates. See
  *        journal/decisions/63-kafka-listener.md
+ * @param snapshotBytes the part of the budget that records cannot use; needs format 3
  */
 public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, int maxRecordBytes,
-    SnapshotPolicy snapshotPolicy, List<String> snapshotKinds, int snapshotsPerKind, boolean allowNonIdempotent) {
+    SnapshotPolicy snapshotPolicy, List<String> snapshotKinds, int snapshotsPerKind, boolean allowNonIdempotent,
+    long snapshotBytes) {
   public static final LogSettings DEFAULTS =
-      new LogSettings(0, 0, 0, 1 << 20, SnapshotPolicy.REQUIRED, List.of(), 3, false);
+      new LogSettings(0, 0, 0, 1 << 20, SnapshotPolicy.REQUIRED, List.of(), 3, false, 0);
 
   private static final long MIN_LOG_BYTES = 1 << 20;
   private static final long MIN_SEGMENT_BYTES = 4 << 10;
@@ -33,6 +37,7 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
   private static final int MAX_SNAPSHOTS_PER_KIND = 100;
   private static final int MAX_SNAPSHOT_KINDS = 64;
   private static final String AUTO = "auto";
+  private static final Set<String> FORMAT_3_KEYS = Set.of("snapshot-bytes");
 
   /** What allows a log to be cut. */
   public enum SnapshotPolicy {
@@ -48,12 +53,21 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
    * @throws IllegalArgumentException if a key is unknown or a value is invalid
    */
   public LogSettings withChanges(Map<String, String> changes) {
+    return withChanges(changes, FormatVersion.CURRENT);
+  }
+
+  /** Like {@link #withChanges(Map)}, but the keys that {@code formatVersion} lacks are unknown. */
+  public LogSettings withChanges(Map<String, String> changes, int formatVersion) {
     Map<String, String> values = toMap();
+    List<String> keys = values.keySet().stream()
+        .filter(key -> formatVersion >= FormatVersion.V3 || !FORMAT_3_KEYS.contains(key)).toList();
     changes.forEach((key, value) -> {
-      if (values.replace(key.strip().toLowerCase(Locale.ROOT), value.strip()) == null) {
+      String normalizedKey = key.strip().toLowerCase(Locale.ROOT);
+      if (!keys.contains(normalizedKey)) {
         throw new IllegalArgumentException(
-            "unknown log setting " + Names.quote(key) + "; the settings are " + String.join(", ", values.keySet()));
+            "unknown log setting " + Names.quote(key) + "; the settings are " + String.join(", ", keys));
       }
+      values.put(normalizedKey, value.strip());
     });
     LogSettings result = new LogSettings(
         parse(values, "max-bytes", text -> parseAutoSize(text, MIN_LOG_BYTES, Long.MAX_VALUE / 128)),
@@ -63,7 +77,8 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
         parse(values, "snapshot-policy", LogSettings::parseSnapshotPolicy),
         parse(values, "snapshot-kinds", LogSettings::parseSnapshotKinds),
         parse(values, "snapshots-per-kind", text -> (int) checkRange(Long.parseLong(text), 1, MAX_SNAPSHOTS_PER_KIND)),
-        parse(values, "allow-non-idempotent", LogSettings::parseBoolean));
+        parse(values, "allow-non-idempotent", LogSettings::parseBoolean),
+        parse(values, "snapshot-bytes", text -> parseAutoSize(text, 1, Long.MAX_VALUE / 128)));
     if (result.maxBytes > 0 && result.retainBytes > result.maxBytes) {
       throw new IllegalArgumentException(
           "retain-bytes=" + result.retainBytes + " must not exceed max-bytes=" + result.maxBytes);
@@ -82,6 +97,7 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
     values.put("snapshot-kinds", String.join(",", snapshotKinds));
     values.put("snapshots-per-kind", Integer.toString(snapshotsPerKind));
     values.put("allow-non-idempotent", Boolean.toString(allowNonIdempotent));
+    values.put("snapshot-bytes", formatAutoSize(snapshotBytes));
     return values;
   }
 

@@ -14,7 +14,7 @@ public final class CreateLogParser {
   private CreateLogParser() {}
 
   /** Returns the settings of the log, or throws {@link IllegalArgumentException} if the request is invalid. */
-  public static LogSettings parseSettings(NodeRequest.CreateLog request) {
+  public static LogSettings parseSettings(NodeRequest.CreateLog request, int formatVersion) {
     if (Names.requireValidLogName("log name", request.name()).equals(MetadataLogDefinition.NAME)) {
       throw new IllegalArgumentException("log name '" + request.name() + "' is reserved; choose another");
     }
@@ -22,7 +22,7 @@ public final class CreateLogParser {
     if (firstOffset < 0 || firstOffset > MAX_FIRST_OFFSET) {
       throw new IllegalArgumentException("first offset " + firstOffset + " is outside [0, " + MAX_FIRST_OFFSET + "]");
     }
-    LogSettings settings = LogSettings.DEFAULTS.withChanges(request.settings());
+    LogSettings settings = LogSettings.DEFAULTS.withChanges(request.settings(), formatVersion);
     if (settings.maxBytes() > Budget.MAX_BYTES) {
       throw new IllegalArgumentException("max-bytes=" + settings.maxBytes() + " exceeds " + Budget.MAX_BYTES);
     }

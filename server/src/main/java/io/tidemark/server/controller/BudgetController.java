@@ -1,7 +1,6 @@
 package io.tidemark.server.controller;
 
 import io.tidemark.core.space.SpaceDivision;
-import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
@@ -197,10 +196,8 @@ final class BudgetController {
         : allocation.nextBytes();
     // A log whose growth waits for its neighbors to be fenced must wait too, and not evict.
     boolean canGrow = allocation.canGrow() || nextBytes < allocation.nextBytes();
-    boolean reservesFirstSnapshot = log.getUsage().awaitsFirstSnapshot() && allocation.lacksUploadCapacity()
-        && context.catalog.getFormatVersion() >= FormatVersion.V2;
     boolean needsCommand = nextBytes != budgetBytes || canGrow != log.getUsage().canGrow()
-        || reservesFirstSnapshot != log.getUsage().reservesFirstSnapshot() || log.hasUnconfirmedCommand();
+        || log.hasUnconfirmedCommand();
     if (log.isChangedByReport() || needsCommand && !log.isConfirmed()
         || nextBytes < budgetBytes && !log.hasUsageSince(previousRoundNanos)) {
       // Reports are coarse, and a budget below the log's real need would evict its consumers.
@@ -208,7 +205,7 @@ final class BudgetController {
     } else if (nextBytes < budgetBytes && !mayShrink.test(log.getEntry().listHosts())) {
       hasSkippedCalls = true;
     } else if (needsCommand) {
-      callLog(log, new PolicyCommand.SetBudget(nextBytes, fencingToken + 1, canGrow, reservesFirstSnapshot), true);
+      callLog(log, new PolicyCommand.SetBudget(nextBytes, fencingToken + 1, canGrow), true);
     } else if (log.isCutting()) {
       callLog(log, null, false);
     }
@@ -256,8 +253,7 @@ final class BudgetController {
     RetentionResponse.Usage usage = log.getUsage();
     callLog(log,
         log.isConfirmed()
-            ? new PolicyCommand.SetBudget(usage.budgetBytes(), fencingToken + 1, usage.canGrow(),
-                usage.reservesFirstSnapshot())
+            ? new PolicyCommand.SetBudget(usage.budgetBytes(), fencingToken + 1, usage.canGrow())
             : null,
         true);
   }

@@ -51,7 +51,7 @@ public final class LogCreator {
   }
 
   CompletableFuture<LogMetadata> createLog(NodeRequest.CreateLog request) {
-    LogSettings settings = CreateLogParser.parseSettings(request);
+    LogSettings settings = CreateLogParser.parseSettings(request, context.catalog.getFormatVersion());
     if (request.firstOffset().orElse(0L) > 0 && context.catalog.getFormatVersion() < FormatVersion.V3) {
       throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION, "log '" + request.name() + "' cannot start at offset "
           + request.firstOffset().orElseThrow() + " until every node is upgraded");

@@ -48,7 +48,7 @@ final class TrackedLog {
     LogDescriptor descriptor = entry.descriptor();
     usage = new RetentionResponse.Usage(descriptor.initialBudgetBytes(), descriptor.initialSettings().maxBytes(), 0, 0,
         0, 0,
-        false, false, 0, 0, false, false, false);
+        false, false, 0, 0);
     known = isNew;
     confirmed = isNew;
     fenced = isNew;
@@ -222,7 +222,7 @@ final class TrackedLog {
     if (isUnavailable()) {
       long bytes = getOccupiedBytes();
       return new SpaceDivision.Claim(entry.getName(), nodeIds, bytes, bytes, bytes, 0, 0, 0, 0,
-          SpaceDivision.Certainty.UNAVAILABLE, 0, false);
+          SpaceDivision.Certainty.UNAVAILABLE, 0);
     }
     long releasedBytes = usage.maxBytes() == 0 ? 0 : Math.min(shortageBytes, getExcessBytes());
     long maxBytes = releasedBytes == 0
@@ -232,6 +232,6 @@ final class TrackedLog {
     return new SpaceDivision.Claim(entry.getName(), nodeIds, maxBytes, usage.budgetBytes(), getOccupiedBytes(),
         usage.usedBytes(), usage.pinnedBytes(), peakPinnedBytes, usage.appendBytesPerSecond(),
         nanoTime - peakUnknownUntilNanos < 0 ? SpaceDivision.Certainty.PEAK_UNKNOWN : SpaceDivision.Certainty.COMPLETE,
-        usage.requestedBytes(), usage.hasRetainBytes());
+        usage.requestedBytes());
   }
 }

@@ -118,8 +118,6 @@ final class LeaderScanner {
         || Math.abs(previous.usedBytes() - next.usedBytes()) > 4 * stepBytes
         || Math.abs(previous.requestedBytes() - next.requestedBytes()) > stepBytes
         || previous.uncountedBytes() != next.uncountedBytes()
-        || previous.awaitsFirstSnapshot() != next.awaitsFirstSnapshot()
-        || previous.hasRetainBytes() != next.hasRetainBytes()
         || next.requestedBytes() > next.budgetBytes() && previous.requestedBytes() <= next.budgetBytes()
         || previous.usedBytes() > previous.budgetBytes() && next.usedBytes() < previous.usedBytes()
         || Math.abs(previous.appendBytesPerSecond() - next.appendBytesPerSecond()) > Math

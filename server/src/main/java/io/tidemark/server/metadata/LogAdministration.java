@@ -37,7 +37,7 @@ public final class LogAdministration {
 
   /** Completes once the log has a leader. */
   public CompletableFuture<LogMetadata> createLog(NodeRequest.CreateLog request) {
-    CreateLogParser.parseSettings(request);
+    CreateLogParser.parseSettings(request, FormatVersion.CURRENT);
     return metadataLog.callController(request, STEP_TIMEOUT).thenCompose(response -> {
       long logId = ((Response.LogLocation) response).logId();
       return MetadataLog.afterFirstStep(metadataLog.awaitOffset(LogDescriptor.getCreationVersion(logId), STEP_TIMEOUT))

@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /**
  * The planner evicts only evictable consumers, and only for a cut that frees a segment and passes them or, from format
- * 2 on, their snapshot.
+ * 2 on, their snapshot. From format 3 on, a log that refuses appends also evicts them to remove a replaced snapshot.
  */
 final class EvictionsAreJustified extends Invariant {
   private static final String PLANNER_ACTOR = "tidemark";
@@ -21,6 +21,9 @@ final class EvictionsAreJustified extends Invariant {
         require(current.findConsumer(eviction.subject())
             .filter(consumer -> consumer.evictionDecisionId() == eviction.decisionId() && !consumer.evictable())
             .isEmpty(), "%s evicts a protected consumer", eviction);
+        if (removesReplacedSnapshot(log, previous, current, eviction)) {
+          continue;
+        }
         Optional<Decision> cut = decisions.stream()
             .filter(later -> later.decisionId() > eviction.decisionId() && later.type() != Decision.Type.EVICTION)
             .findFirst();
@@ -46,5 +49,17 @@ final class EvictionsAreJustified extends Invariant {
   private static boolean freesSegment(CommittedLog log, Decision cut) {
     return log.getSegmentStarts().stream().mapToLong(LogTail::getEndOffset)
         .anyMatch(offset -> offset > cut.previousFloorOffset() && offset <= cut.floorOffset());
+  }
+
+  private static boolean removesReplacedSnapshot(CommittedLog log, RetentionView previous, RetentionView current,
+      Decision eviction) {
+    long checkpointOffset = eviction.checkpoints().getOrDefault(eviction.subject(), -1L);
+    boolean isRefusing = log.getDecisions().reversed().stream()
+        .filter(earlier -> earlier.decisionId() < eviction.decisionId()).map(Decision::type)
+        .filter(type -> type == Decision.Type.REFUSAL_START || type == Decision.Type.REFUSAL_END).limit(1)
+        .anyMatch(Decision.Type.REFUSAL_START::equals);
+    return current.formatVersion() >= FormatVersion.V3 && isRefusing
+        && previous.snapshots().stream().anyMatch(snapshot -> snapshot.offset() == checkpointOffset
+            && snapshot.offset() >= current.floorOffset() && !current.snapshots().contains(snapshot));
   }
 }

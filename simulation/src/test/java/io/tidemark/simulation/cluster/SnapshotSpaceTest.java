@@ -14,6 +14,7 @@ import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.message.SnapshotResponse;
+import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,12 +39,12 @@ class SnapshotSpaceTest extends ControllerScenario {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "ledger", "ledger,search"})
-  void logTakesRecordsUpTo95PercentAndThenTheFirstSnapshotOfEachKind(String kinds) {
+  void logTakesRecordsUpToTheQuotaAndThenTheFirstSnapshotOfEachKind(String kinds) {
     Response.LogLocation log = createFixedLog(kinds);
     Response.LogLocation sharing = cluster.createLog("events", POSITION_POLICY);
     appendBytes(sharing, 4 << 20);
     cluster.runFor(Duration.ofSeconds(1));
-    appendBytes(log, MAX_BYTES / 100 * 93);
+    appendBytes(log, MAX_BYTES / 100 * 89);
     long endOffset = fillLog(log);
 
     for (String kind : kinds.split(",", -1)) {
@@ -58,20 +59,21 @@ class SnapshotSpaceTest extends ControllerScenario {
   }
 
   @Test
-  void logReservesRoomForItsFirstSnapshotOnlyWhileTheDisksHaveNoOther() {
+  void recordsCannotUseTheConfiguredQuota() {
     Response.LogLocation log = createFixedLog("ledger");
-    Response.LogLocation other = occupyRemainingSpace();
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("snapshot-bytes", "2MiB")));
+    occupyRemainingSpace();
     assertThat(fillLog(log) << 16).isBetween(MAX_BYTES * 68L / 100, MAX_BYTES * 70L / 100);
 
-    commitCommand(other, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "1MiB")));
-    cluster.runFor(Duration.ofSeconds(1));
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("snapshot-bytes", "auto")));
 
-    assertThat(fillLog(log) << 16).isGreaterThan(MAX_BYTES * 93L / 100);
+    assertThat(fillLog(log) << 16).isGreaterThan(MAX_BYTES * 89L / 100);
   }
 
   @Test
-  void fullLogOnFullDisksAcceptsTheFirstSnapshotOfADeclaredKind() {
+  void fullLogOnFullDisksAcceptsAFirstSnapshotOfItsQuota() {
     Response.LogLocation log = createFixedLog("ledger");
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("snapshot-bytes", "2MiB")));
     occupyRemainingSpace();
 
     publishSnapshot(log, fillLog(log), "ledger", MAX_BYTES / 4);
@@ -141,9 +143,11 @@ class SnapshotSpaceTest extends ControllerScenario {
   }
 
   @Test
-  void uploadBeyondMaxBytesCutsNoOtherLog() {
+  void uploadBeyondMaxBytesTakesNoSpaceThatAnotherLogPins() {
     Response.LogLocation log = createFixedLog("");
     Response.LogLocation sharing = cluster.createLog("events", POSITION_POLICY);
+    commitCommand(sharing, new ConsumerCommand.RegisterConsumer("indexer", 0, true, "", ""));
+    appendBytes(sharing, 4 << 20);
     appendBytes(sharing, 10 << 20);
     cluster.runFor(Duration.ofSeconds(20));
     long endOffset = fillLog(log);
@@ -176,17 +180,29 @@ class SnapshotSpaceTest extends ControllerScenario {
   void consumerAtAReplacedSnapshotDoesNotBlockTheSnapshotThatFreesTheLog() {
     Response.LogLocation log = createFixedLog("ledger,search");
 
-    publishSnapshot(log, fillLogAndKeepReplacedSnapshot(log), "ledger", MAX_BYTES / 16);
+    publishSnapshot(log, fillLogAndKeepReplacedSnapshot(log, false), "ledger", MAX_BYTES / 16);
 
     appendBytes(log, 1 << 20);
   }
 
-  /** A known issue: the snapshot at a checkpoint must stay, and an eviction that frees no segment is not allowed. */
   @Test
-  void expectedToFailConsumerAtAReplacedSnapshotDoesNotBlockALogOnFullDisks() {
+  void evictableConsumerAtAReplacedSnapshotDoesNotBlockALogOnFullDisks() {
     Response.LogLocation log = createFixedLog("ledger,search");
     occupyRemainingSpace();
-    long endOffset = fillLogAndKeepReplacedSnapshot(log);
+
+    publishSnapshot(log, fillLogAndKeepReplacedSnapshot(log, true), "ledger", MAX_BYTES / 16);
+
+    appendBytes(log, 1 << 20);
+    assertThat(((RetentionResponse.DecisionList) queryLog(log, new Query.ListDecisions(0))).decisions())
+        .filteredOn(decision -> decision.type() == Decision.Type.EVICTION).extracting(Decision::subject)
+        .containsExactly("indexer");
+  }
+
+  @Test
+  void protectedConsumerKeepsItsReplacedSnapshotUntilAnOperatorEvictsIt() {
+    Response.LogLocation log = createFixedLog("ledger,search");
+    occupyRemainingSpace();
+    long endOffset = fillLogAndKeepReplacedSnapshot(log, false);
 
     assertThatThrownBy(() -> publishSnapshot(log, endOffset, "ledger", MAX_BYTES / 16)).hasMessageContaining("evict");
 
@@ -195,19 +211,14 @@ class SnapshotSpaceTest extends ControllerScenario {
     appendBytes(log, 1 << 20);
   }
 
-  /** A known issue: a sharing log takes the spare room after the log has passed 70%, and a smaller budget cuts it. */
   @Test
-  void expectedToFailFullLogAcceptsItsFirstSnapshotAfterASharingLogTookTheSpareRoom() {
+  void fullLogAcceptsItsFirstSnapshotAfterASharingLogTookTheSpareRoom() {
     Response.LogLocation log = createFixedLog("ledger");
     Response.LogLocation sharing = cluster.createLog("events", POSITION_POLICY);
     long endOffset = fillLog(log);
     appendBytes(sharing, 10 << 20);
     cluster.runFor(Duration.ofSeconds(20));
 
-    assertThatThrownBy(() -> publishSnapshot(log, endOffset, "ledger", MAX_BYTES / 5))
-        .hasMessageContaining("exceeds the");
-
-    commitCommand(sharing, new PolicyCommand.UpdateSettings(Map.of("retain-bytes", "11MiB")));
     publishSnapshot(log, endOffset, "ledger", MAX_BYTES / 4);
     appendBytes(log, 1 << 20);
   }
@@ -269,11 +280,11 @@ class SnapshotSpaceTest extends ControllerScenario {
     assertThat(getUsage(log).usedBytes()).isEqualTo(usedBytes);
   }
 
-  private long fillLogAndKeepReplacedSnapshot(Response.LogLocation log) {
+  private long fillLogAndKeepReplacedSnapshot(Response.LogLocation log, boolean evictable) {
     appendBytes(log, 3 << 20);
     publishSnapshot(log, 0, "ledger", MAX_BYTES / 16);
     publishSnapshot(log, 40, "search", MAX_BYTES / 16);
-    commitCommand(log, new ConsumerCommand.RegisterConsumer("indexer", 40, true, "search", ""));
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("indexer", 40, evictable, "search", ""));
     long endOffset = fillLog(log);
     publishSnapshot(log, endOffset, "search", MAX_BYTES / 16);
     return endOffset;
