@@ -3,6 +3,7 @@ package io.tidemark.api;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.protocol.model.NodeSummary;
+import io.tidemark.protocol.model.ProxyInfo;
 
 /** The JSON form of nodes and moves. */
 public final class ClusterResults {
@@ -30,5 +31,12 @@ public final class ClusterResults {
   public static JsonObject convertPlacement(Response.LogLocation location, boolean finished) {
     return Results.convertLocation(location).put("read_replica_ids", location.readReplicaIds()).put("finished",
         finished);
+  }
+
+  /** Returns one line of {@code proxy list}. */
+  public static JsonObject convertProxy(ProxyInfo proxy) {
+    return new JsonObject().put("address", proxy.address().toString()).put("rack", proxy.rack())
+        .put("reader_count", proxy.readerCount()).put("lag_records", proxy.lagRecords())
+        .put("staleness_ms", proxy.stalenessMillis());
   }
 }

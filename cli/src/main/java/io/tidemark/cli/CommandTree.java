@@ -13,6 +13,7 @@ import io.tidemark.cli.bench.ScaleCommands;
 import io.tidemark.cli.bench.StallShimCommand;
 import io.tidemark.cli.cluster.ClusterCommands;
 import io.tidemark.cli.cluster.FormatCommand;
+import io.tidemark.cli.cluster.ProxyCommand;
 import io.tidemark.cli.cluster.ServerCommand;
 import io.tidemark.cli.security.AccessCommands;
 import io.tidemark.cli.security.CertificateCommands;
@@ -22,6 +23,7 @@ import io.tidemark.cli.stream.ReadCommand;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,6 +34,7 @@ final class CommandTree {
       ClusterCommands.class,
       FormatCommand.class,
       ServerCommand.class,
+      ProxyCommand.class,
       NodeCommands.class,
       LogCommands.class,
       AppendCommand.class,
@@ -54,7 +57,7 @@ final class CommandTree {
 
   /**
    * Adds the command of {@code types} that the first of {@code words} names. If there is none, adds only the name and
-   * description of each, for help and suggestions. A command with subcommands must have no options of its own.
+   * description of each, for help and suggestions. A command that cannot run must have no options of its own.
    */
   static void addNamedCommands(CommandLine parent, List<Class<?>> types, List<String> words) {
     Optional<Class<?>> named =
@@ -65,7 +68,7 @@ final class CommandTree {
       return;
     }
     Command command = getAnnotation(named.get());
-    if (command.subcommands().length == 0) {
+    if (command.subcommands().length == 0 || Callable.class.isAssignableFrom(named.get())) {
       parent.addSubcommand(named.get());
     } else {
       addNamedCommands(addSummary(parent, command), List.of(command.subcommands()), words.subList(1, words.size()));

@@ -16,7 +16,7 @@ import picocli.CommandLine;
 
 /** The entry point of {@code bin/tidemark}. */
 public final class Main {
-  private static final Set<String> LOGGING_SUBCOMMANDS = Set.of("server", "bench", "demo");
+  private static final Set<String> LOGGING_SUBCOMMANDS = Set.of("server", "proxy", "bench", "demo");
   private static final Set<String> CLIENT_SUBCOMMANDS = Set.of("node", "log", "append", "read", "consumer", "snapshot",
       "retention", "access", "token");
   private static final Set<String> OPTIONS_WITH_VALUES = Set.of("--timeout", "--cluster", "--bootstrap", "--tls-ca",

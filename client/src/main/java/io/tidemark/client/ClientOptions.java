@@ -30,6 +30,7 @@ public final class ClientOptions {
   private final int batchesInFlight;
   private final Compression compression;
   private final int readWindowBytes;
+  private final boolean usesProxies;
   private final @Nullable Network network;
   private final Credentials credentials;
 
@@ -44,6 +45,7 @@ public final class ClientOptions {
     batchesInFlight = builder.batchesInFlight;
     compression = builder.compression;
     readWindowBytes = builder.readWindowBytes;
+    usesProxies = builder.usesProxies;
     network = builder.network;
     credentials = new Credentials(Optional.ofNullable(builder.tls), builder.token, Optional.empty());
   }
@@ -103,6 +105,11 @@ public final class ClientOptions {
     return readWindowBytes;
   }
 
+  /** See {@link Builder#useProxies}. */
+  public boolean usesProxies() {
+    return usesProxies;
+  }
+
   /** See {@link Builder#network}. */
   public Optional<Network> getNetwork() {
     return Optional.ofNullable(network);
@@ -125,6 +132,7 @@ public final class ClientOptions {
     private int batchesInFlight = 1;
     private Compression compression = Compression.NONE;
     private int readWindowBytes = 8 << 20;
+    private boolean usesProxies = true;
     private @Nullable Network network;
     private @Nullable TlsContext tls;
     private String token = "";
@@ -137,9 +145,15 @@ public final class ClientOptions {
       return this;
     }
 
-    /** Sets the rack whose replicas readers prefer. Default: empty, for none. */
+    /** Sets the rack whose read proxies and replicas readers prefer. Default: empty, for none. */
     public Builder rack(String value) {
       rack = value.isEmpty() ? value : Names.requireValidName("rack", value);
+      return this;
+    }
+
+    /** Sets whether readers prefer a read proxy on their host or in their rack to the replicas. Default: true. */
+    public Builder useProxies(boolean value) {
+      usesProxies = value;
       return this;
     }
 

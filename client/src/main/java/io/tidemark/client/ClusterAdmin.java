@@ -2,9 +2,12 @@ package io.tidemark.client;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.protocol.model.NodeSummary;
+import io.tidemark.protocol.model.ProxyInfo;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +26,14 @@ public final class ClusterAdmin {
   /** Returns every node that has ever joined. Works without the controller, and then says so. */
   public Response.NodeList listNodes() {
     return client.callAnyNode(new NodeRequest.ListNodes(), Response.NodeList.class);
+  }
+
+  /** Returns the running read proxies that one node knows, ordered by address. */
+  public List<ProxyInfo> listProxies() {
+    var request = new NodeRequest.DescribeCluster(Optional.of(new NodeRequest.ProxySearch(false, "")));
+    return client.callAnyNode(request, Response.class) instanceof ReadResponse.ProxyList list
+        ? list.proxies().stream().sorted(Comparator.comparing(proxy -> proxy.address().toString())).toList()
+        : List.of();
   }
 
   /** Returns one node. Fails with the code INVALID_ARGUMENT if it has never joined. */

@@ -8,9 +8,11 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.ConsumerInfo;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +28,14 @@ public final class ReadOptions {
   private final boolean local;
   private final int nodeId;
   private final @Nullable PositionToken token;
+  private final @Nullable Address proxy;
 
   private ReadOptions(long fromOffset, @Nullable Instant fromTime, String consumerName, boolean follow, boolean local,
-      int nodeId, @Nullable PositionToken token) {
+      int nodeId, @Nullable PositionToken token, @Nullable Address proxy) {
+    if (nodeId != 0 && proxy != null) {
+      throw new IllegalArgumentException("node " + nodeId + " and proxy " + proxy + " exclude each other");
+    }
+    this.proxy = proxy;
     this.fromOffset = fromOffset;
     this.fromTime = fromTime;
     this.consumerName = consumerName;
@@ -40,17 +47,17 @@ public final class ReadOptions {
 
   /** Starts at {@code offset}. Above the offset to which the log was restored, it needs a {@link #positionToken}. */
   public static ReadOptions fromOffset(long offset) {
-    return new ReadOptions(Arguments.requireOffset(offset), null, "", false, false, 0, null);
+    return new ReadOptions(Arguments.requireOffset(offset), null, "", false, false, 0, null, null);
   }
 
   /** Starts at the oldest record that has not been deleted. */
   public static ReadOptions fromFloor() {
-    return new ReadOptions(LogRequest.FROM_FLOOR, null, "", false, false, 0, null);
+    return new ReadOptions(LogRequest.FROM_FLOOR, null, "", false, false, 0, null, null);
   }
 
   /** Starts after the last record. */
   public static ReadOptions fromEnd() {
-    return new ReadOptions(LogRequest.FROM_END, null, "", false, false, 0, null);
+    return new ReadOptions(LogRequest.FROM_END, null, "", false, false, 0, null, null);
   }
 
   /**
@@ -58,17 +65,17 @@ public final class ReadOptions {
    * the reader opens at the end of the log, and skips records until there is one.
    */
   public static ReadOptions fromTime(Instant time) {
-    return new ReadOptions(0, time, "", false, false, 0, null);
+    return new ReadOptions(0, time, "", false, false, 0, null, null);
   }
 
   /** Starts at a consumer's checkpoint. With {@link TidemarkClient#openReader}, the consumer is not fenced or moved. */
   public static ReadOptions fromCheckpoint(String consumerName) {
-    return new ReadOptions(0, null, Arguments.requireConsumerName(consumerName), false, false, 0, null);
+    return new ReadOptions(0, null, Arguments.requireConsumerName(consumerName), false, false, 0, null, null);
   }
 
   /** Returns options that wait for new records at the end of the log, through outages of any length. */
   public ReadOptions follow(boolean value) {
-    return new ReadOptions(fromOffset, fromTime, consumerName, value, local, nodeId, token);
+    return new ReadOptions(fromOffset, fromTime, consumerName, value, local, nodeId, token, proxy);
   }
 
   /**
@@ -76,12 +83,17 @@ public final class ReadOptions {
    * records that were already acknowledged. Starting at a time or a checkpoint does need a majority.
    */
   public ReadOptions local(boolean value) {
-    return new ReadOptions(fromOffset, fromTime, consumerName, follow, value, nodeId, token);
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, value, nodeId, token, proxy);
   }
 
   /** Returns options that read only from the replica on this node, or with 0 from any. */
   public ReadOptions node(int value) {
-    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, value, token);
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, value, token, proxy);
+  }
+
+  /** Returns options that read only from the read proxy at {@code HOST:PORT}. */
+  public ReadOptions proxy(String address) {
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, nodeId, token, Address.parse(address));
   }
 
   /**
@@ -92,7 +104,7 @@ public final class ReadOptions {
    *        PositionToken#ANY}
    */
   public ReadOptions positionToken(PositionToken value) {
-    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, nodeId, value);
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, nodeId, value, proxy);
   }
 
   /** Like {@link #positionToken}, for the text of a token or a result of {@link LogReader#getHistory()}. */
@@ -108,7 +120,8 @@ public final class ReadOptions {
   }
 
   SubscriptionSpec createSpec(Response.LogLocation location, long startOffset, Duration timeout) {
-    SubscriptionSpec spec = new SubscriptionSpec(startOffset, follow, local, nodeId, consumerName, timeout);
+    SubscriptionSpec spec = new SubscriptionSpec(startOffset, follow, local, nodeId, consumerName, timeout)
+        .withProxy(Optional.ofNullable(proxy));
     if (token != null && !token.matchesLog(location.logId())) {
       throw TidemarkException.of(ErrorCode.HISTORY_DIVERGED, "log " + Names.quote(location.name()) + " is not the one"
           + " that was read: it was created again. Discard what was built from its records, and read it again");

@@ -35,7 +35,7 @@ class PackageDependencyTest {
   void serverPackagesDependOnlyOnLowerLayers() {
     checkLayers("server", "config", "runtime", "metrics", "cluster", "security", "catalog", "peer", "loop", "service",
         "read", "lookup", "leadership", "repair", "snapshot", "retention", "replica", "metadata", "controller",
-        "request", ROOT_PACKAGE, "process", "warmup");
+        "request", "proxy", ROOT_PACKAGE, "process", "warmup");
   }
 
   /** The client's public package contains both the callers of its internal package and four types that it uses. */

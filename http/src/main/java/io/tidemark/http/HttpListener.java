@@ -96,7 +96,7 @@ public final class HttpListener implements AutoCloseable {
 
   private TidemarkClient connectClient(Network network) {
     return TidemarkClient.connect(List.of(config.getOwnNode().address()),
-        ClientOptions.builder().network(network).rack(config.getOwnNode().rack())
+        ClientOptions.builder().network(network).rack(config.getOwnNode().rack()).useProxies(false)
             .actor("http").requestTimeout(OPERATION_TIMEOUT).appendTimeout(OPERATION_TIMEOUT)
             .readWindowBytes(ReadRoute.WINDOW_BYTES).build());
   }

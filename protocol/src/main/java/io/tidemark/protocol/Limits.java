@@ -40,5 +40,8 @@ public final class Limits {
   /** Ends the message of an {@code OVERLOADED} for a creation that has waited for other logs to release space. */
   public static final String SPACE_WAIT_ADVICE = "check that each has a leader with 'log status'";
 
+  /** The most logs that a read proxy names in one announcement. */
+  public static final int MAX_ANNOUNCED_LOG_COUNT = 256;
+
   private Limits() {}
 }

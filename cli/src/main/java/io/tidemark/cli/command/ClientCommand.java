@@ -17,6 +17,7 @@ public abstract class ClientCommand extends BaseCommand {
     Duration timeout = getTimeout(DEFAULT_TIMEOUT);
     ClientOptions.Builder builder = ClientOptions.builder().requestTimeout(timeout).appendTimeout(timeout);
     readVariable("TIDEMARK_CLUSTER_ID").ifPresent(builder::clusterId);
+    readVariable("TIDEMARK_RACK").ifPresent(builder::rack);
     Preloader.awaitCompletion();
     Credentials credentials = loadCredentials();
     credentials.tls().ifPresent(builder::tls);

@@ -71,6 +71,9 @@ public final class ReadCommand extends LogCommand {
       description = "Read only from the replica on this node.")
   private int nodeId;
 
+  @Option(names = "--proxy", paramLabel = "HOST:PORT", description = "Read only from this read proxy.")
+  private @Nullable String proxyAddress;
+
   @Option(names = "--local", description = "Need no majority. Records are committed, but the newest may be missing.")
   private boolean local;
 
@@ -106,8 +109,12 @@ public final class ReadCommand extends LogCommand {
     if (tokenFile != null && (commitMode != null || (follow && remainingCount == Long.MAX_VALUE))) {
       throw createUsageError("--position-token-output excludes --commit, and --follow without --limit");
     }
-    ReadOptions options = position.addToken(
-        TextArguments.selectReadStart(fromOffset, fromTime, consumerName).follow(follow).local(local).node(nodeId));
+    if (nodeId != 0 && proxyAddress != null) {
+      throw createUsageError("--node and --proxy exclude each other");
+    }
+    ReadOptions start =
+        TextArguments.selectReadStart(fromOffset, fromTime, consumerName).follow(follow).local(local).node(nodeId);
+    ReadOptions options = position.addToken(proxyAddress == null ? start : start.proxy(proxyAddress));
     var printer = new RecordPrinter(getOutput(), base64, valuesOnly);
     if (shellCommand != null) {
       var command = new RecordCommand(shellCommand, getOutput());

@@ -148,7 +148,12 @@ public final class AsyncClient implements AutoCloseable {
 
   /** Asks the replicas in turn until one answers the query. */
   public CompletableFuture<Response> queryLog(Response.LogLocation location, Query query, Duration timeout) {
-    return AnyNodeCall.toReplicas(context, location, new LogRequest.Inspect(location.logId(), query), timeout).submit();
+    return callReplicas(location, new LogRequest.Inspect(location.logId(), query), timeout);
+  }
+
+  /** Sends a request without an effect to the replicas in turn, until one answers it. */
+  public CompletableFuture<Response> callReplicas(Response.LogLocation location, LogRequest request, Duration timeout) {
+    return AnyNodeCall.toReplicas(context, location, request, timeout).submit();
   }
 
   /** Opens an anonymous session if {@code name} is empty, and otherwise fences the name's previous holder. */

@@ -36,6 +36,7 @@ public final class AsyncSubscription {
   private final CreditWindow window;
   private final NodeRotation rotation;
   private final LeaderAvoidance leaderAvoidance;
+  private final SourceChoice sourceChoice;
   private final Timer retryTimer;
   private final Timer timeoutTimer;
   private final Timer idleTimer;
@@ -82,6 +83,7 @@ public final class AsyncSubscription {
     leaderEpochId = spec.leaderEpochId();
     rotation = new NodeRotation(this::rankReplicas, context.random);
     leaderAvoidance = new LeaderAvoidance(context.random);
+    sourceChoice = new SourceChoice(context, spec, this::resubscribe);
     retryTimer = new Timer(context.loop, this::sendSubscribe);
     timeoutTimer = new Timer(context.loop, this::handleTimeout);
     idleTimer = new Timer(context.loop, this::findCurrentReplica);
@@ -126,6 +128,9 @@ public final class AsyncSubscription {
   }
 
   private List<Address> rankReplicas() {
+    if (spec.proxy().isPresent()) {
+      return List.of(spec.proxy().get());
+    }
     return spec.nodeId() == 0
         ? getRoute().rankReplicas()
         : getRoute().findReplica(spec.nodeId()).map(NodeInfo::address).stream().toList();
@@ -148,11 +153,19 @@ public final class AsyncSubscription {
     }
   }
 
+  private void resubscribe() {
+    cancelExchange();
+    retryTimer.cancel();
+    startTimeout();
+    sendSubscribe();
+  }
+
   private void sendSubscribe() {
-    if (ended) {
+    if (ended || !sourceChoice.selectSource()) {
       return;
     }
-    Address address = rotation.selectNode();
+    Address address =
+        sourceChoice.getProxy() == null || spec.proxy().isPresent() ? rotation.selectNode() : sourceChoice.getProxy();
     if (address == null) {
       confirmReplicas();
       return;
@@ -274,6 +287,7 @@ public final class AsyncSubscription {
   private void handleRecords(Address address, ByteBuf payload, ReadResponse.Records records) {
     if (!listener.admitRecords(payload.readableBytes(), () -> context.loop.execute(this::sendSubscribe))) {
       timeoutTimer.cancel();
+      sourceChoice.stopWatching();
       cancelExchange();
       rotation.restart();
       return;
@@ -327,6 +341,10 @@ public final class AsyncSubscription {
   }
 
   private void handleFailure(Address address, Failure failure) {
+    if (sourceChoice.absorbFailure(failure)) {
+      resubscribe();
+      return;
+    }
     Failure otherCluster = opened ? context.connections.findOtherCluster(address, failure) : null;
     Failure refusal = rotation.recordFailure(failure,
         otherCluster != null ? otherCluster : context.connections.findRefusal(address, failure));
@@ -384,6 +402,7 @@ public final class AsyncSubscription {
 
   private void end() {
     ended = true;
+    sourceChoice.stopWatching();
     cancelExchange();
     retryTimer.cancel();
     timeoutTimer.cancel();

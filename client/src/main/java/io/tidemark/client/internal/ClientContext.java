@@ -33,6 +33,7 @@ final class ClientContext {
   final ClientOptions options;
   final RandomGenerator random;
   final ConnectionPool connections;
+  final ProxyLocator proxies;
 
   /** The nodes to ask about the cluster. The last one that answered is first, so a client reads its own writes. */
   private final List<Address> contacts;
@@ -53,6 +54,7 @@ final class ClientContext {
     this.bootstrap = Set.copyOf(bootstrap);
     contacts = copyShuffled(bootstrap);
     connections = new ConnectionPool(network, loop, cluster, contacts);
+    proxies = new ProxyLocator(this, loop);
   }
 
   /** Starts an operation in a later task, or returns false if the client is closed. Callable from any thread. */
@@ -178,5 +180,6 @@ final class ClientContext {
     aborted.forEach(Operation::abort);
     routes.values().forEach(LogRoute::stopProbing);
     connections.close();
+    proxies.close();
   }
 }

@@ -1,7 +1,9 @@
 package io.tidemark.client.internal;
 
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.model.Address;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * What a subscription reads.
@@ -16,13 +18,14 @@ import java.time.Duration;
  * @param leaderEpochId 0, or the {@link SubscriptionListener#onHistory id} with which the records below
  *        {@code fromOffset} were read
  * @param isBareOffset whether {@code fromOffset} may be of any history, so that it is refused above a restore
+ * @param proxy the only read proxy to read from
  */
 public record SubscriptionSpec(long fromOffset, boolean follow, boolean local, int nodeId, String consumerName,
-    Duration timeout, long leaderEpochId, boolean isBareOffset) {
+    Duration timeout, long leaderEpochId, boolean isBareOffset, Optional<Address> proxy) {
   /** Starts at {@code fromOffset} whatever precedes it. */
   public SubscriptionSpec(long fromOffset, boolean follow, boolean local, int nodeId, String consumerName,
       Duration timeout) {
-    this(fromOffset, follow, local, nodeId, consumerName, timeout, 0, false);
+    this(fromOffset, follow, local, nodeId, consumerName, timeout, 0, false, Optional.empty());
   }
   /** Returns the specification of a subscription that follows the log on any replica and never times out. */
   public static SubscriptionSpec followFrom(long fromOffset) {
@@ -31,11 +34,17 @@ public record SubscriptionSpec(long fromOffset, boolean follow, boolean local, i
 
   /** Returns this specification for a reader that has the records below {@code fromOffset} from that history. */
   public SubscriptionSpec withLeaderEpochId(long id) {
-    return new SubscriptionSpec(fromOffset, follow, local, nodeId, consumerName, timeout, id, false);
+    return new SubscriptionSpec(fromOffset, follow, local, nodeId, consumerName, timeout, id, false, proxy);
   }
 
   /** Returns this specification for a reader that has the records below {@code fromOffset} from an unknown history. */
   public SubscriptionSpec withBareOffset() {
-    return new SubscriptionSpec(fromOffset, follow, local, nodeId, consumerName, timeout, 0, true);
+    return new SubscriptionSpec(fromOffset, follow, local, nodeId, consumerName, timeout, 0, true, proxy);
+  }
+
+  /** Returns this specification with {@code newProxy} as its {@code proxy}. */
+  public SubscriptionSpec withProxy(Optional<Address> newProxy) {
+    return new SubscriptionSpec(fromOffset, follow, local, nodeId, consumerName, timeout, leaderEpochId, isBareOffset,
+        newProxy);
   }
 }

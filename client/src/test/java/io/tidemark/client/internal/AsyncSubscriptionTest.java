@@ -188,7 +188,8 @@ class AsyncSubscriptionTest implements SubscriptionListener {
 
   @Test
   void pingsLessOftenWithAQuietTimeAndStillLeavesAPausedReplica() {
-    client.subscribe(LOCATION, SubscriptionSpec.followFrom(0), this).setQuietTime(Duration.ofSeconds(2));
+    AsyncClient nodeClient = cluster.connectClient(ClientOptions.builder().useProxies(false).build());
+    nodeClient.subscribe(LOCATION, SubscriptionSpec.followFrom(0), this).setQuietTime(Duration.ofSeconds(2));
     Request request = cluster.takeRequest(0);
     request.answer(new ReadResponse.Subscribed(0, 0));
     int frameCount = cluster.getFrameCount();

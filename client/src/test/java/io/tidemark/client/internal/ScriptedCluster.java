@@ -15,6 +15,7 @@ import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StatusResponse;
@@ -213,6 +214,8 @@ final class ScriptedCluster implements Network {
       }
       if (message instanceof NodeRequest.Ping) {
         deliver(requestId, Response.DONE, bytes);
+      } else if (message instanceof NodeRequest.DescribeCluster describe && describe.proxySearch().isPresent()) {
+        deliver(requestId, new ReadResponse.ProxyList("", "", List.of(), List.of()), bytes);
       } else if (message instanceof ReplicaRequest.DescribeReplica) {
         deliver(requestId, new StatusResponse.ReplicaReport(
             new ReplicaStatus(nodeId, 1, ReplicaStatus.State.ACTIVE, term, leaderId, 10, 10, 10, 0, 0, 0, "",

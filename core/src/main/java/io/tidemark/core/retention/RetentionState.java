@@ -312,6 +312,12 @@ public final class RetentionState {
         : Optional.empty();
   }
 
+  /** Returns the consumers that {@link #checkRead} refuses at any offset. */
+  public List<String> listEvictedConsumerNames() {
+    return data.consumers.values().stream().filter(consumer -> !consumer.isRegistered()).map(ConsumerRecord::name)
+        .toList();
+  }
+
   /**
    * Returns why the leader may not accept a batch that extends the log to {@code endBytePosition}, if it may not:
    * {@link ErrorCode#DISK_FULL} once the refusal is a committed decision, and the retriable

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.tidemark.core.consensus.ActivationPayload;
 import io.tidemark.core.log.Entry;
 import io.tidemark.protocol.Checksums;
+import io.tidemark.protocol.model.LeaderEpoch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,27 +27,21 @@ public final class LeaderEpochIndex {
   private static final int MAX_RESTORED_TERM_COUNT = 4096;
   private static final long MAX_TIME_SECONDS = 0xFFFF_FFFFL;
 
-  /**
-   * The stored form of a leadership whose records begin at {@code firstOffset}.
-   *
-   * @param previousId present in the record of a possible restore: the id of the last leadership before it
-   */
-  record Term(long firstOffset, long leaderEpochId, Optional<Long> previousId) {}
-
   /** Has {@link #UNKNOWN} at {@link #restoredEndOffset} once the first leaderships after it are forgotten. */
   private final NavigableMap<Long, Long> idsByFirstOffset = new TreeMap<>();
   /** The leaderships that may follow a restore, which ordinary ones do not displace. */
-  private final NavigableMap<Long, Term> restoresByFirstOffset = new TreeMap<>();
+  private final NavigableMap<Long, LeaderEpoch> restoresByFirstOffset = new TreeMap<>();
 
   private Optional<Long> restoredEndOffset;
 
-  LeaderEpochIndex(List<Term> terms) {
+  LeaderEpochIndex(List<LeaderEpoch> terms) {
     this(terms, Optional.empty());
   }
 
-  LeaderEpochIndex(List<Term> terms, Optional<Long> restoredEndOffset) {
+  /** Creates a copy of the index whose {@link #listTerms} returned {@code terms}. */
+  public LeaderEpochIndex(List<LeaderEpoch> terms, Optional<Long> restoredEndOffset) {
     this.restoredEndOffset = restoredEndOffset;
-    for (Term term : terms) {
+    for (LeaderEpoch term : terms) {
       if (term.previousId().isPresent()) {
         restoresByFirstOffset.put(term.firstOffset(), term);
       } else {
@@ -97,7 +92,7 @@ public final class LeaderEpochIndex {
    * Returns whether the possible {@code restore} invalidates a forgotten {@code leaderEpochId} at {@code endOffset}. It
    * may have been a power loss, so the id is judged by its time, which never falls within a log.
    */
-  private boolean excludesId(Term restore, long endOffset, long leaderEpochId) {
+  private boolean excludesId(LeaderEpoch restore, long endOffset, long leaderEpochId) {
     long timeSeconds = getTimeSeconds(leaderEpochId);
     long restoreSeconds = getTimeSeconds(restore.leaderEpochId());
     long previousSeconds = getTimeSeconds(restore.previousId().orElseThrow());
@@ -135,7 +130,8 @@ public final class LeaderEpochIndex {
     if (payload.mayFollowRestore()) {
       Map.Entry<Long, Long> previous = idsByFirstOffset.lowerEntry(firstOffset);
       addTerm(restoresByFirstOffset, firstOffset,
-          new Term(firstOffset, leaderEpochId, Optional.of(previous == null ? leaderEpochId : previous.getValue())));
+          new LeaderEpoch(firstOffset, leaderEpochId,
+              Optional.of(previous == null ? leaderEpochId : previous.getValue())));
     }
     if (restoredEndOffset.isEmpty()) {
       addTerm(idsByFirstOffset, firstOffset, leaderEpochId);
@@ -157,9 +153,10 @@ public final class LeaderEpochIndex {
     }
   }
 
-  List<Term> listTerms() {
-    List<Term> terms = new ArrayList<>(restoresByFirstOffset.values());
-    idsByFirstOffset.forEach((firstOffset, id) -> terms.add(new Term(firstOffset, id, Optional.empty())));
+  /** Returns the stored form of the leaderships. */
+  public List<LeaderEpoch> listTerms() {
+    List<LeaderEpoch> terms = new ArrayList<>(restoresByFirstOffset.values());
+    idsByFirstOffset.forEach((firstOffset, id) -> terms.add(new LeaderEpoch(firstOffset, id, Optional.empty())));
     return terms;
   }
 }

@@ -20,6 +20,7 @@ import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.model.LeaderEpoch;
 import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.SequenceRanges;
 import io.tidemark.protocol.model.TimelineStart;
@@ -39,7 +40,7 @@ public final class LogState implements StateMachine {
 
   private record Image(int formatVersion, byte[] sessions, byte[] retention,
       List<CommandDeduplicationTable.Answer> answers,
-      List<LeaderEpochIndex.Term> terms, long forgottenIndex, CommandDeduplicationTable.Image trimsAndSessions,
+      List<LeaderEpoch> terms, long forgottenIndex, CommandDeduplicationTable.Image trimsAndSessions,
       List<TimelineStart> timelineStarts, Optional<Long> restoredEndOffset, Preconditions.Image preconditions,
       Optional<LogTimes.Image> times) {}
 
@@ -174,7 +175,7 @@ public final class LogState implements StateMachine {
   public Supplier<byte[]> captureState() {
     Supplier<byte[]> sessionEncoder = sessions.captureState();
     Supplier<byte[]> retentionEncoder = retention.captureState();
-    List<LeaderEpochIndex.Term> terms = history.listTerms();
+    List<LeaderEpoch> terms = history.listTerms();
     CommandDeduplicationTable.Image commandImage = commands.createImage();
     CommandDeduplicationTable.Image otherImage = trimsAndSessions.createImage();
     List<TimelineStart> starts = getTimelineStarts();

@@ -10,6 +10,7 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.codec.Codec;
+import io.tidemark.protocol.model.LeaderEpoch;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +28,7 @@ class LeaderEpochIndexTest {
   @Test
   void detectsRestoreAfterItsLeadershipsAreForgotten() {
     long keptId = startTerm(0, false);
-    List<LeaderEpochIndex.Term> backup = history.listTerms();
+    List<LeaderEpoch> backup = history.listTerms();
     long discardedId = startTerm(150, false);
     history = new LeaderEpochIndex(backup);
     startTerm(100, true);
@@ -48,7 +49,7 @@ class LeaderEpochIndexTest {
   @Test
   void detectsRestoreOfLongerBackupAfterItsLeadershipsAreForgotten() {
     long keptId = startTerm(0, false);
-    List<LeaderEpochIndex.Term> backup = history.listTerms();
+    List<LeaderEpoch> backup = history.listTerms();
     long discardedId = startTerm(100, true);
     history = new LeaderEpochIndex(backup);
     startTerm(200, true);
@@ -160,7 +161,7 @@ class LeaderEpochIndexTest {
   }
 
   private long startDiscardedTerm(long firstOffset) {
-    List<LeaderEpochIndex.Term> backup = history.listTerms();
+    List<LeaderEpoch> backup = history.listTerms();
     long discardedId = startTerm(firstOffset, false);
     history = new LeaderEpochIndex(backup);
     return discardedId;

@@ -23,9 +23,21 @@ public sealed interface NodeRequest extends Message {
   @WireTag(166)
   record ProbeLinks(List<Integer> peerIds, int requiredCount) implements NodeRequest {}
 
-  /** Answered with {@link Response.ClusterDescription}. */
+  /**
+   * Answered with {@link Response.ClusterDescription}.
+   *
+   * @param proxySearch asks for a {@link ReadResponse.ProxyList} instead; a node before format 3 ignores it
+   */
   @WireTag(2)
-  record DescribeCluster() implements NodeRequest {}
+  record DescribeCluster(Optional<ProxySearch> proxySearch) implements NodeRequest {
+    /** Asks for the description. */
+    public DescribeCluster() {
+      this(Optional.empty());
+    }
+  }
+
+  /** Selects all read proxies, or with {@code nearOnly} those on the sender's host or in {@code rack}. */
+  record ProxySearch(boolean nearOnly, String rack) {}
 
   /**
    * Answered with {@link Response.LogLocation}.

@@ -1,8 +1,12 @@
 package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.FetchRange;
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.LeaderEpoch;
 import io.tidemark.protocol.model.LogVersion;
+import io.tidemark.protocol.model.ProxyInfo;
 import java.util.List;
 import java.util.Optional;
 
@@ -62,4 +66,22 @@ public sealed interface ReadResponse extends Response {
     /** No record has reached the requested timestamp. */
     public static final TimestampFound NONE = new TimestampFound(-1, -1);
   }
+
+  /** Everything besides the records by which a read proxy answers a subscription as a replica would. */
+  @WireTag(193)
+  record ReadState(long floorOffset, long endOffset, LogVersion version, List<LeaderEpoch> leaderEpochs,
+      List<String> evictedConsumerNames) implements ReadResponse {}
+
+  /**
+   * Read proxies that have announced themselves to the node.
+   *
+   * @param sameHostAddresses the addresses of those on the recipient's host
+   */
+  @WireTag(194)
+  record ProxyList(String clusterId, String clusterUuid, List<ProxyInfo> proxies, List<Address> sameHostAddresses)
+      implements
+        ReadResponse {}
+
+  @WireTag(195)
+  record ReaderIdentity(Identity identity) implements ReadResponse {}
 }

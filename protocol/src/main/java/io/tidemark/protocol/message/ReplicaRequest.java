@@ -93,4 +93,14 @@ public sealed interface ReplicaRequest extends LogRequest {
   @WireTag(70)
   record ChangeMembership(long logId, long epoch, List<Integer> voters,
       List<Integer> readReplicas) implements ReplicaRequest {}
+
+  /**
+   * From a read proxy. Answered with {@link ReadResponse.ReadState} after a ReadIndex barrier, or with the failure of a
+   * subscription of {@code consumerName} at {@code offset}.
+   *
+   * @param local asks only for {@link Response.Offsets}, without a barrier, from a replica that has a leader
+   * @param offset an offset, or {@link LogRequest#FROM_END}
+   */
+  @WireTag(192)
+  record GetReadState(long logId, boolean local, long offset, String consumerName) implements ReplicaRequest {}
 }

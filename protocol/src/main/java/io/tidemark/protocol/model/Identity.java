@@ -3,7 +3,7 @@ package io.tidemark.protocol.model;
 /**
  * Who sends a request.
  *
- * @param name a user name, or the id of a node
+ * @param name the name of a user or proxy, or the id of a node
  * @param tokenId the token that proved the identity, or empty; the identity ends with that token
  */
 public record Identity(Kind kind, String name, String tokenId) {
@@ -19,12 +19,19 @@ public record Identity(Kind kind, String name, String tokenId) {
     /** A node of this cluster, which may do everything. */
     NODE,
     /** An unauthenticated client of a node that checks no rights. */
-    UNRESTRICTED
+    UNRESTRICTED,
+    /** A read proxy of this cluster, which may read every log except the metadata log, and change none. */
+    PROXY
   }
 
   /** Returns the identity of a user who presented a certificate. */
   public static Identity ofUser(String name) {
     return new Identity(Kind.USER, name, "");
+  }
+
+  /** Returns the identity of a read proxy. */
+  public static Identity ofProxy(String name) {
+    return new Identity(Kind.PROXY, name, "");
   }
 
   /** Returns the identity of a node. */
@@ -37,6 +44,7 @@ public record Identity(Kind kind, String name, String tokenId) {
     return switch (kind) {
       case USER -> tokenId.isEmpty() ? name : name + " (token " + tokenId + ")";
       case NODE -> NODE_ACTOR_PREFIX + name;
+      case PROXY -> "proxy:" + name;
       case UNRESTRICTED -> "unauthenticated";
     };
   }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,11 @@ public final class ConfigFile {
    * @throws IllegalArgumentException if the file is not text, or a key is unknown or repeated
    */
   public static Map<String, String> readSettings(Path file) throws IOException {
+    return readSettings(file, ConfigFile::findNodeKey);
+  }
+
+  /** {@code findKey} returns the canonical form of a key, or throws if it is unknown. */
+  static Map<String, String> readSettings(Path file, UnaryOperator<String> findKey) throws IOException {
     if (Files.isDirectory(file) || Files.size(file) > MAX_FILE_BYTES) {
       throw new IllegalArgumentException("expected a properties file of at most " + Units.formatSize(MAX_FILE_BYTES));
     }
@@ -43,7 +49,7 @@ public final class ConfigFile {
     new Properties() {
       @Override
       public synchronized @Nullable Object put(Object key, Object value) {
-        addSetting(settings, (String) key, (String) value);
+        addSetting(settings, findKey.apply((String) key), (String) value);
         return null;
       }
     }.load(new StringReader(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text));
@@ -63,12 +69,15 @@ public final class ConfigFile {
   /** Returns {@code settings} with canonical keys and stripped values, or throws {@link IllegalArgumentException}. */
   public static Map<String, String> normalizeSettings(Map<String, String> settings) {
     Map<String, String> result = new TreeMap<>();
-    settings.forEach((key, value) -> addSetting(result, key, value));
+    settings.forEach((key, value) -> addSetting(result, findNodeKey(key), value));
     return result;
   }
 
-  private static void addSetting(Map<String, String> settings, String key, String value) {
-    String canonicalKey = NodeSetting.findByKey(key).getKey();
+  private static String findNodeKey(String key) {
+    return NodeSetting.findByKey(key).getKey();
+  }
+
+  private static void addSetting(Map<String, String> settings, String canonicalKey, String value) {
     String previousValue = settings.put(canonicalKey, value.strip());
     if (previousValue != null) {
       throw new IllegalArgumentException(canonicalKey + " is set twice, to " + Names.quote(previousValue) + " and to "

@@ -85,6 +85,10 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
    * @throws IllegalArgumentException if other hosts could reach it without TLS, unless {@link #insecure} allows that
    */
   public void checkListenAddress(Address address) {
+    checkListenAddress(address, insecure, security);
+  }
+
+  static void checkListenAddress(Address address, boolean insecure, SecurityConfig security) {
     if (!insecure && security.tlsFiles().isEmpty() && !isLoopback(address.host())) {
       throw new IllegalArgumentException("listen address " + address + " is not a loopback address, so it requires "
           + "TLS: set tls-ca-file, tls-certificate-file and tls-key-file ('tidemark certificate init' creates them); "

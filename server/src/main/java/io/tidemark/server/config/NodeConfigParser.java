@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a node's configuration from its settings, and checks that they agree with each other. */
 final class NodeConfigParser {
@@ -24,7 +25,7 @@ final class NodeConfigParser {
   private final Map<String, String> settings;
   private final Path baseDirectory;
 
-  private NodeConfigParser(Map<String, String> settings, Path baseDirectory) {
+  NodeConfigParser(Map<String, String> settings, Path baseDirectory) {
     this.settings = settings;
     this.baseDirectory = baseDirectory;
   }
@@ -74,7 +75,7 @@ final class NodeConfigParser {
         parseValue(NodeSetting.INSECURE, SettingValues::parseBoolean), buildSecurityConfig());
   }
 
-  private SecurityConfig buildSecurityConfig() {
+  SecurityConfig buildSecurityConfig() {
     List<Path> files = Stream.of(NodeSetting.TLS_CA_FILE, NodeSetting.TLS_CERTIFICATE_FILE, NodeSetting.TLS_KEY_FILE)
         .flatMap(key -> parseValue(key, text -> text.isEmpty() ? Stream.<Path>empty() : Stream.of(parsePath(text))))
         .toList();
@@ -156,16 +157,21 @@ final class NodeConfigParser {
     }
   }
 
-  private <T> T parseValue(NodeSetting setting, Function<String, T> parser) {
-    String text = settings.containsKey(setting.getKey()) ? settings.get(setting.getKey()) : setting.getDefaultValue();
+  <T> T parseValue(NodeSetting setting, Function<String, T> parser) {
+    return parseValue(setting.getKey(), setting.getDefaultValue(), parser);
+  }
+
+  /** {@code defaultText} is null for a required setting. */
+  <T> T parseValue(String key, @Nullable String defaultText, Function<String, T> parser) {
+    String text = settings.containsKey(key) ? settings.get(key) : defaultText;
     if (text == null) {
-      throw new IllegalArgumentException("the required setting " + setting.getKey() + " is missing");
+      throw new IllegalArgumentException("the required setting " + key + " is missing");
     }
     try {
       return parser.apply(text);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
-          "invalid " + setting.getKey() + "=" + Names.quote(text) + ": " + e.getMessage(), e);
+          "invalid " + key + "=" + Names.quote(text) + ": " + e.getMessage(), e);
     }
   }
 

@@ -47,7 +47,7 @@ public final class EventLoopContext {
     coalescing = new CoalescingPolicy(config.coalescing(), eventLoop::setMinIterationInterval);
     campaignLimiter = new CampaignLimiter(eventLoop::getNanoTime, config.getTimeouts().getElectionTimeoutNanos());
     random = new SplittableRandom(environment.random().nextLong());
-    ClientOptions options = ClientOptions.builder().rack(config.getOwnNode().rack())
+    ClientOptions options = ClientOptions.builder().rack(config.getOwnNode().rack()).useProxies(false)
         .actor(NODE_ACTOR_PREFIX + config.nodeId()).build();
     client = new AsyncClient(network, eventLoop, List.of(config.getOwnNode().address()), options, random.split(),
         config::getDialAddress, new ClusterPin(config.clusterId(), nodeDirectory.getIdentity()::getUuid));

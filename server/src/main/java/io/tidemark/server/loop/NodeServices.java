@@ -2,6 +2,7 @@ package io.tidemark.server.loop;
 
 import io.tidemark.server.cluster.ClusterClock;
 import io.tidemark.server.cluster.NodeDirectory;
+import io.tidemark.server.cluster.ProxyRegistry;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.PeerHealth;
 import io.tidemark.server.peer.PeerProbes;
@@ -21,7 +22,7 @@ import java.util.stream.IntStream;
  */
 public record NodeServices(List<EventLoopContext> loops, EventLoopContext serviceLoop, NodeDirectory nodeDirectory,
     ClusterClock clock, PeerHealth peerHealth, NodeResources resources, CatchUpBudget catchUpBudget,
-    ScrubScheduler scrubScheduler, FetchRanges fetchRanges) {
+    ScrubScheduler scrubScheduler, FetchRanges fetchRanges, ProxyRegistry proxies) {
   public static NodeServices create(NodeConfig config, NodeEnvironment environment) {
     List<? extends EventLoop> eventLoops = environment.network().getEventLoops();
     EventLoop timerLoop = eventLoops.getFirst();
@@ -36,7 +37,7 @@ public record NodeServices(List<EventLoopContext> loops, EventLoopContext servic
     return new NodeServices(loops, serviceLoop, nodeDirectory, clock, peerHealth,
         new NodeResources(environment.limits(), timerLoop),
         new CatchUpBudget(config.catchUpBytesPerSecond(), timerLoop.getNanoTime()), new ScrubScheduler(timerLoop),
-        new FetchRanges());
+        new FetchRanges(), new ProxyRegistry(nodeDirectory.getIdentity(), timerLoop::getNanoTime));
   }
 
   /** May be called from any thread. */

@@ -164,7 +164,7 @@ public final class NodeProcess implements AutoCloseable {
     }
   }
 
-  private static ResourceLimits readResourceLimits() {
+  static ResourceLimits readResourceLimits() {
     long descriptorCount = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
         && system.getMaxFileDescriptorCount() > 0 ? system.getMaxFileDescriptorCount() : Long.MAX_VALUE;
     return new ResourceLimits(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory(), descriptorCount);
@@ -178,7 +178,7 @@ public final class NodeProcess implements AutoCloseable {
     return new FileMarkerStore(config.markerDirectory(), config.clusterId(), config.nodeId());
   }
 
-  private static RandomGenerator createRandom() {
+  static RandomGenerator createRandom() {
     return new SplittableRandom(new SecureRandom().nextLong());
   }
 

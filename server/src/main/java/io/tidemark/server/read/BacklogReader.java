@@ -51,8 +51,9 @@ final class BacklogReader {
 
   /** Fails the subscription if it may not read {@code offset}, and returns whether it may. */
   boolean checkOffset(Subscription subscription, long offset) {
-    Optional<Failure> failure = source.checkRead(offset, subscription.getRequest().consumerName());
-    failure.ifPresent(subscription::fail);
+    String consumerName = subscription.getRequest().consumerName();
+    Optional<Failure> failure = source.checkRead(offset, consumerName);
+    failure.ifPresent(refusal -> source.explainRefusal(offset, consumerName, refusal, subscription::fail));
     return failure.isEmpty();
   }
 

@@ -62,6 +62,10 @@ public final class FanOut {
     return subscriptionCount > 0 || remainingLingerCheckCount > 0;
   }
 
+  public int getSubscriptionCount() {
+    return subscriptionCount;
+  }
+
   /** Returns whether any subscription is open; otherwise {@link #addRecords} can be skipped. */
   public boolean hasSubscriptions() {
     return !groups.isEmpty();

@@ -2,6 +2,7 @@ package io.tidemark.server.read;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.record.RecordBatches;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -14,6 +15,21 @@ public record RecordChunk(long firstOffset, long endOffset, long leaderEpochId, 
   /** Releases one reference to each chunk. */
   public static void releaseAll(List<RecordChunk> chunks) {
     chunks.forEach(chunk -> chunk.batches().release());
+  }
+
+  /** Retains and returns the leading {@code chunks} that fit in {@code maxBytes}, but at least one. */
+  public static List<RecordChunk> retainPrefix(Iterable<RecordChunk> chunks, int maxBytes) {
+    List<RecordChunk> prefix = new ArrayList<>();
+    long sizeBytes = 0;
+    for (RecordChunk chunk : chunks) {
+      sizeBytes += chunk.batches().readableBytes();
+      if (sizeBytes > maxBytes && !prefix.isEmpty()) {
+        break;
+      }
+      chunk.batches().retain();
+      prefix.add(chunk);
+    }
+    return prefix;
   }
 
   /** Returns a retained view without the batches before {@code fromOffset}, which is below {@code endOffset}. */

@@ -66,6 +66,14 @@ public interface RecordSource {
    */
   Optional<Failure> checkRead(long offset, String consumerName);
 
+  /**
+   * Calls back with the failure to send for a {@code refusal} of {@link #checkRead}. A source that lacks its details,
+   * such as the snapshot to start from, fetches them first.
+   */
+  default void explainRefusal(long offset, String consumerName, Failure refusal, Consumer<Failure> onExplained) {
+    onExplained.accept(refusal);
+  }
+
   /** Returns the leader epoch id of the record before {@code endOffset}, or {@link LeaderEpochIndex#UNKNOWN}. */
   long findLeaderEpochId(long endOffset);
 

@@ -21,6 +21,7 @@ import io.tidemark.server.service.ReplicaService;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
+
 /** Creates the services of one {@link ReplicaIncarnation}, and passes its events to them. Used on its event loop. */
 final class ReplicaServices {
   private final ReplicaContext context;
@@ -46,7 +47,7 @@ final class ReplicaServices {
     var retention = new RetentionService(context, space);
     all = List.of(space, retention, repair, new GapService(context, owner::discardFiles),
         new TrustService(context), new LeadershipService(context), new StatusService(context),
-        new OutageReporter(context));
+        new OutageReporter(context), new ReadStateService(context));
     sampler = new LeaderSampler(setup.descriptor().logId(), replica.getRaft(), retention, node.peerHealth());
     recordSource = new ReplicaRecordSource(replica);
     fanOut = new FanOut(recordSource,

@@ -5,15 +5,15 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.server.read.Subscription;
-import io.tidemark.server.replica.LogReplica;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.MemoryQuota;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** The subscriptions of one connection, by request id. */
-final class ClientSubscriptions {
+public final class ClientSubscriptions {
   private static final int MAX_SUBSCRIPTIONS = 16_384;
 
   private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
@@ -24,7 +24,8 @@ final class ClientSubscriptions {
     return !subscriptions.isEmpty();
   }
 
-  void openSubscription(LogReplica replica, Connection connection, long requestId,
+  /** Creates a subscription and passes it to {@code source}, unless the connection may not have it. */
+  public void openSubscription(Consumer<Subscription> source, Connection connection, long requestId,
       LogRequest.Subscribe request, MemoryQuota readQuota) {
     if (subscriptions.size() >= MAX_SUBSCRIPTIONS || subscriptions.containsKey(requestId)) {
       connection.send(requestId, Failure.of(ErrorCode.LIMIT_EXCEEDED, "request id " + requestId
@@ -34,14 +35,14 @@ final class ClientSubscriptions {
     Subscription subscription = new Subscription(connection, requestId, request,
         readQuota, () -> subscriptions.remove(requestId));
     subscriptions.put(requestId, subscription);
-    replica.submitSubscription(subscription);
+    source.accept(subscription);
   }
 
   void addForwardedSubscription(long requestId, ForwardedSubscription subscription) {
     forwardedSubscriptions.put(requestId, subscription);
   }
 
-  void controlSubscription(long requestId, StreamControl control) {
+  public void controlSubscription(long requestId, StreamControl control) {
     ForwardedSubscription forwarded = forwardedSubscriptions.get(requestId);
     if (forwarded != null && control instanceof StreamControl.AddCredit credit) {
       forwarded.addCredit(credit.creditBytes());
@@ -59,7 +60,7 @@ final class ClientSubscriptions {
     }
   }
 
-  void close() {
+  public void close() {
     List.copyOf(subscriptions.values()).forEach(Subscription::close);
     forwardedSubscriptions.values().forEach(ForwardedSubscription::close);
   }

@@ -15,6 +15,7 @@ import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.controller.ControllerHost;
 import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.metadata.AddressQuarantine;
 import io.tidemark.server.metadata.AdoptionReporter;
 import io.tidemark.server.metadata.CatalogFile;
@@ -57,6 +58,7 @@ public final class MetadataService {
 
   private final NodeConfig config;
   private final NodeDirectory nodeDirectory;
+  private final NodeServices services;
   private final EventLoop eventLoop;
   private final long processNonce;
   private final long bootNonce;
@@ -89,6 +91,7 @@ public final class MetadataService {
   public MetadataService(ReplicaManager replicas, NodeEnvironment environment, DataDirectory dataDirectory,
       List<LogDescriptor> storedLogs) throws IOException {
     config = replicas.getConfig();
+    services = replicas.getServices();
     nodeDirectory = replicas.getNodeDirectory();
     EventLoopContext loop = replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID);
     eventLoop = loop.eventLoop();
@@ -163,7 +166,7 @@ public final class MetadataService {
 
   void registerHandlers(RequestTable.Builder table) {
     new NodeStatusHandlers(executor, this::describeCluster, this::describeNode, diskProbe,
-        peerProbes).registerHandlers(table);
+        peerProbes, services).registerHandlers(table);
     new CatalogHandlers(executor, logLookup, administration).registerHandlers(table);
     new ControllerHandlers(executor, metadataLog, controllerHost).registerHandlers(table);
   }

@@ -37,6 +37,7 @@ public final class RequestRouter {
     ReplicaHandlers.registerHandlers(table);
     new SubscriptionHandlers(replicas, metadata).registerHandlers(table);
     new SnapshotHandlers(replicas.getResources()).registerHandlers(table);
+    new ProxyHandlers(replicas.getServices().proxies()).registerHandlers(table);
     requests = table.build();
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.ProxyRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.runtime.OpenRequestLimit;
 import io.tidemark.server.runtime.Responder;
@@ -24,9 +25,9 @@ import java.util.stream.Stream;
  * {@link AppendHandlers}, which {@link RequestRouter} calls once. Immutable.
  */
 final class RequestTable {
-  /** The security layer answers an {@link AccessRequest} before it reaches this table. The others are not requests. */
+  /** The security layer answers the last two before they reach this table. The others are not requests. */
   private static final Set<Class<?>> EXCLUDED_TYPES =
-      Set.of(Response.class, PeerMessage.class, Handshake.class, AccessRequest.class);
+      Set.of(Response.class, PeerMessage.class, Handshake.class, AccessRequest.class, ProxyRequest.ReaderCheck.class);
   private static final Registration REJECTION =
       new Registration(true, (message, context) -> context.responder().respond(
           Failure.of(ErrorCode.MALFORMED_REQUEST, message.getClass().getSimpleName() + " is not a client request")));

@@ -19,7 +19,8 @@ record SubscriptionHandlers(ReplicaManager replicas, MetadataService metadata) {
     ClientSubscriptions subscriptions = context.client().getSubscriptions();
     MemoryQuota quota = replicas.getResources().getReadQuota(request.logId());
     context.client().getRouter().routeRequest(request, context,
-        replica -> subscriptions.openSubscription(replica, context.connection(), context.requestId(), request, quota),
+        replica -> subscriptions.openSubscription(replica::submitSubscription, context.connection(),
+            context.requestId(), request, quota),
         location -> {
           var subscription = new ForwardedSubscription(replicas.getLoopContext(request.logId()), quota,
               context.connection(), request, context.responder());

@@ -121,6 +121,7 @@ final class AccessPolicy {
     return switch (permission) {
       case Permission.Authenticated _ -> true;
       case Permission.NodeOnly _ -> false;
+      case Permission.ProxyOnly _ -> false;
       case Permission.Either either -> isGranted(user, either.first()) || isGranted(user, either.second());
       case Permission.Describe describe -> hasGrant(user, describe.logName(), _ -> true);
       case Permission.AnyCheckpoint needed -> grants.values().stream().flatMap(Set::stream)

@@ -117,6 +117,12 @@ public final class CertificateAuthority {
         KeyPurposeId.id_kp_serverAuth);
   }
 
+  /** Issues or renews a read proxy's certificate. {@code hosts} are the names and addresses by which it is reached. */
+  public TlsFiles issueProxyCertificate(String name, List<String> hosts, Duration validity) throws IOException {
+    return issueCertificate(Identity.ofProxy(Names.requireValidName("proxy name", name)), hosts, validity,
+        KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth);
+  }
+
   /** Issues or renews a user's certificate. */
   public TlsFiles issueUserCertificate(String name, Duration validity) throws IOException {
     return issueCertificate(Identity.ofUser(Names.requireValidName("user name", name)), List.of(), validity,

@@ -3,6 +3,7 @@ package io.tidemark.server.security;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.transport.tls.TlsFiles;
 import java.nio.file.Path;
+import java.util.Locale;
 
 /**
  * The file names in the directory of a {@link CertificateAuthority}. They are separate from that class because loading
@@ -16,7 +17,7 @@ public final class CertificateFiles {
 
   /** Returns the files of {@code identity}. */
   public static TlsFiles getFiles(Path directory, Identity identity) {
-    return getFiles(directory, (identity.kind() == Identity.Kind.NODE ? "node-" : "user-") + identity.name());
+    return getFiles(directory, identity.kind().name().toLowerCase(Locale.ROOT) + "-" + identity.name());
   }
 
   static TlsFiles getAuthorityFiles(Path directory) {

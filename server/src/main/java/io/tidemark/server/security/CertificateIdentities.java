@@ -1,30 +1,50 @@
 package io.tidemark.server.security;
 
+import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.model.Identity;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 
 /**
- * Reads the identity in a certificate: the subject alternative name {@code tidemark://CLUSTER/node/ID} or
+ * Reads the identity in a certificate: the subject alternative name {@code tidemark://CLUSTER/node/ID},
+ * {@code tidemark://CLUSTER/proxy/NAME} or
  * {@code tidemark://CLUSTER/user/NAME}, or else, if that is enabled, the common name as a user name.
  */
 final class CertificateIdentities {
   private static final String URI_PREFIX = "tidemark://";
   private static final Pattern URI_PATTERN = Pattern
-      .compile(URI_PREFIX + "([^/]+)/(?:node/([1-9]\\d{0,9})|user/([^/]+))");
+      .compile(URI_PREFIX + "([^/]+)/(?:node/([1-9]\\d{0,9})|user/([^/]+)|proxy/([\\w.-]+))");
   private static final int URI_NAME_TYPE = 6;
 
   private CertificateIdentities() {}
 
   static String formatUri(String clusterId, Identity identity) {
-    return URI_PREFIX + clusterId + (identity.kind() == Identity.Kind.NODE ? "/node/" : "/user/") + identity.name();
+    return URI_PREFIX + clusterId + "/" + identity.kind().name().toLowerCase(Locale.ROOT) + "/" + identity.name();
+  }
+
+  /** Returns a completed future, which fails with a {@link TidemarkException} if there is no valid identity. */
+  static CompletableFuture<Identity> authenticateClient(Optional<X509Certificate> certificate, String clusterId,
+      boolean acceptCommonName) {
+    try {
+      X509Certificate presented = certificate.orElseThrow(() -> new CertificateException(
+          "the client presented neither a token nor a certificate from an authority that the node trusts"));
+      presented.checkValidity();
+      return CompletableFuture.completedFuture(parseIdentity(presented, clusterId, acceptCommonName));
+    } catch (CertificateException e) {
+      return CompletableFuture
+          .failedFuture(TidemarkException.of(ErrorCode.UNAUTHENTICATED, String.valueOf(e.getMessage())));
+    }
   }
 
   /** Throws if the certificate names no valid identity, or one of another cluster. */
@@ -48,6 +68,9 @@ final class CertificateIdentities {
     if (!matcher.group(1).equals(clusterId)) {
       throw new CertificateException(
           "the certificate is for cluster " + Names.quote(matcher.group(1)) + ", not for cluster " + clusterId);
+    }
+    if (matcher.group(4) != null) {
+      return Identity.ofProxy(matcher.group(4));
     }
     return matcher.group(2) != null
         ? new Identity(Identity.Kind.NODE, matcher.group(2), "")

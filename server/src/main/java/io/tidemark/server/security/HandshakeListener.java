@@ -17,6 +17,7 @@ import io.tidemark.transport.ResponseBudget;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,16 +30,19 @@ final class HandshakeListener implements ConnectionListener {
   /** A close with unread input resets the connection, which could discard the refusal before the client reads it. */
   private static final long CLOSE_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final NodeSecurity security;
+  private final ConnectionGate security;
   private final ConnectionListener target;
+  private final Function<Identity, ConnectionListener> createAdmittedListener;
   private final IntFunction<Handshake.Accepted> acceptance;
   private final ConnectionLimiter.Slot slot;
   private @Nullable ConnectionListener admitted;
   private boolean started;
   private boolean ended;
 
-  HandshakeListener(NodeSecurity security, Connection connection, ConnectionListener target,
-      IntFunction<Handshake.Accepted> acceptance) {
+  /** {@code target} supplies the connection's memory limits, and is told if it closes before its admission. */
+  HandshakeListener(ConnectionGate security, Connection connection, ConnectionListener target,
+      Function<Identity, ConnectionListener> createAdmittedListener, IntFunction<Handshake.Accepted> acceptance) {
+    this.createAdmittedListener = createAdmittedListener;
     this.acceptance = acceptance;
     this.security = security;
     this.target = target;
@@ -117,7 +121,7 @@ final class HandshakeListener implements ConnectionListener {
     boolean isAllowed = switch (authenticated.kind()) {
       case UNRESTRICTED -> true;
       case NODE -> claimed.kind() == Identity.Kind.USER || claimed.equals(authenticated);
-      case USER -> false;
+      case USER, PROXY -> false;
     };
     if (!isAllowed) {
       throw TidemarkException.of(ErrorCode.UNAUTHENTICATED,
@@ -129,7 +133,7 @@ final class HandshakeListener implements ConnectionListener {
   private boolean admitConnection(Connection connection, Identity identity) {
     slot.admitIdentity(identity).ifPresent(failure -> refuseConnection(connection, failure));
     if (!ended) {
-      admitted = security.guardRequests(identity, target);
+      admitted = createAdmittedListener.apply(identity);
     }
     return !ended;
   }

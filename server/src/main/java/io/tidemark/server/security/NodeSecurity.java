@@ -19,7 +19,6 @@ import io.tidemark.transport.Network;
 import io.tidemark.transport.tls.TlsContext;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Authenticates clients and checks their rights, for every listener of a node. A node without TLS gives every client
  * {@link Identity#UNRESTRICTED}, so a listener makes the same calls in both modes. Thread-safe and non-blocking.
  */
-public final class NodeSecurity {
+public final class NodeSecurity implements ConnectionGate {
   private static final String INVALID_TOKEN = "the token is unknown, expired or revoked; ask an admin for a new one";
 
   /** The first connections of a process take longer than later ones. */
@@ -75,7 +74,8 @@ public final class NodeSecurity {
   /** Returns the listener of a native connection, which passes to {@code target} only what its identity may send. */
   public ConnectionListener guardConnection(Connection connection, ConnectionListener target,
       ClusterIdentity identity) {
-    return new HandshakeListener(this, connection, target, identity::acceptHandshake);
+    return new HandshakeListener(this, connection, target, client -> guardRequests(client, target),
+        identity::acceptHandshake);
   }
 
   /**
@@ -87,6 +87,7 @@ public final class NodeSecurity {
   }
 
   /** Counts a refused connection or request, and logs at most one per second. */
+  @Override
   public void recordRefusal(String source, Failure failure) {
     refusals.recordRefusal(source, failure);
   }
@@ -97,10 +98,12 @@ public final class NodeSecurity {
   }
 
   /** Returns the context that every listener must use; empty on a node without TLS. */
+  @Override
   public Optional<TlsContext> getTls() {
     return tls;
   }
 
+  @Override
   public ConnectionLimiter getConnectionLimiter() {
     return limiter;
   }
@@ -119,6 +122,7 @@ public final class NodeSecurity {
    *
    * @param certificate from {@link TlsContext#findPeerCertificate}
    */
+  @Override
   public CompletableFuture<Identity> authenticate(Optional<X509Certificate> certificate, String token) {
     if (tls.isEmpty()) {
       return CompletableFuture.completedFuture(Identity.UNRESTRICTED);
@@ -129,16 +133,8 @@ public final class NodeSecurity {
           .thenApply(denial -> findTokenUser(hash)
               .orElseThrow(() -> TidemarkException.of(denial.or(() -> refuse(INVALID_TOKEN)).orElseThrow())));
     }
-    try {
-      X509Certificate presented = certificate.orElseThrow(() -> new CertificateException(
-          "the client presented neither a token nor a certificate from an authority that the node trusts"));
-      presented.checkValidity();
-      return CompletableFuture.completedFuture(
-          CertificateIdentities.parseIdentity(presented, config.clusterId(), config.security().acceptCommonNames()));
-    } catch (CertificateException e) {
-      return CompletableFuture
-          .failedFuture(TidemarkException.of(ErrorCode.UNAUTHENTICATED, String.valueOf(e.getMessage())));
-    }
+    return CertificateIdentities.authenticateClient(certificate, config.clusterId(),
+        config.security().acceptCommonNames());
   }
 
   /**
@@ -173,6 +169,11 @@ public final class NodeSecurity {
     if (tls.isEmpty() || identity.kind() == Identity.Kind.NODE) {
       return Optional.empty();
     }
+    if (identity.kind() == Identity.Kind.PROXY) {
+      return Permissions.isGrantedToProxies(permission)
+          ? Optional.empty()
+          : Optional.of(Failure.of(ErrorCode.ACCESS_DENIED, identity.getActor() + " may only read logs"));
+    }
     if (identity.kind() != Identity.Kind.USER) {
       return refuse("the client is not authenticated");
     }
@@ -182,6 +183,7 @@ public final class NodeSecurity {
     boolean isAllowed = switch (permission) {
       case Permission.Authenticated _ -> true;
       case Permission.NodeOnly _ -> false;
+      case Permission.ProxyOnly _ -> false;
       default -> config.security().adminUsers().contains(identity.name())
           || store.isComplete() && store.getPolicy().isGranted(identity.name(), permission);
     };
@@ -289,6 +291,7 @@ public final class NodeSecurity {
           + " on log " + Names.quote(needed.logName()) + nextStep;
       case Permission.AnyCheckpoint needed -> "user " + user + " has no grant of the right 'checkpoint' for consumer "
           + Names.quote(needed.consumerName()) + " on any log" + nextStep;
+      case Permission.ProxyOnly _ -> "only read proxies may send this request, not user " + user;
       default -> "only nodes may send this request, not user " + user;
     };
   }

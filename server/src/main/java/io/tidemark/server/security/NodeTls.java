@@ -2,6 +2,7 @@ package io.tidemark.server.security;
 
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ProxyConfig;
 import io.tidemark.transport.Credentials;
 import io.tidemark.transport.tls.TlsContext;
 import java.io.IOException;
@@ -30,6 +31,27 @@ public final class NodeTls {
       Identity identity = CertificateIdentities.parseIdentity(certificate, clusterId, false);
       if (identity.kind() != Identity.Kind.NODE) {
         throw new CertificateException("the certificate is for user " + identity.name() + ", not for a node");
+      }
+    });
+    return new Credentials(Optional.of(tls), "", Optional.empty());
+  }
+
+  /** Returns the credentials with which a read proxy listens and connects. */
+  public static Credentials loadCredentials(ProxyConfig config) throws IOException {
+    if (config.security().tlsFiles().isEmpty()) {
+      return Credentials.NONE;
+    }
+    TlsContext tls = TlsContext.loadForNode(config.security().tlsFiles().get(), certificate -> {
+      Identity identity = CertificateIdentities.parseIdentity(certificate, config.clusterId(), false);
+      if (identity.kind() != Identity.Kind.PROXY) {
+        throw new CertificateException("the certificate is for " + identity.getActor()
+            + ", not for a read proxy; issue one with 'tidemark certificate issue --proxy'");
+      }
+      CertificateHosts.requireHost(certificate, config.address().host());
+    }, certificate -> {
+      Identity identity = CertificateIdentities.parseIdentity(certificate, config.clusterId(), false);
+      if (identity.kind() == Identity.Kind.USER) {
+        throw new CertificateException("the certificate is for user " + identity.name() + ", not for a node or proxy");
       }
     });
     return new Credentials(Optional.of(tls), "", Optional.empty());

@@ -9,6 +9,9 @@ public sealed interface Permission {
   Permission AUTHENTICATED = new Authenticated();
   /** A node of this cluster. */
   Permission NODE = new NodeOnly();
+  /** A read proxy of this cluster. */
+  Permission PROXY = new ProxyOnly();
+
   /** The right {@code admin} on every log, which operations on nodes and tokens need. */
   Permission CLUSTER_ADMIN = of(Right.ADMIN, Grant.WILDCARD);
 
@@ -17,6 +20,9 @@ public sealed interface Permission {
 
   /** See {@link #NODE}. */
   record NodeOnly() implements Permission {}
+
+  /** See {@link #PROXY}. */
+  record ProxyOnly() implements Permission {}
 
   /** Any right on the log: its status, offsets, settings, consumers and decisions are visible with each. */
   record Describe(String logName) implements Permission {}

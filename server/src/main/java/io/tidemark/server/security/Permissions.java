@@ -9,6 +9,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.ProxyRequest;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SnapshotCommand;
@@ -78,10 +79,18 @@ public final class Permissions {
       case NodeRequest.ListLogs list -> list.nodeId() == 0 ? Permission.AUTHENTICATED : Permission.CLUSTER_ADMIN;
       case NodeRequest.ResolveLog resolve -> new Permission.Describe(resolve.name());
       case NodeRequest.CreateLog create -> Permission.of(Right.ADMIN, create.name());
+      case ProxyRequest _ -> Permission.PROXY;
       case AccessRequest.ListAccess _ -> Permission.AUTHENTICATED;
       case AccessRequest.ChangeAccess request -> forChange(request.change());
       default -> Permission.NODE;
     };
+  }
+
+  /** Returns whether every read proxy has {@code permission}. */
+  static boolean isGrantedToProxies(Permission permission) {
+    return permission.equals(Permission.AUTHENTICATED) || permission.equals(Permission.PROXY)
+        || permission instanceof Permission.Describe
+        || permission instanceof Permission.LogRight needed && needed.right() == Right.READ;
   }
 
   /** Returns whether the right {@code admin} is among those that {@code permission} asks for. */
@@ -125,6 +134,7 @@ public final class Permissions {
       case SnapshotRequest.FinishSnapshot _ -> Permission.of(Right.SNAPSHOT, logName);
       case LogRequest.Inspect _ -> new Permission.Describe(logName);
       case ReplicaRequest.DescribeReplica _ -> new Permission.Describe(logName);
+      case ReplicaRequest.GetReadState _ -> Permission.PROXY;
       case ReplicaRequest.TrustDisk _ -> Permission.of(Right.ADMIN, logName);
       case ReplicaRequest.TransferLeadership _ -> Permission.of(Right.ADMIN, logName);
       default -> Permission.NODE;

@@ -2,6 +2,7 @@ package io.tidemark.server.security;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidemark.client.internal.Failures;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.AccessRequest;
@@ -10,10 +11,13 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.ProxyRequest;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.Right;
 import io.tidemark.server.runtime.ForwardingPolicy;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.transport.Connection;
@@ -66,7 +70,8 @@ final class RequestGuard implements ConnectionListener {
       connection.send(0, Failure.of(ErrorCode.UNAUTHENTICATED,
           "the connection is authenticated as " + identity.getActor() + ", not as node " + hello.senderId()));
       connection.close();
-    } else if (!isRestricted && !(message instanceof AccessRequest) || message instanceof StreamControl) {
+    } else if (!isRestricted && !(message instanceof AccessRequest || message instanceof ProxyRequest.ReaderCheck)
+        || message instanceof StreamControl) {
       target.onMessage(connection, requestId, message, payload);
     } else {
       guardRequest(connection, requestId, message, payload);
@@ -121,6 +126,12 @@ final class RequestGuard implements ConnectionListener {
       }
       switch (message) {
         case AccessRequest request -> administration.handleRequest(identity, request, responder);
+        case ProxyRequest.AuthenticateReader request -> security.authenticate(Optional.empty(), request.token())
+            .whenComplete((reader, error) -> responder
+                .respond(error == null ? new ReadResponse.ReaderIdentity(reader) : Failures.unwrapFailure(error)));
+        case ProxyRequest.AuthorizeReader request ->
+            security.authorize(request.reader(), Permission.of(Right.READ, request.logName()))
+                .thenAccept(denial -> responder.respond(denial.isPresent() ? denial.get() : Response.DONE));
         case NodeRequest.ListLogs request -> listVisibleLogs(request, responder);
         case NodeRequest.ListMoves request -> listVisibleMoves(request, responder);
         default -> {

@@ -60,6 +60,9 @@ public final class SimulationRun {
       if (seed % 7 < 2) {
         workload.startPositionTokenUser();
       }
+      if (seed % 11 < 3) {
+        workload.startProxies();
+      }
       if (seed % 3 == 0) {
         workload.startLateSender(new SeededRandom(~seed));
       }

@@ -7,6 +7,7 @@ import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ProxyConfig;
 import io.tidemark.simulation.invariant.CommittedLog;
 import io.tidemark.simulation.invariant.Coverage;
 import io.tidemark.simulation.invariant.InvariantChecker;
@@ -35,6 +36,7 @@ import java.util.stream.IntStream;
  */
 public final class SimulatedCluster {
   private static final int FIRST_CLIENT_HOST_ID = 101;
+  private static final int FIRST_PROXY_HOST_ID = 100_001;
   private static final int RACK_COUNT = 3;
   private static final Map<String, String> COMMON_SETTINGS =
       Map.of("cluster-id", "simulation", "data-directory", "/data", "insecure", "true");
@@ -43,6 +45,7 @@ public final class SimulatedCluster {
   private final World world;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
+  private final List<SimulatedProxy> proxies = new ArrayList<>();
   private final Map<Integer, Map<String, String>> addedNodeSettings = new TreeMap<>();
 
   SimulatedCluster(ClusterBuilder parameters) {
@@ -118,6 +121,20 @@ public final class SimulatedCluster {
     clients.add(new SimulatedClient(world, hostId, nodes.stream().map(node -> node.getInfo().address()).toList(),
         options.actor("client-" + hostId).build()));
     return clients.getLast();
+  }
+
+  /** Starts a read proxy on a host of its own. */
+  public SimulatedProxy addProxy(String rack, String cacheSize) {
+    int hostId = FIRST_PROXY_HOST_ID + proxies.size();
+    String bootstrap = nodes.stream().map(node -> node.getInfo().address().toString()).collect(Collectors.joining(","));
+    proxies.add(new SimulatedProxy(world, hostId, ProxyConfig.parse(Map.of("bootstrap", bootstrap, "address",
+        "proxy-" + hostId + ":7400", "rack", rack, "tail-cache-bytes", cacheSize, "insecure", "true"))));
+    proxies.getLast().start();
+    return proxies.getLast();
+  }
+
+  public List<SimulatedProxy> getProxies() {
+    return Collections.unmodifiableList(proxies);
   }
 
   public SimulatedNetwork getNetwork() {
@@ -263,10 +280,12 @@ public final class SimulatedCluster {
   /** Closes the clients, stops the running nodes in order, and checks that they leak no buffer and no file. */
   public void stopAndCheckLeaks() {
     clients.forEach(client -> client.getAsyncClient().close());
+    proxies.forEach(SimulatedProxy::stop);
     nodes.forEach(SimulatedNode::stop);
     runUntil("the nodes to stop", () -> nodes.stream().noneMatch(SimulatedNode::isRunning), DEFAULT_TIMEOUT);
     runFor(Duration.ofSeconds(1));
     clients.forEach(SimulatedClient::checkNoLeak);
+    proxies.forEach(SimulatedProxy::checkNoLeak);
   }
 
   /** Returns one line for each replica, for the message of a failure. */

@@ -5,13 +5,17 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReadResponse;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 
 /** An answer about the end of the log covers all that was committed when the request was sent, and nothing beyond. */
 final class ReadsAreCurrent extends Invariant {
   @Override
   void onResponse(CommittedLog log, SentRequest request, Response response, ByteBuf payload) {
-    if (response instanceof Response.Offsets offsets) {
+    if (response instanceof ReadResponse.ReadState state) {
+      onResponse(log, request, new Response.Offsets(state.floorOffset(), state.endOffset()), payload);
+    } else if (response instanceof Response.Offsets offsets
+        && !(request.message() instanceof ReplicaRequest.GetReadState get && get.local())) {
       require(offsets.floorOffset() >= request.floorOffset(), "%s is below the earlier floor %s", offsets,
           request.floorOffset());
       requireEndOffset(log, request, offsets.endOffset(), request.commitOffset());

@@ -4,8 +4,10 @@ import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.simulation.cluster.SimulatedProxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** Queries the end of the log and reads from any offset and replica, at times too slowly for its credit. */
 final class Reader extends Actor {
@@ -28,6 +30,10 @@ final class Reader extends Actor {
     int nodeId = random.nextBoolean() ? 0 : random.drawElement(context.cluster().getNodes()).getNodeId();
     SubscriptionSpec spec = new SubscriptionSpec(fromOffset, random.nextBoolean(), random.drawChance(0.2), nodeId, "",
         Duration.ofSeconds(1));
+    List<SimulatedProxy> proxies = context.cluster().getProxies();
+    if (nodeId == 0 && !proxies.isEmpty() && random.drawChance(0.7)) {
+      spec = spec.withProxy(Optional.of(random.drawElement(proxies).getAddress()));
+    }
     CheckedSubscription subscription = new CheckedSubscription(this, spec);
     scheduleStep(5 * context.parameters().maxPauseNanos(), () -> {
       subscription.close();

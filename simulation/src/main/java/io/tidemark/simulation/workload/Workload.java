@@ -3,6 +3,7 @@ package io.tidemark.simulation.workload;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.cluster.SimulatedCluster;
+import io.tidemark.simulation.cluster.SimulatedProxy;
 import io.tidemark.simulation.runtime.SeededRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,6 +44,16 @@ public final class Workload {
   public void startNodeOperator() {
     Actor operator = new NodeOperator(context);
     operator.scheduleStep(operator::start);
+  }
+
+  /** Starts read proxies in the rack of some clients, each with its faults and with readers that name it. */
+  public void startProxies() {
+    for (int count = context.random().nextInt(1, 4); count > 0; count--) {
+      SimulatedProxy proxy =
+          context.cluster().addProxy("rack-1", context.random().drawElement(List.of("4KiB", "64KiB", "96MiB")));
+      List.of(new ProxyOperator(context, proxy), new Reader(context), new Reader(context))
+          .forEach(actor -> actor.scheduleStep(actor::start));
+    }
   }
 
   /** Starts a user whose commands carry current and stale position tokens. */

@@ -22,9 +22,13 @@ final class TailReader implements SubscriptionListener {
   int subscribeCount;
 
   TailReader(Scenario scenario, long fromOffset) {
+    this(scenario, fromOffset, ClientOptions.builder());
+  }
+
+  TailReader(Scenario scenario, long fromOffset, ClientOptions.Builder options) {
     this.scenario = scenario;
     nextOffset = fromOffset;
-    SimulatedClient host = scenario.cluster.createClient(ClientOptions.builder());
+    SimulatedClient host = scenario.cluster.createClient(options);
     scenario.cluster.getNetwork().addObserver(frame -> {
       if (frame.receiverId() == host.getHostId() && frame.message() instanceof ReadResponse.Subscribed) {
         servingNodeId = frame.senderId();

@@ -1,0 +1,32 @@
+package io.tidemark.protocol.message;
+
+import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.ProxyInfo;
+
+/** From a read proxy to any node. Needs format 3, which a {@link ReadResponse.ProxyList} proves. */
+public sealed interface ProxyRequest extends Message {
+  /**
+   * Makes the node list the proxy for {@code lifetimeMillis}. Answered with a {@link ReadResponse.ProxyList} of the
+   * other proxies that follow any of the same logs.
+   */
+  @WireTag(189)
+  record AnnounceProxy(ProxyInfo proxy, int lifetimeMillis) implements ProxyRequest {}
+
+  /** Asks about a reader of the proxy. The node's security layer answers. */
+  sealed interface ReaderCheck extends ProxyRequest {}
+
+  /** Answered with {@link ReadResponse.ReaderIdentity}. */
+  @WireTag(190)
+  record AuthenticateReader(String token) implements ReaderCheck {
+    /** Omits the token. */
+    @Override
+    public String toString() {
+      return "AuthenticateReader[]";
+    }
+  }
+
+  /** Answered with {@link Response.Done} if {@code reader} has the right to read the log. */
+  @WireTag(191)
+  record AuthorizeReader(Identity reader, String logName) implements ReaderCheck {}
+}

@@ -1,0 +1,21 @@
+package io.tidemark.protocol.model;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A read proxy, as of its latest announcement.
+ *
+ * @param readerCount the number of open subscriptions
+ * @param lagRecords the most committed records of any followed log that the proxy lacks
+ * @param stalenessMillis the longest time for which the proxy could not confirm that a followed log is current
+ * @param logIds the followed logs; only those shared with the recipient, if that is another proxy, and otherwise none
+ */
+public record ProxyInfo(Address address, String rack, int readerCount, long lagRecords, long stalenessMillis,
+    List<Long> logIds) {
+  /** Returns this proxy with only those of its logs that are in {@code retainedLogIds}. */
+  public ProxyInfo retainLogs(Set<Long> retainedLogIds) {
+    return new ProxyInfo(address, rack, readerCount, lagRecords, stalenessMillis,
+        logIds.stream().filter(retainedLogIds::contains).toList());
+  }
+}

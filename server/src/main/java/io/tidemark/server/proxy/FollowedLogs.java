@@ -1,0 +1,80 @@
+package io.tidemark.server.proxy;
+
+import io.tidemark.client.TidemarkException;
+import io.tidemark.client.internal.Failures;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ProxyInfo;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The logs that a proxy follows: each from its first reader until it is idle, stale, restored or deleted. */
+final class FollowedLogs {
+  private static final int MAX_LOG_COUNT = 4_096;
+
+  private final ProxyContext context;
+  private final Map<Long, CompletableFuture<FollowedLog>> lookups = new HashMap<>();
+  private final Map<Long, FollowedLog> logs = new LinkedHashMap<>();
+
+  FollowedLogs(ProxyContext context) {
+    this.context = context;
+  }
+
+  /** Returns the log, after looking it up in the catalog if it is not followed yet. */
+  CompletableFuture<FollowedLog> openLog(long logId) {
+    FollowedLog log = logs.get(logId);
+    if (log != null) {
+      return CompletableFuture.completedFuture(log);
+    }
+    CompletableFuture<FollowedLog> lookup = lookups.get(logId);
+    if (lookup != null) {
+      return lookup;
+    }
+    if (logs.size() + lookups.size() >= MAX_LOG_COUNT) {
+      return CompletableFuture.failedFuture(
+          TidemarkException.of(ErrorCode.OVERLOADED, "it follows " + MAX_LOG_COUNT + " other logs"));
+    }
+    lookup = context.client().callAnyNode(new NodeRequest.ListLogs(logId, 1, 0), ReadStateTracker.BARRIER_TIMEOUT)
+        .thenApply(response -> addLog(logId, Failures.castResponse(response, Response.LogList.class)));
+    lookups.put(logId, lookup);
+    lookup.whenComplete((_, _) -> lookups.remove(logId));
+    return lookup;
+  }
+
+  ProxyInfo describeProxy() {
+    long nowNanos = context.getEventLoop().getNanoTime();
+    Collection<FollowedLog> all = logs.values();
+    return new ProxyInfo(context.config().address(), context.config().rack(),
+        all.stream().mapToInt(FollowedLog::getReaderCount).sum(),
+        all.stream().mapToLong(FollowedLog::getLagRecords).max().orElse(0),
+        TimeUnit.NANOSECONDS
+            .toMillis(all.stream().mapToLong(log -> log.measureStalenessNanos(nowNanos)).max().orElse(0)),
+        all.stream().sorted(Comparator.comparingInt(FollowedLog::getReaderCount).reversed())
+            .limit(Limits.MAX_ANNOUNCED_LOG_COUNT).map(log -> log.getLocation().logId()).toList());
+  }
+
+  void onTick(long nowNanos) {
+    List.copyOf(logs.values()).forEach(log -> log.onTick(nowNanos));
+    context.cursors().closeIdleCursors(nowNanos);
+  }
+
+  void close() {
+    List.copyOf(logs.values()).forEach(log -> log.close(log.createUnavailableFailure()));
+  }
+
+  private FollowedLog addLog(long logId, Response.LogList page) {
+    Response.LogLocation location = page.logs().stream().filter(listed -> listed.logId() == logId).findFirst()
+        .orElseThrow(() -> TidemarkException.of(ErrorCode.UNKNOWN_LOG, "no log has the id " + logId));
+    var log = new FollowedLog(context, location, () -> logs.remove(logId));
+    logs.put(logId, log);
+    return log;
+  }
+}

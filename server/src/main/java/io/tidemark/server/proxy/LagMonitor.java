@@ -1,0 +1,63 @@
+package io.tidemark.server.proxy;
+
+import io.tidemark.client.internal.AsyncClient;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ReplicaRequest;
+import io.tidemark.protocol.message.Response;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Measures how far a proxy is behind a log, by asking a replica for the end offset once a second. A stream that is cut
+ * off looks like an idle log otherwise. The question has no barrier, so an idle log keeps sleeping.
+ */
+final class LagMonitor {
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final AsyncClient client;
+  private final Response.LogLocation location;
+  private final LongSupplier getReceivedOffset;
+  private long knownEndOffset;
+  /** When the proxy last received records, or was known to have all of them. */
+  private long lastProgressNanos;
+  private long lastPollNanos;
+  private boolean polling;
+
+  LagMonitor(AsyncClient client, Response.LogLocation location, LongSupplier getReceivedOffset) {
+    this.client = client;
+    this.location = location;
+    this.getReceivedOffset = getReceivedOffset;
+    lastProgressNanos = client.getEventLoop().getNanoTime();
+    lastPollNanos = lastProgressNanos;
+  }
+
+  long getLagRecords() {
+    return Math.max(0, knownEndOffset - getReceivedOffset.getAsLong());
+  }
+
+  long measureStalenessNanos(long nowNanos) {
+    return nowNanos - lastProgressNanos;
+  }
+
+  void recordProgress() {
+    lastProgressNanos = client.getEventLoop().getNanoTime();
+  }
+
+  void pollIfDue(long nowNanos) {
+    if (polling || nowNanos - lastPollNanos < POLL_INTERVAL_NANOS) {
+      return;
+    }
+    polling = true;
+    lastPollNanos = nowNanos;
+    client.callReplicas(location, new ReplicaRequest.GetReadState(location.logId(), true, LogRequest.FROM_END, ""),
+        ReadStateTracker.BARRIER_TIMEOUT).whenComplete((response, _) -> {
+          polling = false;
+          if (response instanceof Response.Offsets offsets) {
+            knownEndOffset = Math.max(knownEndOffset, offsets.endOffset());
+            if (getLagRecords() == 0) {
+              recordProgress();
+            }
+          }
+        });
+  }
+}

@@ -1,0 +1,25 @@
+package io.tidemark.server.proxy;
+
+import io.tidemark.client.internal.AsyncClient;
+import io.tidemark.protocol.model.ProxyInfo;
+import io.tidemark.server.config.ProxyConfig;
+import io.tidemark.transport.EventLoop;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * What the followed logs of a proxy share. All of it is confined to the event loop of {@code client}.
+ *
+ * @param getPeers returns the other proxies that follow any of the same logs, as of the latest announcement
+ */
+record ProxyContext(ProxyConfig config, AsyncClient client, TailCache.Budget cacheBudget, BacklogCursors cursors,
+    Supplier<List<ProxyInfo>> getPeers) {
+  EventLoop getEventLoop() {
+    return client.getEventLoop();
+  }
+
+  /** Returns how error messages name this process. */
+  String getServerName() {
+    return "the read proxy at " + config.address();
+  }
+}

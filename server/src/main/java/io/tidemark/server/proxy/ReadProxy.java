@@ -1,0 +1,97 @@
+package io.tidemark.server.proxy;
+
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.internal.AsyncClient;
+import io.tidemark.protocol.Units;
+import io.tidemark.server.config.ProxyConfig;
+import io.tidemark.server.runtime.NodeResources;
+import io.tidemark.server.runtime.ResourceLimits;
+import io.tidemark.server.security.ProxySecurity;
+import io.tidemark.transport.Connection;
+import io.tidemark.transport.ConnectionListener;
+import io.tidemark.transport.EventLoop;
+import io.tidemark.transport.Network;
+import java.io.IOException;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A process without a disk or a node id that serves subscriptions in place of the replicas. The first event loop
+ * receives and caches all logs; every loop sends to its own readers.
+ */
+public final class ReadProxy {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReadProxy.class);
+  private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final ProxyContext context;
+  private final AsyncClient backlogClient;
+  private final NodeResources resources;
+  private final ProxySecurity security;
+  private final Announcer announcer;
+  private final FollowedLogs logs;
+  private boolean stopped;
+
+  private ReadProxy(ProxyConfig config, Network network, ResourceLimits limits, RandomGenerator random) {
+    EventLoop loop = network.getEventLoops().getFirst();
+    ClientOptions.Builder options =
+        ClientOptions.builder().clusterId(config.clusterId()).rack(config.rack()).actor("proxy").useProxies(false);
+    var client =
+        new AsyncClient(network, loop, config.bootstrap(), options.build(), new SplittableRandom(random.nextLong()));
+    // It has its own connections, so that new records never wait behind old ones.
+    backlogClient = new AsyncClient(network, loop, config.bootstrap(),
+        options.readWindowBytes(BacklogCursors.WINDOW_BYTES).build(), new SplittableRandom(random.nextLong()));
+    resources = new NodeResources(limits, loop);
+    security = new ProxySecurity(config, network.getCredentials().tls(), client, resources);
+    announcer = new Announcer(client);
+    context = new ProxyContext(config, client, new TailCache.Budget(config.tailCacheBytes()),
+        new BacklogCursors(backlogClient), announcer::getPeers);
+    logs = new FollowedLogs(context);
+  }
+
+  /** Listens, and announces the proxy once a node answers. {@code network} carries the proxy's own credentials. */
+  public static ReadProxy start(ProxyConfig config, Network network, ResourceLimits limits, RandomGenerator random)
+      throws IOException {
+    if (config.tailCacheBytes() > limits.directBytes() / 3) {
+      throw new IllegalArgumentException("tail-cache-bytes=" + Units.formatSize(config.tailCacheBytes())
+          + " exceeds a third of the direct memory; lower it, or raise -XX:MaxDirectMemorySize");
+    }
+    var proxy = new ReadProxy(config, network, limits, random);
+    network.listen(config.listenAddress(), proxy::acceptConnection);
+    proxy.context.getEventLoop().execute(() -> {
+      proxy.announcer.announceRepeatedly(proxy.logs::describeProxy);
+      proxy.runTick();
+    });
+    LOGGER.info("the read proxy of rack {} listens on {}", config.rack(), config.listenAddress());
+    return proxy;
+  }
+
+  /** Sends the readers elsewhere and releases the cache. The caller closes the network afterwards. */
+  public CompletableFuture<Void> stop() {
+    return CompletableFuture.runAsync(() -> {
+      stopped = true;
+      announcer.close();
+      logs.close();
+      backlogClient.close();
+      context.client().close();
+    }, context.getEventLoop());
+  }
+
+  private ConnectionListener acceptConnection(Connection connection) {
+    if (!announcer.knowsCluster()) {
+      connection.close();
+    }
+    return security.guardConnection(connection, rights -> new ReaderConnection(context, logs, resources, rights),
+        announcer::acceptHandshake);
+  }
+
+  private void runTick() {
+    if (!stopped) {
+      logs.onTick(context.getEventLoop().getNanoTime());
+      context.getEventLoop().schedule(TICK_INTERVAL_NANOS, this::runTick);
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package io.tidemark.server.security;
+
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.transport.tls.TlsContext;
+import java.security.cert.X509Certificate;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** What a {@link HandshakeListener} needs from its process, which is a node or a read proxy. */
+interface ConnectionGate {
+  /** Returns the context that every listener must use; empty without TLS. */
+  Optional<TlsContext> getTls();
+
+  ConnectionLimiter getConnectionLimiter();
+
+  /** Identifies a client by its token, or by its certificate if {@code token} is empty. */
+  CompletableFuture<Identity> authenticate(Optional<X509Certificate> certificate, String token);
+
+  /** Counts a refused connection or request, and logs at most one per second. */
+  void recordRefusal(String source, Failure failure);
+}

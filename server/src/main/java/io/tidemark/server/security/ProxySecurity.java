@@ -1,0 +1,151 @@
+package io.tidemark.server.security;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.client.internal.AsyncClient;
+import io.tidemark.client.internal.Failures;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Handshake;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.ProxyRequest;
+import io.tidemark.protocol.message.ReadResponse;
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.server.config.ProxyConfig;
+import io.tidemark.server.runtime.NodeResources;
+import io.tidemark.transport.Connection;
+import io.tidemark.transport.ConnectionListener;
+import io.tidemark.transport.MemoryQuota;
+import io.tidemark.transport.ResponseBudget;
+import io.tidemark.transport.tls.TlsContext;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/** Authenticates the readers of a proxy and checks their rights. It holds no grants or tokens, and asks the nodes. */
+public final class ProxySecurity implements ConnectionGate {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+  private static final long RECHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Stands in for a connection's listener until it is admitted. */
+  private record UnadmittedListener(NodeResources resources) implements ConnectionListener {
+    @Override
+    public MemoryQuota getFrameQuota() {
+      return resources.getRequestQuota();
+    }
+
+    @Override
+    public ResponseBudget getResponseBudget() {
+      return resources.getResponseBudget();
+    }
+
+    @Override
+    public void onMessage(Connection connection, long requestId, Message message, ByteBuf payload) {
+      connection.close();
+    }
+
+    @Override
+    public void onClosed(Connection connection, String reason) {}
+  }
+
+  private final ProxyConfig config;
+  private final Optional<TlsContext> tls;
+  private final AsyncClient client;
+  private final NodeResources resources;
+  private final ConnectionLimiter limiter;
+  private final RefusalLog refusals;
+
+  /** {@code client} has the proxy's own identity. */
+  public ProxySecurity(ProxyConfig config, Optional<TlsContext> tls, AsyncClient client, NodeResources resources) {
+    this.config = config;
+    this.tls = tls;
+    this.client = client;
+    this.resources = resources;
+    limiter = new ConnectionLimiter(config.security(), resources);
+    refusals = new RefusalLog(client.getEventLoop());
+  }
+
+  /** Returns a listener that passes the messages of an authenticated reader to a result of {@code createListener}. */
+  public ConnectionListener guardConnection(Connection connection,
+      Function<ReaderRights, ConnectionListener> createListener, IntFunction<Handshake.Accepted> acceptance) {
+    return new HandshakeListener(this, connection, new UnadmittedListener(resources),
+        reader -> createListener.apply(new ReaderRights(reader)), acceptance);
+  }
+
+  @Override
+  public Optional<TlsContext> getTls() {
+    return tls;
+  }
+
+  @Override
+  public ConnectionLimiter getConnectionLimiter() {
+    return limiter;
+  }
+
+  @Override
+  public CompletableFuture<Identity> authenticate(Optional<X509Certificate> certificate, String token) {
+    if (tls.isEmpty()) {
+      return CompletableFuture.completedFuture(Identity.UNRESTRICTED);
+    }
+    return token.isEmpty()
+        ? CertificateIdentities.authenticateClient(certificate, config.clusterId(),
+            config.security().acceptCommonNames())
+        : client.callAnyNode(new ProxyRequest.AuthenticateReader(token), REQUEST_TIMEOUT)
+            .thenApply(response -> Failures.castResponse(response, ReadResponse.ReaderIdentity.class).identity());
+  }
+
+  @Override
+  public void recordRefusal(String source, Failure failure) {
+    refusals.recordRefusal(source, failure);
+  }
+
+  /** The rights of one connection. Used on the event loop of the proxy's client. */
+  public final class ReaderRights {
+    private final Identity reader;
+    private final Set<String> watchedLogNames = new HashSet<>();
+    private boolean closed;
+
+    private ReaderRights(Identity reader) {
+      this.reader = reader;
+    }
+
+    /**
+     * Completes with the reason why the reader may not read the log, if any. A right that is granted is checked again
+     * every second, and {@code onRevoked} runs once no node confirms it.
+     */
+    public CompletableFuture<Optional<Failure>> authorizeRead(String logName, Runnable onRevoked) {
+      if (tls.isEmpty() || reader.kind() != Identity.Kind.USER) {
+        return CompletableFuture.completedFuture(Optional.empty());
+      }
+      return requestDecision(logName).thenApply(denial -> {
+        if (denial.isEmpty() && watchedLogNames.add(logName)) {
+          scheduleRecheck(logName, onRevoked);
+        }
+        return denial;
+      });
+    }
+
+    /** Ends the repeated checks. */
+    public void close() {
+      closed = true;
+    }
+
+    private void scheduleRecheck(String logName, Runnable onRevoked) {
+      client.getEventLoop().schedule(RECHECK_INTERVAL_NANOS, () -> {
+        if (!closed) {
+          requestDecision(logName).thenAccept(
+              denial -> denial.ifPresentOrElse(_ -> onRevoked.run(), () -> scheduleRecheck(logName, onRevoked)));
+        }
+      });
+    }
+
+    private CompletableFuture<Optional<Failure>> requestDecision(String logName) {
+      return client.callAnyNode(new ProxyRequest.AuthorizeReader(reader, logName), REQUEST_TIMEOUT)
+          .handle((_, error) -> Optional.ofNullable(error).map(Failures::unwrapFailure));
+    }
+  }
+}
