@@ -59,4 +59,5 @@
 | [105 Service deadlines](105-service-deadlines.md) | Timeouts in one type, and deadlines in place of ticks |
 | [106 Restart states and test layout](106-restart-states-and-test-layout.md) | A sealed activation state; tests in their modules |
 | [107 Rotating relays](107-rotating-relays.md) | Replicating a stream that no single link carries |
+| [109 Ahead-of-time cache](109-ahead-of-time-cache.md) | Why it does not replace the warm-up |
 | [140 Snapshot quota](140-snapshot-quota.md) | Space that records cannot use, and max-min fairness between logs |

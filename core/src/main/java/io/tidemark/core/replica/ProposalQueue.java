@@ -1,0 +1,127 @@
+package io.tidemark.core.replica;
+
+import io.tidemark.core.state.Proposal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * The proposals that wait for their entries, bounded in bytes and in time. Waiting sessions get equal shares of the
+ * log's bytes, by start-time fair queueing, and a command waits for no session's backlog. A session's batches keep
+ * their order, and so do commands.
+ */
+final class ProposalQueue {
+  /** From this size, a session can queue only one batch. */
+  static final int SHARED_BYTES = 64 << 20;
+  /** After this wait, a batch is removed unless it is its session's next one. */
+  static final long MAX_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final int MAX_BATCH_BYTES = SHARED_BYTES / 2 * 3;
+  /** Commands are small and may be what frees the log, so batches cannot exclude them. */
+  private static final int MAX_BYTES = 2 * SHARED_BYTES;
+  /** What a queued proposal costs besides its payload. */
+  private static final int PROPOSAL_OVERHEAD_BYTES = 512;
+  private static final int NUMBER_RANGE_HEAP_BYTES = 40;
+
+  /** One session's use of the queue. A tag is a virtual time, in bytes that each waiting session has been served. */
+  private static final class Flow {
+    int queuedCount;
+    long finishTag;
+  }
+
+  private record Item(Proposal proposal, Flow flow, long startTag, long arrivalIndex, long arrivalNanos) {}
+
+  private final Queue<Item> items =
+      new PriorityQueue<>(Comparator.comparingLong(Item::startTag).thenComparingLong(Item::arrivalIndex));
+  private final Map<Long, Flow> flowsBySessionId = new HashMap<>();
+  private final Flow commandFlow = new Flow();
+  private long virtualTime;
+  private long arrivalCount;
+  private long queuedBytes;
+  private long lastExpiryNanos;
+
+  boolean isEmpty() {
+    return items.isEmpty();
+  }
+
+  long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  /** Adds {@code proposal}, or returns false if the queue has no room for it. */
+  boolean offerProposal(Proposal proposal, long nowNanos) {
+    if (items.isEmpty()) {
+      flowsBySessionId.clear();
+      lastExpiryNanos = nowNanos;
+    }
+    if (!(proposal instanceof Proposal.Batch batch)) {
+      return queuedBytes < MAX_BYTES && addItem(proposal, commandFlow, virtualTime, nowNanos);
+    }
+    if (queuedBytes >= MAX_BATCH_BYTES) {
+      return false;
+    }
+    Flow flow = flowsBySessionId.computeIfAbsent(batch.append().sessionId(), _ -> new Flow());
+    return (queuedBytes < SHARED_BYTES || flow.queuedCount == 0)
+        && addItem(batch, flow, Math.max(virtualTime, flow.finishTag), nowNanos);
+  }
+
+  Proposal removeNext() {
+    Item item = items.remove();
+    virtualTime = item.startTag();
+    releaseItem(item);
+    return item.proposal();
+  }
+
+  /**
+   * Removes and returns the batches beyond their session's share: each one that has waited for {@link #MAX_WAIT_NANOS}
+   * behind another of its session, and those after it, which could not be stored without it.
+   */
+  List<Proposal> removeExcessBatches(long nowNanos) {
+    if (items.isEmpty() || nowNanos - lastExpiryNanos < MAX_WAIT_NANOS / 4) {
+      return List.of();
+    }
+    lastExpiryNanos = nowNanos;
+    List<Item> kept = new ArrayList<>();
+    List<Proposal> removed = new ArrayList<>();
+    Set<Flow> seenFlows = new HashSet<>();
+    while (!items.isEmpty()) {
+      Item item = items.remove();
+      Flow flow = item.flow();
+      if (item.proposal() instanceof Proposal.Batch && !seenFlows.add(flow)
+          && (nowNanos - item.arrivalNanos() >= MAX_WAIT_NANOS || item.startTag() >= flow.finishTag)) {
+        flow.finishTag = Math.min(flow.finishTag, item.startTag());
+        releaseItem(item);
+        removed.add(item.proposal());
+      } else {
+        kept.add(item);
+      }
+    }
+    items.addAll(kept);
+    flowsBySessionId.values().removeIf(flow -> flow.queuedCount == 0 && flow.finishTag <= virtualTime);
+    return removed;
+  }
+
+  private boolean addItem(Proposal proposal, Flow flow, long startTag, long nowNanos) {
+    int sizeBytes = computeQueuedBytes(proposal);
+    flow.queuedCount++;
+    flow.finishTag = startTag + sizeBytes;
+    queuedBytes += sizeBytes;
+    return items.add(new Item(proposal, flow, startTag, arrivalCount++, nowNanos));
+  }
+
+  private void releaseItem(Item item) {
+    item.flow().queuedCount--;
+    queuedBytes -= computeQueuedBytes(item.proposal());
+  }
+
+  private static int computeQueuedBytes(Proposal proposal) {
+    int rangeCount = proposal instanceof Proposal.Batch batch ? batch.append().numberRanges().size() : 0;
+    return proposal.getSize() + PROPOSAL_OVERHEAD_BYTES + rangeCount * NUMBER_RANGE_HEAP_BYTES;
+  }
+}
