@@ -7,7 +7,7 @@ import java.util.Deque;
 /**
  * A leader's uncommitted rounds, and the limit on their bytes. Entries commit in order, so only a proposal without an
  * entry can be overtaken or refused. The limit is therefore what the log has committed in its last
- * {@link #MAX_DELAY_NANOS}, and an overload waits in the {@link ProposalQueue}. Positions are byte positions in the log.
+ * {@link #MAX_DELAY_NANOS}, and an overload waits in the {@link ProposalQueue}. Positions are in bytes.
  */
 final class CommitWindow {
   /** Replication continues at its rate while a majority's flushes stall for this long. */

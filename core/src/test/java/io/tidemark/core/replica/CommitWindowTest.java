@@ -44,8 +44,8 @@ class CommitWindowTest {
     long startPosition = committedPosition;
     long endNanos = nowNanos + TimeUnit.SECONDS.toNanos(seconds);
     while (nowNanos < endNanos) {
-      for (long bytes = (long) commitTimesNanos.size() * ENTRY_BYTES; bytes < window.getLimitBytes();
-          bytes += ENTRY_BYTES) {
+      for (long bytes = (long) commitTimesNanos.size() * ENTRY_BYTES; bytes < window.getLimitBytes(); bytes +=
+          ENTRY_BYTES) {
         window.addRound(committedPosition + bytes + ENTRY_BYTES, bytes, nowNanos);
         pathFreeNanos = Math.max(pathFreeNanos, nowNanos) + ENTRY_BYTES * 1000L / megabytesPerSecond;
         commitTimesNanos.add(pathFreeNanos + TimeUnit.MILLISECONDS.toNanos(latencyMillis));
