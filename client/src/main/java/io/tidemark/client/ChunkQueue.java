@@ -64,6 +64,11 @@ final class ChunkQueue implements SubscriptionListener {
   }
 
   @Override
+  public boolean allowsStripes() {
+    return memory == null;
+  }
+
+  @Override
   public synchronized boolean admitRecords(int sizeBytes, Runnable onCapacity) {
     if (memory == null || failure != null) {
       return true;

@@ -13,16 +13,20 @@ import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.NodeInfo;
-import io.tidemark.protocol.record.RecordBatches;
+import io.tidemark.protocol.stripe.PeerShare;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads consecutive records from one replica at a time, and resumes on another at the exact offset. */
+/**
+ * Reads consecutive records from one replica, and resumes on another at the exact offset. While one connection is too
+ * slow, a {@link StripedReader} supplies them.
+ */
 public final class AsyncSubscription {
   private static final Logger LOGGER = LoggerFactory.getLogger(AsyncSubscription.class);
   private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -40,6 +44,7 @@ public final class AsyncSubscription {
   private final Timer retryTimer;
   private final Timer timeoutTimer;
   private final Timer idleTimer;
+  private final StripePolicy stripePolicy;
   private final Operation operation = new Operation() {
     @Override
     public void start() {
@@ -53,7 +58,11 @@ public final class AsyncSubscription {
     }
   };
   private @Nullable LogRoute route;
+  /** Absent while {@link #stripes} is present. */
   private @Nullable Exchange exchange;
+  private @Nullable StripedReader stripes;
+  private Map<Address, PeerShare> peerShares = Map.of();
+  private boolean sourceAcceptsStripes;
   private boolean opened;
   private boolean ended;
   private long firstOffset;
@@ -87,6 +96,7 @@ public final class AsyncSubscription {
     retryTimer = new Timer(context.loop, this::sendSubscribe);
     timeoutTimer = new Timer(context.loop, this::handleTimeout);
     idleTimer = new Timer(context.loop, this::findCurrentReplica);
+    stripePolicy = new StripePolicy(context.loop.getNanoTime());
   }
 
   /** Reports that delivered bytes were used, which lets the replica send more. Callable from any thread. */
@@ -102,6 +112,14 @@ public final class AsyncSubscription {
    */
   public void setQuietTime(Duration quietTime) {
     quietNanos = quietTime.toNanos();
+  }
+
+  /** Takes the slots of {@code shares} from those peers instead of replicas. Call it on the client's event loop. */
+  public void setPeerShares(Map<Address, PeerShare> shares) {
+    peerShares = shares;
+    if (stripes != null) {
+      stripes.setPeerShares(shares);
+    }
   }
 
   /** Returns the log's version when the subscription opened. Callable from any thread. */
@@ -207,10 +225,15 @@ public final class AsyncSubscription {
   }
 
   private void handleResponse(Address address, Response response, ByteBuf payload) {
-    if (getRoute().isUnprovenDenial(address, response) && spec.nodeId() == 0) {
+    if (stripes != null) {
+      stripes.handleResponse(address, response, payload);
+    } else if (getRoute().isUnprovenDenial(address, response) && spec.nodeId() == 0) {
       handleFailure(address, Failure.of(ErrorCode.REPLICA_UNAVAILABLE, Failures.toFailure(response).message()));
     } else if (response instanceof ReadResponse.Records records && opened) {
+      stripePolicy.recordMessage(payload.readableBytes(), records.isCongested() && window.isListenerCurrent(),
+          context.loop.getNanoTime());
       handleRecords(address, payload, records);
+      startStripesIfNeeded(address);
       if (exchange != null && spec.nodeId() == 0
           && leaderAvoidance.shouldMove(records.fromLeader(), context.loop.getNanoTime())) {
         moveFromLeader(address);
@@ -219,6 +242,17 @@ public final class AsyncSubscription {
       handleSubscribed(subscribed);
     } else {
       handleFailure(address, Failures.toFailure(response));
+    }
+  }
+
+  private void startStripesIfNeeded(Address address) {
+    if (exchange != null && sourceAcceptsStripes && spec.nodeId() == 0 && listener.allowsStripes()
+        && (!peerShares.isEmpty() || stripePolicy.shouldStartStripes(context.loop.getNanoTime()))) {
+      LOGGER.debug("Reading {} in stripes from offset {}", LogRoute.describeLog(location), nextOffset);
+      stripes = new StripedReader(context, new StripeOwner(), listener, stripePolicy,
+          new StripeStream(address, true, exchange, nextOffset, window.getCreditBytes()), leaderEpochId);
+      exchange = null;
+      stripes.setPeerShares(peerShares);
     }
   }
 
@@ -275,6 +309,7 @@ public final class AsyncSubscription {
       listener.onHistory(leaderEpochId);
       listener.onOpened(nextOffset, subscribed.endOffset());
     }
+    sourceAcceptsStripes = subscribed.acceptsStripes();
     awaitingBacklog = nextOffset < subscribed.endOffset();
     if (!awaitingBacklog) {
       rotation.resetBackoff();
@@ -294,13 +329,17 @@ public final class AsyncSubscription {
     }
     long endOffset;
     try {
-      endOffset = verifyBatches(payload);
+      endOffset = BatchVerifier.verifyConsecutiveBatches(payload, nextOffset, nextOffset == firstOffset);
     } catch (MalformedDataException e) {
       LOGGER.warn("Reading offset {} of {} from another replica: {}", nextOffset, LogRoute.describeLog(location),
           e.getMessage());
       handleFailure(address, Failure.of(ErrorCode.CORRUPT_DATA, String.valueOf(e.getMessage())));
       return;
     }
+    deliverRecords(payload, endOffset, records);
+  }
+
+  private void deliverRecords(ByteBuf payload, long endOffset, ReadResponse.Records records) {
     awaitingBacklog = false;
     timeoutTimer.cancel();
     rotation.resetBackoff();
@@ -318,26 +357,6 @@ public final class AsyncSubscription {
     listener.onHistory(leaderEpochId);
     listener.onRecords(payload, fromOffset, nextOffset, records.visibleOffset());
     completeIfAtStop();
-  }
-
-  /** Returns the offset that follows the payload, which must contain {@code nextOffset} and have no gap. */
-  private long verifyBatches(ByteBuf payload) {
-    long expectedOffset = nextOffset;
-    int index = payload.readerIndex();
-    do {
-      int size = RecordBatches.verifyChecksum(payload, index);
-      long baseOffset = RecordBatches.getBaseOffset(payload, index);
-      long endOffset = RecordBatches.getEndOffset(payload, index);
-      boolean mayStartEarlier = expectedOffset == firstOffset;
-      if (baseOffset != expectedOffset && !(mayStartEarlier && baseOffset < expectedOffset)
-          || endOffset <= expectedOffset) {
-        throw new MalformedDataException(
-            "received offsets [" + baseOffset + ", " + endOffset + "), expected offset " + expectedOffset);
-      }
-      expectedOffset = endOffset;
-      index += size;
-    } while (index < payload.writerIndex());
-    return expectedOffset;
   }
 
   private void handleFailure(Address address, Failure failure) {
@@ -378,7 +397,9 @@ public final class AsyncSubscription {
 
   private void grantCredit() {
     window.releaseReturnedBytes();
-    if (exchange != null && exchange.isSent()) {
+    if (stripes != null) {
+      stripes.resumeDelivery();
+    } else if (exchange != null && exchange.isSent()) {
       int grantedBytes = window.refillCredit();
       if (grantedBytes > 0) {
         exchange.sendControl(new StreamControl.AddCredit(grantedBytes));
@@ -414,6 +435,46 @@ public final class AsyncSubscription {
     if (exchange != null) {
       exchange.cancel();
       exchange = null;
+    }
+    if (stripes != null) {
+      stripes.close();
+      stripes = null;
+      listener.onStripesDiscarded();
+    }
+    stripePolicy.restartInterval(context.loop.getNanoTime());
+  }
+
+  private final class StripeOwner implements StripedReader.Owner {
+    @Override
+    public List<Address> rankReplicas() {
+      return getRoute().rankReplicas();
+    }
+
+    @Override
+    public LogRequest.Subscribe createRequest() {
+      return new LogRequest.Subscribe(location.logId(), nextOffset, spec.local(), spec.consumerName(), 0,
+          leaderEpochId);
+    }
+
+    @Override
+    public boolean hasCapacity() {
+      return window.hasCapacity();
+    }
+
+    @Override
+    public void deliverRun(ReassemblyBuffer.Run run, long visibleOffset) {
+      deliverRecords(run.batches(), run.endOffset(),
+          new ReadResponse.Records(visibleOffset, false, run.leaderEpochId()));
+    }
+
+    @Override
+    public void stopStripes(String reason) {
+      LOGGER.debug("Reading {} on one connection from offset {}: {}", LogRoute.describeLog(location), nextOffset,
+          reason);
+      cancelExchange();
+      rotation.restart();
+      startTimeout();
+      sendSubscribe();
     }
   }
 }

@@ -23,6 +23,19 @@ final class CreditWindow {
     return (int) creditBytes;
   }
 
+  long getCreditBytes() {
+    return creditBytes;
+  }
+
+  boolean hasCapacity() {
+    return heldBytes < windowBytes;
+  }
+
+  /** Returns whether the listener has used most of what it was given. */
+  boolean isListenerCurrent() {
+    return heldBytes - returnedBytes.get() < windowBytes / 2;
+  }
+
   void recordDelivery(int byteCount) {
     creditBytes -= byteCount;
     heldBytes += byteCount;

@@ -29,6 +29,22 @@ public interface SubscriptionListener {
    */
   void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset);
 
+  /** Returns whether the subscription may be striped, which buffers records before {@link #admitRecords}. */
+  default boolean allowsStripes() {
+    return true;
+  }
+
+  /**
+   * Reports a stripe on arrival, before {@link #onRecords} delivers its records in order.
+   *
+   * @param batches has every batch of {@code slotMask} in [{@code fromOffset}, {@code scannedOffset}), and may have
+   *        others; valid only during the call, unless the listener retains it
+   */
+  default void onStripe(ByteBuf batches, long slotMask, long fromOffset, long scannedOffset, long leaderEpochId) {}
+
+  /** Reports that later records need not be of the same history as the stripes that were not delivered. */
+  default void onStripesDiscarded() {}
+
   /** Called last, when a subscription that does not follow the log has delivered all its records. */
   default void onCompleted() {}
 

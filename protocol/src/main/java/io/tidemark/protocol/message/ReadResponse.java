@@ -21,10 +21,16 @@ public sealed interface ReadResponse extends Response {
    * @param endOffset the replica's visible offset, after the barrier unless the subscription is local
    * @param leaderEpochId identifies the leadership that wrote the record before {@code startOffset}; 0 if it is unknown
    * @param version that of the log at {@code endOffset}; absent from a node before 0.3.0
+   * @param acceptsStripes whether the source applies {@link StreamControl.AssignSlots}
    */
   @WireTag(107)
   record Subscribed(long startOffset, long endOffset, long leaderEpochId,
-      Optional<LogVersion> version) implements ReadResponse {
+      Optional<LogVersion> version, boolean acceptsStripes) implements ReadResponse {
+    /** Creates the answer of a source that sends only the whole stream. */
+    public Subscribed(long startOffset, long endOffset, long leaderEpochId, Optional<LogVersion> version) {
+      this(startOffset, endOffset, leaderEpochId, version, false);
+    }
+
     /** Names no version. */
     public Subscribed(long startOffset, long endOffset, long leaderEpochId) {
       this(startOffset, endOffset, leaderEpochId, Optional.empty());
@@ -40,18 +46,24 @@ public sealed interface ReadResponse extends Response {
    * The payload is one or more whole record batches that continue the subscription. The first batch of a subscription
    * may begin before its start offset.
    *
-   * @param leaderEpochId identifies the leadership that wrote the last record; 0 if it is unknown
+   * @param leaderEpochId identifies the leadership that wrote the last scanned record; 0 if it is unknown
+   * @param isCongested whether the message waited for credit, or behind earlier ones that the socket had not accepted
+   * @param scannedOffset 0 unless the payload omits batches: then the offset below which all selected ones were sent,
+   *        and the payload may be empty
+   * @param slotMask 0, or the slots of a striped subscription that this message advances to {@code scannedOffset}
+   * @param baseOffsetSum in a stripe, the sum of the batches' base offsets, which their checksums do not cover
    */
   @WireTag(108)
-  record Records(long visibleOffset, boolean fromLeader, long leaderEpochId) implements ReadResponse {
+  record Records(long visibleOffset, boolean fromLeader, long leaderEpochId, boolean isCongested, long scannedOffset,
+      long slotMask, long baseOffsetSum) implements ReadResponse {
+    /** Creates the header of consecutive batches. */
+    public Records(long visibleOffset, boolean fromLeader, long leaderEpochId) {
+      this(visibleOffset, fromLeader, leaderEpochId, false, 0, 0, 0);
+    }
+
     /** Creates a header without a history. */
     public Records(long visibleOffset, boolean fromLeader) {
       this(visibleOffset, fromLeader, 0);
-    }
-
-    /** Returns this header for records that end in another leadership. */
-    public Records withLeaderEpochId(long id) {
-      return new Records(visibleOffset, fromLeader, id);
     }
   }
 

@@ -11,4 +11,13 @@ public sealed interface StreamControl extends Message {
   /** Ends the subscription. */
   @WireTag(61)
   record Unsubscribe() implements StreamControl {}
+
+  /**
+   * Restricts the subscription to the batches of some {@linkplain io.tidemark.protocol.stripe.Slots slots}; it starts
+   * with all of them. Only for a source that {@linkplain ReadResponse.Subscribed#acceptsStripes accepts stripes}.
+   *
+   * @param fromOffset where the slots start that the previous mask lacked; the others continue
+   */
+  @WireTag(183)
+  record AssignSlots(long slotMask, long fromOffset) implements StreamControl {}
 }

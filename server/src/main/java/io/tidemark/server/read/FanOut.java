@@ -34,6 +34,7 @@ public final class FanOut {
   private final ReadContext context;
   private final Map<EventLoop, SubscriberGroup> groups = new LinkedHashMap<>();
   private final BacklogReader backlog;
+  private final ForwardedStripes forwardedStripes = new ForwardedStripes();
   private List<RecordChunk> unpublished = new ArrayList<>();
   private long unpublishedBytes;
   private int subscriptionCount;
@@ -81,6 +82,15 @@ public final class FanOut {
     unpublishedBytes += retainedBytes;
   }
 
+  /**
+   * Sends committed batches of some slots to the striped subscriptions at once, although they are not yet visible.
+   * Takes over one reference to {@code chunk}.
+   */
+  public void forwardStripe(RecordChunk chunk) {
+    forwardedStripes.addChunk(chunk);
+    groups.values().forEach(group -> group.forwardStripe(chunk));
+  }
+
   /** Hands over the records that became visible since the last call. */
   public void publishRecords() {
     long visibleOffset = source.getVisibleOffset();
@@ -109,6 +119,7 @@ public final class FanOut {
       group.publish(chunks, createRecordsHeader(source));
     }
     RecordChunk.releaseAll(chunks);
+    forwardedStripes.releaseBelow(visibleOffset);
   }
 
   /**
@@ -136,7 +147,9 @@ public final class FanOut {
   public void close() {
     Failure failure = source.createUnavailableFailure();
     groups.values().forEach(group -> group.failSubscriptions(failure, true));
+    groups.values().forEach(SubscriberGroup::releaseStripes);
     groups.clear();
+    forwardedStripes.releaseBelow(Long.MAX_VALUE);
     RecordChunk.releaseAll(unpublished);
     unpublished.clear();
   }
@@ -154,12 +167,19 @@ public final class FanOut {
       remainingLingerCheckCount = READER_LINGER_CHECK_COUNT;
       if (group.countRemoval() == 0) {
         groups.remove(group.getEventLoop());
+        group.releaseStripes();
       }
     });
   }
 
   static ReadResponse.Records createRecordsHeader(RecordSource source) {
     return new ReadResponse.Records(source.getVisibleOffset(), source.isLeader());
+  }
+
+  private SubscriberGroup createGroup(EventLoop loop) {
+    var group = new SubscriberGroup(this, loop);
+    forwardedStripes.getChunks().forEach(group::forwardStripe);
+    return group;
   }
 
   private void startSubscription(Subscription subscription, boolean canServe) {
@@ -186,10 +206,10 @@ public final class FanOut {
           + " Discard what was built from them, and read it again"));
     } else if (backlog.checkOffset(subscription, startOffset)) {
       subscriptionCount++;
-      groups.computeIfAbsent(subscription.getEventLoop(), loop -> new SubscriberGroup(this, loop))
+      groups.computeIfAbsent(subscription.getEventLoop(), this::createGroup)
           .addSubscription(subscription, new ReadResponse.Subscribed(startOffset, endOffset,
               startOffset > endOffset ? LeaderEpochIndex.UNKNOWN : source.findLeaderEpochId(startOffset),
-              Optional.of(source.getVersion())));
+              Optional.of(source.getVersion()), true));
     }
   }
 }

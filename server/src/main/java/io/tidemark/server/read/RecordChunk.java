@@ -3,6 +3,7 @@ package io.tidemark.server.read;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.record.RecordBatches;
 import java.util.ArrayList;
+import io.tidemark.protocol.stripe.Slots;
 import java.util.List;
 
 /**
@@ -10,8 +11,14 @@ import java.util.List;
  * and shared between threads, so nobody moves its indexes.
  *
  * @param leaderEpochId that of the record before {@code endOffset}
+ * @param slotMask the slots whose batches are present; all of them, except in {@link FanOut#forwardStripe}
  */
-public record RecordChunk(long firstOffset, long endOffset, long leaderEpochId, ByteBuf batches) {
+public record RecordChunk(long firstOffset, long endOffset, long leaderEpochId, ByteBuf batches, long slotMask) {
+  /** Creates a chunk without gaps. */
+  public RecordChunk(long firstOffset, long endOffset, long leaderEpochId, ByteBuf batches) {
+    this(firstOffset, endOffset, leaderEpochId, batches, Slots.ALL);
+  }
+
   /** Releases one reference to each chunk. */
   public static void releaseAll(List<RecordChunk> chunks) {
     chunks.forEach(chunk -> chunk.batches().release());

@@ -13,6 +13,8 @@ final class SubscriberGroup {
   private final EventLoop eventLoop;
   /** Owned by {@code eventLoop}. */
   private final Set<Subscription> subscriptions = new LinkedHashSet<>();
+  /** Owned by {@code eventLoop}. */
+  private final ForwardedStripes forwardedStripes = new ForwardedStripes();
   /** Owned by the source's event loop, which calls the other methods unless noted. */
   private int memberCount;
 
@@ -54,7 +56,25 @@ final class SubscriberGroup {
         subscription.offerRecords(chunks, header);
       }
       RecordChunk.releaseAll(chunks);
+      forwardedStripes.releaseBelow(header.visibleOffset());
     });
+  }
+
+  void forwardStripe(RecordChunk chunk) {
+    chunk.batches().retain();
+    eventLoop.execute(() -> {
+      forwardedStripes.addChunk(chunk);
+      subscriptions.forEach(subscription -> subscription.offerStripe(chunk));
+    });
+  }
+
+  /** Called on this group's event loop. */
+  List<RecordChunk> getForwardedStripes() {
+    return forwardedStripes.getChunks();
+  }
+
+  void releaseStripes() {
+    eventLoop.execute(() -> forwardedStripes.releaseBelow(Long.MAX_VALUE));
   }
 
   void failSubscriptions(Failure failure, boolean includeLocal) {

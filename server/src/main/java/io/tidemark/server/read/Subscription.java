@@ -1,6 +1,7 @@
 package io.tidemark.server.read;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -21,8 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Subscription {
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
+  /** A reader measures a stripe's progress by its messages, which must therefore be frequent on a slow link too. */
+  private static final int MAX_STRIPE_MESSAGE_BYTES = 64 << 10;
   /** No subscription adds to a connection that has queued this much, so one client cannot take the node's quota. */
   private static final int MAX_QUEUED_BYTES = 16 << 20;
+  /** Less may only be waiting for the end of the event loop's iteration. */
+  private static final int MIN_CONGESTED_BYTES = 16 << 10;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final Connection connection;
@@ -34,7 +39,13 @@ public final class Subscription {
   private final AtomicInteger unsentCount = new AtomicInteger();
 
   private @Nullable SubscriberGroup group;
+  /** Absent while the reader takes the whole stream. */
+  private @Nullable StripeCursor stripe;
+  /** In a stripe, the lowest offset of any slot. */
   private long nextOffset;
+  /** Whether a forwarded stripe that the group retains may continue this subscription. */
+  private boolean hasMissedStripe;
+  private boolean hasExhaustedCredit;
   private long visibleOffset;
   private long creditBytes;
   /** Set from the request for a read's memory until the read completes. */
@@ -57,6 +68,22 @@ public final class Subscription {
 
   public void addCredit(int bytes) {
     creditBytes = Math.min(creditBytes + bytes, Limits.MAX_CREDIT_BYTES);
+    readIfBehind();
+  }
+
+  /** Applies {@link io.tidemark.protocol.message.StreamControl.AssignSlots}. */
+  public void assignSlots(long slotMask, long fromOffset) {
+    if (group == null || fromOffset < 0) {
+      fail(Failure.of(ErrorCode.INVALID_ARGUMENT,
+          "AssignSlots with fromOffset=" + fromOffset + " needs an open subscription and an offset of at least 0"));
+      return;
+    }
+    if (stripe == null) {
+      stripe = new StripeCursor(nextOffset);
+    }
+    stripe.assignSlots(slotMask, fromOffset);
+    nextOffset = stripe.getNextOffset();
+    hasMissedStripe = true;
     readIfBehind();
   }
 
@@ -108,11 +135,24 @@ public final class Subscription {
   /** Sends those of {@code chunks} that continue the subscription, as far as the credit and the memory go. */
   void offerRecords(List<RecordChunk> chunks, ReadResponse.Records header) {
     visibleOffset = Math.max(visibleOffset, header.visibleOffset());
-    if (readReservation != null || closed) {
+    pushChunks(chunks, header);
+    readIfBehind();
+  }
+
+  /** Offers batches that the source has received and not yet reassembled. */
+  void offerStripe(RecordChunk chunk) {
+    if (stripe != null && stripe.needsChunk(chunk)) {
+      pushChunks(List.of(chunk), new ReadResponse.Records(visibleOffset, false));
+      hasMissedStripe |= stripe.needsChunk(chunk);
+    }
+  }
+
+  private void pushChunks(List<RecordChunk> chunks, ReadResponse.Records header) {
+    if (readReservation != null || closed || isBackedUp()) {
       return;
     }
     List<RecordChunk> selected = selectChunks(chunks);
-    if (!selected.isEmpty() && !isBackedUp()) {
+    if (!selected.isEmpty()) {
       MemoryQuota.Reservation reservation = quota.reserve(sumBytes(selected));
       if (reservation.isGranted()) {
         sendChunks(selected, header, reservation);
@@ -120,7 +160,6 @@ public final class Subscription {
         reservation.close();
       }
     }
-    readIfBehind();
   }
 
   void onReadCompleted(List<RecordChunk> chunks, ReadResponse.Records header) {
@@ -146,6 +185,9 @@ public final class Subscription {
   }
 
   private List<RecordChunk> selectChunks(List<RecordChunk> chunks) {
+    if (stripe != null) {
+      return stripe.selectParts(chunks, creditBytes);
+    }
     List<RecordChunk> selected = new ArrayList<>(chunks.size());
     long offset = nextOffset;
     long remainingBytes = creditBytes;
@@ -167,21 +209,47 @@ public final class Subscription {
     }
     unsentCount.incrementAndGet();
     reservation.watchProgress(connection::getSendProgress, connection::close);
-    List<ByteBuf> payload = new ArrayList<>(chunks.size());
+    boolean isCongested = hasExhaustedCredit || connection.getQueuedBytes() > MIN_CONGESTED_BYTES;
+    int startIndex = 0;
     long messageBytes = 0;
-    for (RecordChunk chunk : chunks) {
-      ByteBuf batches = chunk.batches().slice().retain();
-      boolean isLast = chunk.endOffset() == chunks.getLast().endOffset();
-      messageBytes += batches.readableBytes();
-      creditBytes -= batches.readableBytes();
-      nextOffset = chunk.endOffset();
-      payload.add(isLast ? reservation.attachTo(batches, this::onChunksSent) : batches);
-      if (isLast || messageBytes >= MAX_MESSAGE_BYTES) {
-        connection.send(requestId, header.withLeaderEpochId(chunk.leaderEpochId()), payload);
-        payload = new ArrayList<>();
+    for (int index = 0; index < chunks.size(); index++) {
+      RecordChunk chunk = chunks.get(index);
+      messageBytes += chunk.batches().readableBytes();
+      boolean isLast = index == chunks.size() - 1;
+      // A message has one leadership, so that a reader can verify that its sources change it at the same offset.
+      if (isLast || messageBytes >= (stripe == null ? MAX_MESSAGE_BYTES : MAX_STRIPE_MESSAGE_BYTES)
+          || chunks.get(index + 1).slotMask() != chunk.slotMask()
+          || chunks.get(index + 1).leaderEpochId() != chunk.leaderEpochId()) {
+        sendMessage(chunks.subList(startIndex, index + 1), header, isCongested, isLast ? reservation : null);
+        creditBytes -= messageBytes;
+        startIndex = index + 1;
         messageBytes = 0;
       }
     }
+    hasExhaustedCredit = creditBytes <= 0;
+  }
+
+  private void sendMessage(List<RecordChunk> chunks, ReadResponse.Records header, boolean isCongested,
+      MemoryQuota.@Nullable Reservation reservation) {
+    RecordChunk last = chunks.getLast();
+    List<ByteBuf> payload = new ArrayList<>();
+    ReadResponse.Records message;
+    if (stripe == null) {
+      chunks.forEach(chunk -> payload.add(chunk.batches().slice().retain()));
+      nextOffset = last.endOffset();
+      message = new ReadResponse.Records(header.visibleOffset(), header.fromLeader(), last.leaderEpochId(),
+          isCongested, 0, 0, 0);
+    } else {
+      payload.add(StripeCursor.copyBatches(chunks));
+      stripe.recordSent(last);
+      nextOffset = stripe.getNextOffset();
+      message = new ReadResponse.Records(header.visibleOffset(), header.fromLeader(), last.leaderEpochId(),
+          isCongested, last.endOffset(), last.slotMask(), StripeCursor.sumBaseOffsets(chunks));
+    }
+    if (reservation != null) {
+      payload.add(reservation.attachTo(payload.removeLast(), this::onChunksSent));
+    }
+    connection.send(requestId, message, payload);
   }
 
   /** Called on any thread. */
@@ -197,6 +265,11 @@ public final class Subscription {
   }
 
   private void readIfBehind() {
+    if (hasMissedStripe && stripe != null && group != null && creditBytes > 0 && nextOffset >= visibleOffset) {
+      List<RecordChunk> forwarded = group.getForwardedStripes();
+      pushChunks(forwarded, new ReadResponse.Records(visibleOffset, false));
+      hasMissedStripe = forwarded.stream().anyMatch(stripe::needsChunk);
+    }
     if (group == null || closed || readReservation != null || creditBytes <= 0 || nextOffset >= visibleOffset) {
       return;
     }

@@ -46,7 +46,7 @@ public final class ClientSubscriptions {
     ForwardedSubscription forwarded = forwardedSubscriptions.get(requestId);
     if (forwarded != null && control instanceof StreamControl.AddCredit credit) {
       forwarded.addCredit(credit.creditBytes());
-    } else if (forwarded != null) {
+    } else if (forwarded != null && control instanceof StreamControl.Unsubscribe) {
       forwardedSubscriptions.remove(requestId);
       forwarded.close();
     }
@@ -56,6 +56,7 @@ public final class ClientSubscriptions {
     }
     switch (control) {
       case StreamControl.AddCredit credit -> subscription.addCredit(credit.creditBytes());
+      case StreamControl.AssignSlots slots -> subscription.assignSlots(slots.slotMask(), slots.fromOffset());
       case StreamControl.Unsubscribe _ -> subscription.close();
     }
   }

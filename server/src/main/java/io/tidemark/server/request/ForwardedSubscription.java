@@ -85,6 +85,11 @@ final class ForwardedSubscription implements SubscriptionListener {
   }
 
   @Override
+  public boolean allowsStripes() {
+    return false;
+  }
+
+  @Override
   public boolean admitRecords(int sizeBytes, Runnable onCapacity) {
     releaseReservation(); // Records that failed their checksum were admitted and not delivered.
     reservation = readQuota.tryOverdraw(sizeBytes);

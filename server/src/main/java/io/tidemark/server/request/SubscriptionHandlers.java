@@ -11,6 +11,7 @@ record SubscriptionHandlers(ReplicaManager replicas, MetadataService metadata) {
   void registerHandlers(RequestTable.Builder table) {
     table.addUncountedHandler(LogRequest.Subscribe.class, this::openSubscription);
     table.addUncountedHandler(StreamControl.AddCredit.class, SubscriptionHandlers::controlSubscription);
+    table.addUncountedHandler(StreamControl.AssignSlots.class, SubscriptionHandlers::controlSubscription);
     table.addUncountedHandler(StreamControl.Unsubscribe.class, SubscriptionHandlers::controlSubscription);
     table.addHandler(LogRequest.ListFetchRanges.class, this::listFetchRanges);
   }

@@ -10,6 +10,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.record.RecordCursor;
+import io.tidemark.protocol.stripe.Slots;
 import io.tidemark.server.runtime.CatchUpBudget;
 import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.transport.Connection;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -115,7 +117,8 @@ class FanOutTest {
 
     completeBarrier(true);
     assertThat(subscriber.messages).containsExactly(
-        new ReadResponse.Subscribed(2, 2, InMemoryRecordSource.LEADER_EPOCH_ID, Optional.of(source.getVersion())));
+        new ReadResponse.Subscribed(2, 2, InMemoryRecordSource.LEADER_EPOCH_ID, Optional.of(source.getVersion()),
+            true));
   }
 
   @Test
@@ -221,6 +224,65 @@ class FanOutTest {
   }
 
   @Test
+  void sendsOnlyTheAssignedSlotsWithTheScannedOffset() {
+    Subscriber subscriber = subscribeLocally();
+    subscriber.subscription.assignSlots(0xFFFF, 0);
+
+    appendRecords(100);
+
+    List<Long> expectedOffsets = listOffsets(0xFFFF, 0, 100);
+    assertThat(subscriber.offsets).isEqualTo(expectedOffsets).hasSizeBetween(15, 35);
+    assertThat(subscriber.messages.getLast()).isEqualTo(new ReadResponse.Records(100, false,
+        InMemoryRecordSource.LEADER_EPOCH_ID, false, 100, 0xFFFF, expectedOffsets.stream().reduce(0L, Long::sum)));
+  }
+
+  @Test
+  void startsAddedSlotsAtTheirOffsetWithoutRepeatingTheOthers() {
+    Subscriber subscriber = subscribeLocally();
+    subscriber.subscription.assignSlots(0xFFFF, 0);
+    appendRecords(100);
+    subscriber.offsets.clear();
+
+    subscriber.subscription.assignSlots(0xFFFF_FFFFL, 40);
+    runTasks();
+
+    assertThat(subscriber.offsets).isEqualTo(listOffsets(0xFFFF_0000L, 40, 100)).isNotEmpty();
+  }
+
+  @Test
+  void refusesAddedSlotsBelowTheFloor() {
+    Subscriber subscriber = subscribeLocally();
+    subscriber.subscription.assignSlots(0, 0);
+    appendRecords(100);
+    source.floor = new Floor(50);
+
+    subscriber.subscription.assignSlots(0xFFFF, 40);
+    runTasks();
+
+    assertThat(subscriber.offsets).isEmpty();
+    assertThat(subscriber.errorCodes).containsExactly(ErrorCode.BELOW_FLOOR);
+  }
+
+  @Test
+  void forwardsStripesBeforeTheyAreVisibleToStripedSubscriptionsOnly() {
+    List<RecordChunk> chunks = List.of(source.appendChunk(50), source.appendChunk(50));
+    source.chunks.clear();
+    forwardStripe(chunks.get(0), 0xFFFF);
+    Subscriber unstriped = subscribeLocally();
+    Subscriber striped = subscribeLocally();
+    striped.subscription.assignSlots(0xFF_FF00, 0);
+
+    forwardStripe(chunks.get(1), 0xFFFF);
+
+    assertThat(striped.offsets).isEqualTo(listOffsets(0xFF00, 0, 100)).isNotEmpty();
+    assertThat(unstriped.offsets).isEmpty();
+    source.chunks.addAll(chunks);
+    fanOut.publishRecords();
+    runTasks();
+    assertThat(striped.offsets).containsExactlyInAnyOrderElementsOf(listOffsets(0xFF_FF00, 0, 100));
+  }
+
+  @Test
   void failsLocalSubscriptionsOnClose() {
     Subscriber subscriber = subscribeLocally();
     fanOut.addRecords(source.appendChunk(1).retainFrom(0), 1);
@@ -238,6 +300,17 @@ class FanOutTest {
     RecordChunk chunk = source.appendChunk(recordCount);
     fanOut.addRecords(chunk.retainFrom(0), chunk.batches().readableBytes());
     fanOut.publishRecords();
+    runTasks();
+  }
+
+  private static List<Long> listOffsets(long slotMask, long fromOffset, long toOffset) {
+    return LongStream.range(fromOffset, toOffset)
+        .filter(offset -> Slots.containsSlot(slotMask, Slots.computeSlot(offset))).boxed().toList();
+  }
+
+  private void forwardStripe(RecordChunk chunk, long slotMask) {
+    fanOut.forwardStripe(new RecordChunk(chunk.firstOffset(), chunk.endOffset(), chunk.leaderEpochId(),
+        chunk.batches().retain(), slotMask));
     runTasks();
   }
 

@@ -6,11 +6,16 @@ import io.tidemark.client.internal.AsyncSubscription;
 import io.tidemark.client.internal.SubscriptionListener;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.record.RecordBatches;
+import io.tidemark.protocol.stripe.PeerShare;
+import io.tidemark.protocol.stripe.Slots;
 import io.tidemark.simulation.invariant.InvariantViolation;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A subscription that checks that the client delivers consecutive offsets, across every change of replica. */
 final class CheckedSubscription implements SubscriptionListener {
+  private static final double STRIPED_CHANCE = 0.5;
+
   private final Actor owner;
   private final AsyncSubscription subscription;
   private final long maxCreditDelayNanos;
@@ -22,6 +27,12 @@ final class CheckedSubscription implements SubscriptionListener {
     nextOffset = owner.context.log().resolveOffset(spec.fromOffset());
     maxCreditDelayNanos = owner.random.drawNanos(0.1, 500);
     subscription = owner.client.getAsyncClient().subscribe(owner.context.log(), spec, this);
+    if (owner.random.drawChance(STRIPED_CHANCE)) {
+      // A peer makes the subscription striped on any link. Other nodes stand in for proxies.
+      subscription
+          .setPeerShares(Map.of(owner.random.drawElement(owner.context.cluster().getNodes()).getInfo().address(),
+              new PeerShare(Slots.getGroupMask(0), 1)));
+    }
   }
 
   long getNextOffset() {
@@ -49,6 +60,14 @@ final class CheckedSubscription implements SubscriptionListener {
     if (fromOffset != nextOffset || baseOffset > fromOffset || toOffset <= fromOffset) {
       throw new InvariantViolation("ReadsAreDense", "a reader at offset " + nextOffset + " was given [" + fromOffset
           + ", " + toOffset + ") in batches from offset " + baseOffset, null);
+    }
+    for (int index = batches.readerIndex(); index < batches.writerIndex();) {
+      if (RecordBatches.getBaseOffset(batches, index) != baseOffset) {
+        throw new InvariantViolation("ReadsAreDense", "the batches of [" + fromOffset + ", " + toOffset
+            + ") lack offset " + baseOffset, null);
+      }
+      baseOffset = RecordBatches.getEndOffset(batches, index);
+      index += RecordBatches.verifyChecksum(batches, index);
     }
     nextOffset = toOffset;
     int byteCount = batches.readableBytes();

@@ -1,0 +1,70 @@
+package io.tidemark.client.internal;
+
+import io.tidemark.protocol.message.StreamControl;
+import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.stripe.SlotOffsets;
+import io.tidemark.protocol.stripe.Slots;
+
+/** The slots and the credit of one source of a {@link StripedReader}. */
+final class StripeStream {
+  private static final int STEPS_PER_WINDOW = 4;
+
+  final Address address;
+  final boolean isReplica;
+  final Exchange exchange;
+  /** The offset up to which the source is known to have the subscription's history. */
+  long agreedOffset;
+  /** Whether the source has confirmed that it accepts stripes. */
+  boolean isOpen;
+  boolean isLeader;
+  private long slotMask = Slots.ALL;
+  private long creditBytes;
+  private long bufferedBytes;
+
+  StripeStream(Address address, boolean isReplica, Exchange exchange, long startOffset, long creditBytes) {
+    this.address = address;
+    this.isReplica = isReplica;
+    this.exchange = exchange;
+    this.creditBytes = creditBytes;
+    agreedOffset = startOffset;
+  }
+
+  boolean hasCredit() {
+    return creditBytes > 0;
+  }
+
+  /** Tells the source of a changed mask. Added slots continue where their previous source has left them. */
+  void assignSlots(long newMask, SlotOffsets receivedOffsets, long nextOffset) {
+    if (newMask != slotMask) {
+      long fromOffset = Math.max(nextOffset, receivedOffsets.findMinOffset(newMask & ~slotMask));
+      exchange.sendControl(new StreamControl.AssignSlots(newMask, fromOffset));
+      slotMask = newMask;
+    }
+  }
+
+  void recordPayload(int sizeBytes) {
+    creditBytes -= sizeBytes;
+    bufferedBytes += sizeBytes;
+  }
+
+  void releasePayload(int sizeBytes) {
+    bufferedBytes -= sizeBytes;
+  }
+
+  /**
+   * Refills the source's part of {@code totalWindowBytes}. Later batches may fill that part before the source is
+   * assigned the batch that they wait for, so the source of {@code missingSlotMask} always gets some credit.
+   */
+  void grantCredit(long totalWindowBytes, long missingSlotMask) {
+    long windowBytes = totalWindowBytes * Long.bitCount(slotMask) / Slots.COUNT;
+    long stepBytes = Math.max(1, windowBytes / STEPS_PER_WINDOW);
+    long grantedBytes = windowBytes - bufferedBytes - creditBytes;
+    if ((slotMask & missingSlotMask) != 0 && creditBytes <= 0) {
+      grantedBytes = Math.max(grantedBytes, stepBytes - creditBytes);
+    }
+    if (grantedBytes >= stepBytes) {
+      creditBytes += grantedBytes;
+      exchange.sendControl(new StreamControl.AddCredit((int) grantedBytes));
+    }
+  }
+}

@@ -1,0 +1,250 @@
+package io.tidemark.protocol.stripe;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Decides which source sends which slots to one receiver. While there is a replica, each slot has exactly one source.
+ *
+ * <p>
+ * A <em>replica</em> can send any slot. A <em>peer</em> sends only its {@link PeerShare}, and is preferred for that.
+ * Capacity is measured as lag behind the most advanced source: slots move from a source that lags to the replica that
+ * lags least, and all at once from one that has stalled. Time is counted in ticks, so a pause of the receiver is not
+ * attributed to a source. See journal/decisions/115-striped-subscriptions.md.
+ *
+ * @param <K> identifies a source
+ */
+public final class StripeScheduler<K> {
+  /** The interval at which the receiver calls {@link #onTick} while records arrive or are missing. */
+  public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final int BALANCE_INTERVAL_TICKS = 10;
+  private static final double MIN_STALL_TIMEOUT_TICKS = 5;
+  private static final double MAX_STALL_TIMEOUT_TICKS = 200;
+  /** The stall timeout doubles when it expires, and this factor per tick halves it in about 5 s. */
+  private static final double STALL_TIMEOUT_DECAY = 0.9986;
+  private static final double REPLICA_LAG_TOLERANCE_TICKS = 0.2;
+  private static final double LAG_TOLERANCE_FACTOR = 1.5;
+  /** From this lag on, a source loses the slots that it is too slow for, and a further part to drain its queue. */
+  private static final double OVERLOAD_LAG_TICKS = 3;
+  private static final double DRAIN_FRACTION = 0.15;
+  private static final double MAX_MOVED_FRACTION = 0.6;
+  /** Longer than a connection takes to detect a paused node, so that such a node is not tried again. */
+  private static final int MIN_BACKOFF_TICKS = 100;
+  private static final int MAX_BACKOFF_TICKS = 800;
+
+  private static final class Source {
+    final boolean isReplica;
+    PeerShare share = PeerShare.NONE;
+    long slotMask;
+    long lastOffset;
+    int stalledTickCount;
+    /** The sum, over the ticks of this balance interval, of the distance to the most advanced source. */
+    double offsetLagSum;
+    /** The mean lag in the previous balance interval. */
+    double lagTicks;
+    long intervalStartOffsetLag;
+    /** The part of the frontier's speed that the source lacked: the recent maximum. */
+    double speedDeficit;
+    /** The effect of a move shows only after the data that was in transit, so the next one waits until this tick. */
+    long nextReductionTick;
+    long backoffEndTick = -MAX_BACKOFF_TICKS;
+    int backoffTicks;
+
+    Source(boolean isReplica) {
+      this.isReplica = isReplica;
+    }
+
+    int countSlots() {
+      return Long.bitCount(slotMask);
+    }
+  }
+
+  private final Map<K, Source> sources = new LinkedHashMap<>();
+  private double stallTimeoutTicks = MIN_STALL_TIMEOUT_TICKS;
+  private long tick;
+  private long intervalStartTick;
+  private long intervalStartOffset;
+  private long intervalStartFrontierOffset;
+
+  /** Starts with all slots at {@code firstReplica}. */
+  public StripeScheduler(K firstReplica, long startOffset) {
+    var source = new Source(true);
+    source.slotMask = Slots.ALL;
+    sources.put(firstReplica, source);
+    intervalStartOffset = startOffset;
+    intervalStartFrontierOffset = startOffset;
+  }
+
+  /** Returns the slots of a source, or 0 if it is unknown. */
+  public long getSlotMask(K key) {
+    Source source = sources.get(key);
+    return source == null ? 0 : source.slotMask;
+  }
+
+  public boolean hasReplica() {
+    return streamReplicas().findAny().isPresent();
+  }
+
+  /** Adds a replica, which takes about an equal part of the slots that replicas send. */
+  public void addReplica(K key) {
+    var added = new Source(true);
+    sources.put(key, added);
+    assignEqualShare(added);
+  }
+
+  private void assignEqualShare(Source added) {
+    while (true) {
+      Source largest = streamReplicas().max(Comparator.comparingInt(Source::countSlots)).orElseThrow();
+      if (largest.countSlots() - added.countSlots() <= Slots.GROUP_SIZE) {
+        return;
+      }
+      int groupIndex = Long.numberOfTrailingZeros(largest.slotMask) / Slots.GROUP_SIZE;
+      moveSlots(largest.slotMask & Slots.getGroupMask(groupIndex), added);
+    }
+  }
+
+  /** Adds a peer, or changes its share. It takes the slots that are new in its share at once. */
+  public void putPeer(K key, PeerShare share) {
+    Source peer = sources.computeIfAbsent(key, unused -> new Source(false));
+    moveSlots(share.slotMask() & ~peer.share.slotMask(), peer);
+    moveToReplicas(peer.slotMask & ~share.slotMask(), List.of());
+    peer.share = share;
+  }
+
+  /** Moves the slots of a source, if it is known, to the remaining replicas. */
+  public void removeSource(K key) {
+    Source removed = sources.remove(key);
+    if (removed != null) {
+      moveToReplicas(removed.slotMask, List.of());
+    }
+  }
+
+  /**
+   * Measures the sources, and may move slots.
+   *
+   * @param frontierOffset the highest offset that any source has scanned
+   * @param hasCredit whether flow control lets a source send
+   */
+  public void onTick(SlotOffsets receivedOffsets, long frontierOffset, Predicate<K> hasCredit) {
+    tick++;
+    sources.forEach((key, source) -> {
+      long offset = Math.min(receivedOffsets.findMinOffset(source.slotMask), frontierOffset);
+      boolean isStalled = offset < frontierOffset && offset == source.lastOffset && hasCredit.test(key);
+      source.stalledTickCount = isStalled ? source.stalledTickCount + 1 : 0;
+      source.lastOffset = offset;
+      source.offsetLagSum += (double) (frontierOffset - offset);
+    });
+    replaceStalledSources();
+    streamReplicas().filter(replica -> replica.backoffEndTick == tick).forEach(this::assignEqualShare);
+    long completeOffset = receivedOffsets.findMinOffset(Slots.ALL);
+    if (tick - intervalStartTick >= BALANCE_INTERVAL_TICKS && completeOffset > intervalStartOffset) {
+      for (Source source : sources.values()) {
+        // Little's law: the mean delay is the mean backlog divided by the throughput.
+        source.lagTicks = source.offsetLagSum / (double) (completeOffset - intervalStartOffset);
+        source.offsetLagSum = 0;
+        long offsetLag = frontierOffset - source.lastOffset;
+        source.speedDeficit = Math.max(source.speedDeficit / 2, (double) (offsetLag - source.intervalStartOffsetLag)
+            / (double) Math.max(1, frontierOffset - intervalStartFrontierOffset));
+        source.intervalStartOffsetLag = offsetLag;
+      }
+      intervalStartTick = tick;
+      intervalStartOffset = completeOffset;
+      intervalStartFrontierOffset = frontierOffset;
+      findFastestReplica().ifPresent(this::reduceSlowestSource);
+      sources.values().forEach(this::restorePeerSlot);
+    }
+  }
+
+  /** The timeout grows with the hop count, so the receiver next to a fault repairs it for those behind it. */
+  private void replaceStalledSources() {
+    List<Source> stalled = sources.values().stream()
+        .filter(source -> source.stalledTickCount >= stallTimeoutTicks * (1 + source.share.hopCount())).toList();
+    for (Source source : stalled) {
+      source.stalledTickCount = 0;
+      startBackoff(source);
+      moveToReplicas(source.slotMask, stalled);
+    }
+    stallTimeoutTicks = stalled.isEmpty()
+        ? Math.max(MIN_STALL_TIMEOUT_TICKS, stallTimeoutTicks * STALL_TIMEOUT_DECAY)
+        : Math.min(MAX_STALL_TIMEOUT_TICKS, stallTimeoutTicks * 2);
+  }
+
+  private Optional<Source> findFastestReplica() {
+    return streamReplicas().filter(replica -> !isBackingOff(replica))
+        .min(Comparator.<Source>comparingDouble(replica -> replica.lagTicks).thenComparingInt(Source::countSlots));
+  }
+
+  private void reduceSlowestSource(Source fastest) {
+    sources.values().stream()
+        .filter(source -> source.slotMask != 0 && tick >= source.nextReductionTick && isLagging(source, fastest))
+        .max(Comparator.comparingDouble(source -> source.lagTicks)).ifPresent(slowest -> {
+          double fraction = slowest.lagTicks < OVERLOAD_LAG_TICKS
+              ? 0
+              : Math.min(slowest.speedDeficit + DRAIN_FRACTION, MAX_MOVED_FRACTION);
+          for (int count = Math.max(1, (int) (fraction * slowest.countSlots())); count > 0; count--) {
+            moveSlots(Long.lowestOneBit(slowest.slotMask), fraction == 0 ? fastest : selectTarget(fastest));
+          }
+          slowest.nextReductionTick = tick + (long) Math.min(slowest.lagTicks, MIN_BACKOFF_TICKS);
+          if (!slowest.isReplica) {
+            startBackoff(slowest);
+          }
+        });
+  }
+
+  private Source selectTarget(Source fastest) {
+    return streamReplicas().filter(replica -> !isBackingOff(replica) && !isLagging(replica, fastest))
+        .min(Comparator.comparingInt(Source::countSlots)).orElse(fastest);
+  }
+
+  private boolean isLagging(Source source, Source fastest) {
+    return source.lagTicks > LAG_TOLERANCE_FACTOR * fastest.lagTicks + getLagToleranceTicks(source);
+  }
+
+  private void restorePeerSlot(Source source) {
+    if (!isBackingOff(source) && source.lagTicks < getLagToleranceTicks(source) / 2) {
+      moveSlots(Long.lowestOneBit(source.share.slotMask() & ~source.slotMask), source);
+    }
+  }
+
+  /** A peer is later than a replica by design, and is replaced only if its queue grows. */
+  private double getLagToleranceTicks(Source source) {
+    return source.isReplica ? REPLICA_LAG_TOLERANCE_TICKS : stallTimeoutTicks * source.share.hopCount();
+  }
+
+  private void moveToReplicas(long slotMask, List<Source> excluded) {
+    for (int groupIndex = 0; groupIndex < Slots.GROUP_COUNT; groupIndex++) {
+      long movedMask = slotMask & Slots.getGroupMask(groupIndex);
+      streamReplicas().filter(replica -> !excluded.contains(replica))
+          .min(Comparator.comparing(this::isBackingOff).thenComparingInt(Source::countSlots))
+          .ifPresent(target -> moveSlots(movedMask, target));
+    }
+  }
+
+  private void moveSlots(long slotMask, Source target) {
+    sources.values().forEach(source -> source.slotMask &= ~slotMask);
+    target.slotMask |= slotMask;
+  }
+
+  private void startBackoff(Source source) {
+    if (!isBackingOff(source)) {
+      boolean isRepeated = tick - source.backoffEndTick < 2 * MIN_BACKOFF_TICKS;
+      source.backoffTicks = isRepeated ? Math.min(2 * source.backoffTicks, MAX_BACKOFF_TICKS) : MIN_BACKOFF_TICKS;
+    }
+    source.backoffEndTick = tick + source.backoffTicks;
+  }
+
+  private boolean isBackingOff(Source source) {
+    return tick < source.backoffEndTick;
+  }
+
+  private Stream<Source> streamReplicas() {
+    return sources.values().stream().filter(source -> source.isReplica);
+  }
+}

@@ -1,0 +1,101 @@
+package io.tidemark.server.read;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.tidemark.protocol.record.RecordBatches;
+import io.tidemark.protocol.stripe.SlotOffsets;
+import io.tidemark.protocol.stripe.Slots;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The position of a subscription that takes only some slots. Each slot has its own offset. */
+final class StripeCursor {
+  private final SlotOffsets sentOffsets;
+  /** The offsets that sending the current selection would result in. */
+  private final SlotOffsets selectedOffsets = new SlotOffsets(0);
+  private long slotMask = Slots.ALL;
+
+  StripeCursor(long nextOffset) {
+    sentOffsets = new SlotOffsets(nextOffset);
+  }
+
+  /** Replaces the mask. The slots that are new in it start at {@code fromOffset}. */
+  void assignSlots(long newMask, long fromOffset) {
+    sentOffsets.setOffsets(newMask & ~slotMask, fromOffset);
+    slotMask = newMask;
+  }
+
+  /** Returns the lowest offset that a slot needs, or {@link Long#MAX_VALUE} without slots. */
+  long getNextOffset() {
+    return sentOffsets.findMinOffset(slotMask);
+  }
+
+  /** Returns whether {@code chunk} covers offsets that have yet to be sent. */
+  boolean needsChunk(RecordChunk chunk) {
+    return sentOffsets.findMinOffset(slotMask & chunk.slotMask()) < chunk.endOffset();
+  }
+
+  void recordSent(RecordChunk part) {
+    sentOffsets.advanceOffsets(part.slotMask(), part.endOffset());
+  }
+
+  /** Returns unretained views of the parts of {@code chunks} that continue a slot. A part has one batch or none. */
+  List<RecordChunk> selectParts(List<RecordChunk> chunks, long creditBytes) {
+    List<RecordChunk> parts = new ArrayList<>();
+    selectedOffsets.copyFrom(sentOffsets);
+    long remainingBytes = creditBytes;
+    for (RecordChunk chunk : chunks) {
+      long mask = selectedOffsets.selectSlots(slotMask & chunk.slotMask(), chunk.firstOffset(), chunk.endOffset());
+      if (mask != 0 && remainingBytes > 0) {
+        remainingBytes -= addParts(chunk, mask, remainingBytes, parts);
+        selectedOffsets.advanceOffsets(mask, parts.getLast().endOffset());
+      }
+    }
+    return parts;
+  }
+
+  /** Joins the batches of {@code parts}. Views would keep the batches of all other slots allocated, uncharged. */
+  static ByteBuf copyBatches(List<RecordChunk> parts) {
+    int sizeBytes = 0;
+    ByteBufAllocator allocator = null;
+    for (RecordChunk part : parts) {
+      sizeBytes += part.batches().readableBytes();
+      allocator = part.batches().isReadable() ? part.batches().alloc() : allocator;
+    }
+    ByteBuf copy = allocator == null ? Unpooled.EMPTY_BUFFER : allocator.ioBuffer(sizeBytes);
+    parts.forEach(part -> copy.writeBytes(part.batches(), 0, part.batches().readableBytes()));
+    return copy;
+  }
+
+  static long sumBaseOffsets(List<RecordChunk> parts) {
+    long sum = 0;
+    for (RecordChunk part : parts) {
+      sum += part.batches().isReadable() ? RecordBatches.getBaseOffset(part.batches(), 0) : 0;
+    }
+    return sum;
+  }
+
+  /** Adds at least one part, and returns the size of the added ones. Only the last batch exceeds {@code maxBytes}. */
+  private long addParts(RecordChunk chunk, long mask, long maxBytes, List<RecordChunk> parts) {
+    ByteBuf batches = chunk.batches();
+    long addedBytes = 0;
+    int index = batches.readerIndex();
+    while (index < batches.writerIndex() && addedBytes < maxBytes) {
+      int sizeBytes = RecordBatches.getSize(batches, index);
+      int slot = Slots.computeSlot(RecordBatches.getBaseOffset(batches, index));
+      long endOffset = RecordBatches.getEndOffset(batches, index);
+      if (Slots.containsSlot(mask, slot) && endOffset > selectedOffsets.getOffset(slot)) {
+        parts.add(new RecordChunk(chunk.firstOffset(), endOffset, chunk.leaderEpochId(),
+            batches.slice(index, sizeBytes), mask));
+        addedBytes += sizeBytes;
+      }
+      index += sizeBytes;
+    }
+    if (index == batches.writerIndex()) {
+      ByteBuf lastBatch = addedBytes == 0 ? Unpooled.EMPTY_BUFFER : parts.removeLast().batches();
+      parts.add(new RecordChunk(chunk.firstOffset(), chunk.endOffset(), chunk.leaderEpochId(), lastBatch, mask));
+    }
+    return addedBytes;
+  }
+}
