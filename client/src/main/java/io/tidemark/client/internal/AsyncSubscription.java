@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +63,8 @@ public final class AsyncSubscription {
   private @Nullable Exchange exchange;
   private @Nullable StripedReader stripes;
   private Map<Address, PeerShare> peerShares = Map.of();
+  /** The source of {@link #exchange}, if it accepts stripes and {@link #nextOffset} is the start of a batch. */
+  private @Nullable Address stripeSource;
   private boolean sourceAcceptsStripes;
   private boolean opened;
   private boolean ended;
@@ -119,6 +122,8 @@ public final class AsyncSubscription {
     peerShares = shares;
     if (stripes != null) {
       stripes.setPeerShares(shares);
+    } else {
+      startStripesIfNeeded();
     }
   }
 
@@ -232,25 +237,28 @@ public final class AsyncSubscription {
     } else if (response instanceof ReadResponse.Records records && opened) {
       stripePolicy.recordMessage(payload.readableBytes(), records.isCongested() && window.isListenerCurrent(),
           context.loop.getNanoTime());
+      stripeSource = sourceAcceptsStripes ? address : null;
       handleRecords(address, payload, records);
-      startStripesIfNeeded(address);
+      startStripesIfNeeded();
       if (exchange != null && spec.nodeId() == 0
           && leaderAvoidance.shouldMove(records.fromLeader(), context.loop.getNanoTime())) {
         moveFromLeader(address);
       }
     } else if (response instanceof ReadResponse.Subscribed subscribed) {
       handleSubscribed(subscribed);
+      stripeSource = sourceAcceptsStripes && nextOffset == subscribed.endOffset() ? address : null;
+      startStripesIfNeeded();
     } else {
       handleFailure(address, Failures.toFailure(response));
     }
   }
 
-  private void startStripesIfNeeded(Address address) {
-    if (exchange != null && sourceAcceptsStripes && spec.nodeId() == 0 && listener.allowsStripes()
+  private void startStripesIfNeeded() {
+    if (exchange != null && stripeSource != null && sourceChoice.allowsStripes() && listener.allowsStripes()
         && (!peerShares.isEmpty() || stripePolicy.shouldStartStripes(context.loop.getNanoTime()))) {
       LOGGER.debug("Reading {} in stripes from offset {}", LogRoute.describeLog(location), nextOffset);
       stripes = new StripedReader(context, new StripeOwner(), listener, stripePolicy,
-          new StripeStream(address, true, exchange, nextOffset, window.getCreditBytes()), leaderEpochId);
+          new StripeStream(stripeSource, true, exchange, nextOffset, window.getCreditBytes()), leaderEpochId);
       exchange = null;
       stripes.setPeerShares(peerShares);
     }
@@ -260,10 +268,8 @@ public final class AsyncSubscription {
   private void moveFromLeader(Address leaderAddress) {
     getRoute().reportLeader(leaderAddress);
     if (rankReplicas().indexOf(leaderAddress) > 0) {
-      cancelExchange();
       rotation.restart();
-      startTimeout();
-      sendSubscribe();
+      resubscribe();
     }
   }
 
@@ -441,13 +447,14 @@ public final class AsyncSubscription {
       stripes = null;
       listener.onStripesDiscarded();
     }
+    stripeSource = null;
     stripePolicy.restartInterval(context.loop.getNanoTime());
   }
 
   private final class StripeOwner implements StripedReader.Owner {
     @Override
     public List<Address> rankReplicas() {
-      return getRoute().rankReplicas();
+      return Stream.concat(sourceChoice.listOtherProxies().stream(), getRoute().rankReplicas().stream()).toList();
     }
 
     @Override
@@ -471,10 +478,8 @@ public final class AsyncSubscription {
     public void stopStripes(String reason) {
       LOGGER.debug("Reading {} on one connection from offset {}: {}", LogRoute.describeLog(location), nextOffset,
           reason);
-      cancelExchange();
       rotation.restart();
-      startTimeout();
-      sendSubscribe();
+      resubscribe();
     }
   }
 }

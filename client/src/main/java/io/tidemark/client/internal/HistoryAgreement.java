@@ -23,6 +23,12 @@ final class HistoryAgreement {
     return endOffset;
   }
 
+  /** Returns how far a source has the accepted history if it names {@code sourceEpochId} at {@code offset}, or 0. */
+  long findAgreedOffset(long sourceEpochId, long offset) {
+    return Math.min(offset,
+        sourceEpochId == leaderEpochId ? endOffset : endOffsetsByEpochId.getOrDefault(sourceEpochId, 0L));
+  }
+
   /**
    * Returns whether a message is provably of the accepted history, which it then extends.
    *
@@ -30,7 +36,7 @@ final class HistoryAgreement {
    */
   boolean acceptMessage(long agreedOffset, long messageEpochId, long scannedOffset) {
     if (messageEpochId != leaderEpochId) {
-      if (scannedOffset <= Math.max(agreedOffset, endOffsetsByEpochId.getOrDefault(messageEpochId, 0L))) {
+      if (scannedOffset <= Math.max(agreedOffset, findAgreedOffset(messageEpochId, scannedOffset))) {
         return true;
       }
       if (agreedOffset < endOffset) {

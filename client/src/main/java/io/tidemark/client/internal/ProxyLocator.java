@@ -35,6 +35,7 @@ final class ProxyLocator {
   private final Deque<Address> candidates = new ArrayDeque<>();
   private final Timer searchTimer;
   private final Timer waitTimer;
+  private List<Address> sameHostAddresses = List.of();
   private @Nullable Address selected;
   private long searchIntervalNanos = MIN_SEARCH_INTERVAL_NANOS;
   private boolean searching;
@@ -68,6 +69,14 @@ final class ProxyLocator {
     return selected;
   }
 
+  boolean isOnSameHost(Address proxy) {
+    return sameHostAddresses.contains(proxy);
+  }
+
+  List<Address> listCandidates() {
+    return List.copyOf(candidates);
+  }
+
   /** Replaces a proxy whose connection was lost by the next candidate, until a later search finds it again. */
   void reportConnectionLoss(Address proxy) {
     if (proxy.equals(selected)) {
@@ -98,6 +107,7 @@ final class ProxyLocator {
     var search = new NodeRequest.ProxySearch(true, context.options.getRack());
     sendRequest(contacts.get(0), new NodeRequest.DescribeCluster(Optional.of(search)), response -> {
       if (response instanceof ReadResponse.ProxyList list) {
+        sameHostAddresses = list.sameHostAddresses();
         candidates.clear();
         context.copyShuffled(list.proxies()).stream().map(ProxyInfo::address)
             .sorted(Comparator.<Address, Boolean>comparing(proxy -> !list.sameHostAddresses().contains(proxy))

@@ -97,6 +97,8 @@ final class StripedReader {
     } else if (response instanceof ReadResponse.Subscribed subscribed && subscribed.acceptsStripes()
         && !stream.isOpen) {
       stream.isOpen = true;
+      stream.agreedOffset =
+          Math.max(stream.agreedOffset, history.findAgreedOffset(subscribed.leaderEpochId(), subscribed.startOffset()));
       // Its slots are then added at their current offsets, not at that of the request.
       stream.assignSlots(0, receivedOffsets, buffer.getNextOffset());
       if (stream.isReplica) {
@@ -157,7 +159,7 @@ final class StripedReader {
     policy.recordMessage(payload.readableBytes(), records.isCongested() && owner.hasCapacity(),
         context.loop.getNanoTime());
     deliverRuns();
-    if (!closed && buffer.getSizeBytes() > 2 * windowBytes + Limits.MAX_FRAME_BYTES) {
+    if (!closed && buffer.getSizeBytes() > windowBytes + Limits.MAX_FRAME_BYTES) {
       owner.stopStripes(buffer.getSizeBytes() + " bytes wait for offset " + buffer.getNextOffset());
     }
   }
@@ -260,13 +262,19 @@ final class StripedReader {
     return !streams.containsKey(address) && !failureNanos.containsKey(address);
   }
 
-  /** The request has no credit, so a source that does not accept stripes sends no record. */
+  /**
+   * The request has no credit, so a source that does not accept stripes sends no record. A peer is opened at its own
+   * end without a barrier: peers that are all behind need each other to catch up.
+   */
   private void openStream(Address address, boolean isReplica) {
     LogRequest.Subscribe request = owner.createRequest();
+    if (!isReplica) {
+      request = new LogRequest.Subscribe(request.logId(), LogRequest.FROM_END, true, "", 0);
+    }
     Exchange exchange = context.connections
         .send(address, request, List.of(), (response, payload) -> handleResponse(address, response, payload))
         .setSilenceLimit(NodeConnection.FAILOVER_SILENCE_NANOS).setTimeout(OPEN_TIMEOUT_NANOS);
-    streams.put(address, new StripeStream(address, isReplica, exchange, request.fromOffset(), 0));
+    streams.put(address, new StripeStream(address, isReplica, exchange, Math.max(0, request.fromOffset()), 0));
   }
 
   private void dropStream(StripeStream stream, String reason) {

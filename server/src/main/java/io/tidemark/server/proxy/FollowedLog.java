@@ -4,6 +4,7 @@ import io.tidemark.client.internal.Failures;
 import io.tidemark.core.watermark.Floor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
@@ -79,7 +80,12 @@ final class FollowedLog implements RecordSource {
   }
 
   void openSubscription(Subscription subscription, boolean isLocal) {
-    if (isLocal) {
+    LogRequest.Subscribe request = subscription.getRequest();
+    if (isLocal && request.fromOffset() == LogRequest.FROM_END && request.creditBytes() == 0 && upstream != null
+        && closeReason == null) {
+      // Another proxy opens a stripe, which must not wait until this one is current.
+      fanOut.openUncheckedSubscription(subscription);
+    } else if (isLocal) {
       // Only a barrier updates the floor and the history here, so a local reader needs one too.
       addReadBarrier(passed -> {
         if (passed) {
@@ -101,6 +107,9 @@ final class FollowedLog implements RecordSource {
     if (nowNanos - lastUseNanos > LINGER_NANOS || measureStalenessNanos(nowNanos) > STALENESS_TIMEOUT.toNanos()) {
       close(createUnavailableFailure());
     } else {
+      if (upstream != null) {
+        upstream.updatePeers();
+      }
       lagMonitor.pollIfDue(nowNanos);
       tracker.checkBarriers();
       fanOut.onDeadline();
@@ -222,7 +231,7 @@ final class FollowedLog implements RecordSource {
   }
 
   private void openUpstream(ReadResponse.ReadState start) {
-    upstream = new UpstreamStream(context, location, start, this::addChunk, this::close);
+    upstream = new UpstreamStream(context, location, start, fanOut, this::addChunk, this::close);
   }
 
   private void addChunk(RecordChunk chunk) {

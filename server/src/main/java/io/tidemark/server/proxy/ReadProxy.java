@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
 public final class ReadProxy {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReadProxy.class);
   private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  /** Stripes get twice this, which covers 200 ms of a 150 MB/s log. */
+  private static final int UPSTREAM_WINDOW_BYTES = 16 << 20;
 
   private final ProxyContext context;
   private final AsyncClient backlogClient;
@@ -40,7 +42,8 @@ public final class ReadProxy {
     ClientOptions.Builder options =
         ClientOptions.builder().clusterId(config.clusterId()).rack(config.rack()).actor("proxy").useProxies(false);
     var client =
-        new AsyncClient(network, loop, config.bootstrap(), options.build(), new SplittableRandom(random.nextLong()));
+        new AsyncClient(network, loop, config.bootstrap(), options.readWindowBytes(UPSTREAM_WINDOW_BYTES).build(),
+            new SplittableRandom(random.nextLong()));
     // It has its own connections, so that new records never wait behind old ones.
     backlogClient = new AsyncClient(network, loop, config.bootstrap(),
         options.readWindowBytes(BacklogCursors.WINDOW_BYTES).build(), new SplittableRandom(random.nextLong()));

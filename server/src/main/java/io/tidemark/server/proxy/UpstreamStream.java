@@ -9,15 +9,28 @@ import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.ProxyInfo;
+import io.tidemark.protocol.stripe.ForwardingPlan;
+import io.tidemark.server.read.FanOut;
 import io.tidemark.server.read.RecordChunk;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
-/** The one subscription by which a proxy receives the new records of a log. */
+/**
+ * The one subscription by which a proxy receives the new records of a log. It takes most stripes from the other proxies
+ * that follow the log, and forwards each on arrival.
+ */
 final class UpstreamStream implements SubscriptionListener {
+  private final ProxyContext context;
+  private final long logId;
+  private final FanOut fanOut;
   private final ByteBufAllocator allocator;
   private final Consumer<RecordChunk> onChunk;
   private final Consumer<Failure> onEnded;
   private final AsyncSubscription subscription;
+  private Set<Address> peers = Set.of();
   private long leaderEpochId;
 
   /**
@@ -26,13 +39,26 @@ final class UpstreamStream implements SubscriptionListener {
    * @param onChunk takes over one reference to each chunk; they are consecutive and of one history
    * @param onEnded called if the stream cannot continue on any source
    */
-  UpstreamStream(ProxyContext context, Response.LogLocation location, ReadResponse.ReadState start,
+  UpstreamStream(ProxyContext context, Response.LogLocation location, ReadResponse.ReadState start, FanOut fanOut,
       Consumer<RecordChunk> onChunk, Consumer<Failure> onEnded) {
+    this.context = context;
+    this.fanOut = fanOut;
+    logId = location.logId();
     allocator = context.client().getAllocator();
     this.onChunk = onChunk;
     this.onEnded = onEnded;
     subscription = context.client().subscribe(location,
         SubscriptionSpec.followFrom(start.endOffset()).withLeaderEpochId(start.version().endLeaderEpochId()), this);
+  }
+
+  /** Recomputes the sources of the stripes if other proxies follow the log than before. */
+  void updatePeers() {
+    Set<Address> announced = context.getPeers().get().stream().filter(peer -> peer.logIds().contains(logId))
+        .map(ProxyInfo::address).collect(Collectors.toSet());
+    if (!announced.equals(peers)) {
+      peers = announced;
+      subscription.setPeerShares(ForwardingPlan.computeShares(context.config().address(), peers));
+    }
   }
 
   void close() {
@@ -51,6 +77,16 @@ final class UpstreamStream implements SubscriptionListener {
     ByteBuf copy = allocator.directBuffer(sizeBytes, sizeBytes).writeBytes(batches, batches.readerIndex(), sizeBytes);
     onChunk.accept(new RecordChunk(fromOffset, toOffset, leaderEpochId, copy));
     subscription.returnCredit(sizeBytes);
+  }
+
+  @Override
+  public void onStripe(ByteBuf batches, long slotMask, long fromOffset, long scannedOffset, long stripeEpochId) {
+    fanOut.forwardStripe(new RecordChunk(fromOffset, scannedOffset, stripeEpochId, batches.retain(), slotMask));
+  }
+
+  @Override
+  public void onStripesDiscarded() {
+    fanOut.discardStripes();
   }
 
   @Override

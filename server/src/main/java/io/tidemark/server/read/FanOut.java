@@ -58,6 +58,11 @@ public final class FanOut {
     }
   }
 
+  /** Opens a subscription for which the caller knows that neither a barrier nor the source's state is needed. */
+  public void openUncheckedSubscription(Subscription subscription) {
+    startSubscription(subscription, true);
+  }
+
   /** Returns whether there are subscriptions, or were recently, as with a reader that polls. */
   public boolean hasReaders() {
     return subscriptionCount > 0 || remainingLingerCheckCount > 0;
@@ -89,6 +94,15 @@ public final class FanOut {
   public void forwardStripe(RecordChunk chunk) {
     forwardedStripes.addChunk(chunk);
     groups.values().forEach(group -> group.forwardStripe(chunk));
+  }
+
+  /** Ends the striped subscriptions if they may have been sent records that the source will not make visible. */
+  public void discardStripes() {
+    if (forwardedStripes.getChunks().stream().anyMatch(chunk -> chunk.endOffset() > source.getVisibleOffset())) {
+      forwardedStripes.releaseBelow(Long.MAX_VALUE);
+      Failure failure = source.createUnavailableFailure();
+      groups.values().forEach(group -> group.discardStripes(failure));
+    }
   }
 
   /** Hands over the records that became visible since the last call. */

@@ -2,8 +2,8 @@ package io.tidemark.server.read;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.record.RecordBatches;
-import java.util.ArrayList;
 import io.tidemark.protocol.stripe.Slots;
+import java.util.ArrayList;
 import java.util.List;
 
 /**

@@ -73,6 +73,12 @@ final class SubscriberGroup {
     return forwardedStripes.getChunks();
   }
 
+  void discardStripes(Failure failure) {
+    eventLoop.execute(() -> subscriptions.stream().filter(Subscription::isStriped).toList()
+        .forEach(subscription -> subscription.failImmediately(failure)));
+    releaseStripes();
+  }
+
   void releaseStripes() {
     eventLoop.execute(() -> forwardedStripes.releaseBelow(Long.MAX_VALUE));
   }

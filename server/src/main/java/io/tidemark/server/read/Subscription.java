@@ -89,12 +89,18 @@ public final class Subscription {
 
   /** Ends the subscription with an error, in a later task. May be called from any thread. */
   public void fail(Failure failure) {
-    getEventLoop().execute(() -> {
-      if (!closed) {
-        connection.send(requestId, failure);
-        close();
-      }
-    });
+    getEventLoop().execute(() -> failImmediately(failure));
+  }
+
+  void failImmediately(Failure failure) {
+    if (!closed) {
+      connection.send(requestId, failure);
+      close();
+    }
+  }
+
+  boolean isStriped() {
+    return stripe != null;
   }
 
   public void close() {
@@ -112,7 +118,7 @@ public final class Subscription {
     }
   }
 
-  LogRequest.Subscribe getRequest() {
+  public LogRequest.Subscribe getRequest() {
     return request;
   }
 
