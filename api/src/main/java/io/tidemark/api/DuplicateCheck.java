@@ -5,6 +5,7 @@ import io.tidemark.client.NumberLookup;
 import io.tidemark.protocol.model.SequenceRanges;
 import io.tidemark.protocol.record.RecordDigests;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -61,6 +62,22 @@ public final class DuplicateCheck implements AutoCloseable {
           + lastNumber);
     }
     return checkTracked(number, record) ? takePendingCount() : 0;
+  }
+
+  /** Throws {@link OperationFailure} unless all of {@code records}, numbered from {@code firstNumber}, are stored. */
+  public void checkRecords(long firstNumber, List<NewRecord> records) {
+    for (int index = 0; index < records.size(); index++) {
+      checkRecord(firstNumber + index, records.get(index), index + 1L);
+    }
+    confirmRemaining();
+  }
+
+  /** Throws {@link OperationFailure} if the session has passed some numbers of an atomic append, but not all. */
+  public static void requireWholeRepetition(long firstNumber, int recordCount, long storedNumber) {
+    if (firstNumber <= storedNumber && storedNumber - firstNumber < recordCount - 1) {
+      throw new OperationFailure("NUMBER_CONFLICT", "the session's last number " + storedNumber + " is within the "
+          + recordCount + " numbers from " + firstNumber + " of this atomic append, so nothing was stored");
+    }
   }
 
   /** Returns whether records wait to be searched for together with later ones. */

@@ -42,6 +42,12 @@ public class OperationFailure extends RuntimeException {
         new JsonObject().put("line", lineNumber).put("definitely_absent", failure.isDefinitelyAbsent()));
   }
 
+  /** Converts the failure of an atomic append. */
+  public static OperationFailure fromFailedAppend(AppendException failure) {
+    return new OperationFailure(failure.getCode().name(), failure.getFailure().message(),
+        new JsonObject().put("definitely_absent", failure.isDefinitelyAbsent()));
+  }
+
   public String getCode() {
     return code;
   }

@@ -1,5 +1,6 @@
 package io.tidemark.api;
 
+import io.tidemark.client.AppendCondition;
 import io.tidemark.client.PositionToken;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.protocol.Names;
@@ -59,6 +60,20 @@ public final class TextArguments {
       throw new IllegalArgumentException("a position token and force exclude each other");
     }
     return force ? Optional.of(PositionToken.ANY) : token;
+  }
+
+  /** Returns the condition of an append, or empty if its records are independent. Any condition makes it atomic. */
+  public static Optional<AppendCondition> selectCondition(boolean isAtomic, Optional<Long> endOffset,
+      Optional<Long> keyOffset, Optional<PositionToken> token) {
+    if (endOffset.isEmpty() && keyOffset.isEmpty()) {
+      if (token.isPresent()) {
+        throw new IllegalArgumentException("an append takes a position token or force only with a condition");
+      }
+      return Optional.of(AppendCondition.NONE).filter(_ -> isAtomic);
+    }
+    AppendCondition endCondition = endOffset.map(AppendCondition::ifEnd).orElse(AppendCondition.NONE);
+    AppendCondition condition = keyOffset.map(endCondition::andKeyUnchangedSince).orElse(endCondition);
+    return Optional.of(token.map(condition::withPositionToken).orElse(condition));
   }
 
   /** Returns where a read starts, given at most one argument. Without any, it starts at the floor. */

@@ -3,7 +3,10 @@ package io.tidemark.client;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 
-/** A record was not acknowledged. Its session sends no later record; open a new session to continue. */
+/**
+ * A record was not acknowledged. Unless its {@link AppendCondition} was refused, its session sends no later record;
+ * open a new session to continue.
+ */
 public final class AppendException extends TidemarkException {
   /** Creates an exception whose {@code code} is {@link ErrorCode#OUTCOME_UNKNOWN} if the record may be stored. */
   public AppendException(ErrorCode code, String message) {

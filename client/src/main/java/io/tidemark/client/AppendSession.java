@@ -1,10 +1,12 @@
 package io.tidemark.client;
 
 import io.tidemark.client.internal.AsyncSession;
+import io.tidemark.client.internal.AtomicAppend;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.SequenceRanges;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>
  * A future fails with {@link AppendException}. From then on the session sends nothing, and later records fail too, so
- * the log holds a prefix of the session's records.
+ * the log holds a prefix of the session's records. Only the refusal of an {@link AppendCondition} leaves the
+ * session usable.
  */
 public final class AppendSession implements AutoCloseable {
   /** The result of {@link #getLastNumber()} for a session that has stored no numbered record. */
@@ -66,10 +69,32 @@ public final class AppendSession implements AutoCloseable {
    * @param number at least 0 and above every earlier number of the session; gaps are allowed
    */
   public CompletableFuture<Long> append(long number, NewRecord record) {
-    if (number < 0) {
-      throw new IllegalArgumentException("number=" + number + " must be at least 0");
-    }
-    return addRecord(number, record);
+    return addRecord(requireNumber(number), record);
+  }
+
+  /**
+   * Stores 1 to 1,000 records of up to 16 MiB in total at consecutive offsets, or none of them. Returns the future
+   * offset of the first. No reader sees a part of them as the end of the log.
+   */
+  public CompletableFuture<Long> appendAll(List<NewRecord> records) {
+    return appendAll(records, AppendCondition.NONE);
+  }
+
+  /**
+   * Like {@link #appendAll(List)}, if {@code condition} holds after all earlier records. Otherwise the future fails,
+   * usually with {@code CONDITION_FAILED} or {@code CONDITION_TOO_OLD}, and the records are never stored. Only the
+   * future reports a refusal: the session continues, and {@link #flush()} does not throw.
+   */
+  public CompletableFuture<Long> appendAll(List<NewRecord> records, AppendCondition condition) {
+    return addRecords(NO_NUMBER, records, condition);
+  }
+
+  /**
+   * Like {@link #appendAll(List, AppendCondition)}, with consecutive numbers; see {@link #append(long, NewRecord)}.
+   * After a refusal, the numbers can be used again unless a later call has given a higher one.
+   */
+  public CompletableFuture<Long> appendAll(long firstNumber, List<NewRecord> records, AppendCondition condition) {
+    return addRecords(requireNumber(firstNumber), records, condition);
   }
 
   /**
@@ -88,6 +113,11 @@ public final class AppendSession implements AutoCloseable {
   /** Returns a lookup of the numbers of stored records, or empty until every node is upgraded. */
   public Optional<NumberLookup> createNumberLookup() {
     return session.canListBatches() ? Optional.of(new NumberLookup(listBatches)) : Optional.empty();
+  }
+
+  /** Returns whether the session is closed or has failed, so that it accepts no more records. */
+  public boolean hasEnded() {
+    return session.hasEnded();
   }
 
   /** Returns the log's {@code max-record-bytes} when the session was opened. */
@@ -130,6 +160,20 @@ public final class AppendSession implements AutoCloseable {
   private CompletableFuture<Long> addRecord(long number, NewRecord record) {
     awaitCapacity();
     return session.append(number, record.timestampMillis(), record.key(), record.value(), record.headers());
+  }
+
+  private CompletableFuture<Long> addRecords(long firstNumber, List<NewRecord> records, AppendCondition condition) {
+    var append =
+        new AtomicAppend(firstNumber, List.copyOf(records), condition.toBatchCondition(session.getLogId(), records));
+    awaitCapacity();
+    return session.appendAll(append);
+  }
+
+  private static long requireNumber(long number) {
+    if (number < 0) {
+      throw new IllegalArgumentException("number=" + number + " must be at least 0");
+    }
+    return number;
   }
 
   private void awaitCapacity() {

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.client.internal.AtomicAppend;
 import io.tidemark.protocol.record.Header;
 import java.util.List;
 import java.util.stream.Stream;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timestampMillis the producer's time in milliseconds since the epoch
  */
-public record NewRecord(byte @Nullable [] key, byte @Nullable [] value, List<Header> headers, long timestampMillis) {
+public record NewRecord(byte @Nullable [] key, byte @Nullable [] value, List<Header> headers,
+    long timestampMillis) implements AtomicAppend.RecordContent {
   /** Copies {@code headers}. */
   public NewRecord {
     headers = List.copyOf(headers);

@@ -446,4 +446,31 @@ class RecordsTest {
     }
     return result;
   }
+
+  @Test
+  void storesOneOfTheRequestsThatRaceWithOneCondition() {
+    try (TidemarkClient client = NODE.getNode().connectNativeClient()) {
+      client.getAdmin().updateSettings(logName, Map.of("key-conditions", "true"));
+    }
+    String refund = "[{'key':'payment-1','value':'refund'},{'value':'notice'}]";
+    List<CompletableFuture<JsonNode>> answers = IntStream.range(0, 8).mapToObj(_ -> CompletableFuture.supplyAsync(
+        () -> api.send("POST", records + "?if_key_unchanged_since=0", refund).getJson())).toList();
+
+    assertThat(answers.stream().map(answer -> answer.join().path("error").asString("stored")))
+        .containsOnlyOnce("stored").containsOnly("stored", "CONDITION_FAILED");
+    assertThat(readValues("")).containsExactly("refund", "notice");
+  }
+
+  @Test
+  void deduplicatesARetryBeforeItChecksTheCondition() {
+    String numbered = records + "?session=s&first_number=0&if_end=";
+    api.send("POST", numbered + 1, "[{'value':'a'},{'value':'b'}]").assertFailure(409, "CONDITION_FAILED");
+    api.send("POST", numbered + 0, "[{'value':'a'},{'value':'b'}]").assertSuccess();
+    api.send("POST", numbered + 0, "[{'value':'a'},{'value':'b'}]").assertSuccess();
+    api.send("POST", numbered + 2, "[{'value':'a'},{'value':'b'},{'value':'c'}]").assertFailure(409, "NUMBER_CONFLICT");
+    api.send("POST", records + "?atomic", "{'value':'x'}".repeat(1001)).assertFailure(413, "LIMIT_EXCEEDED");
+    api.send("POST", records + "?if_key_unchanged_since=0", "{'key':'k'}").assertFailure(400, "INVALID_ARGUMENT");
+
+    assertThat(readValues("")).containsExactly("a", "b");
+  }
 }

@@ -57,7 +57,9 @@ public enum ErrorCode {
   /** The state that the request names has changed, so the request had no effect. */
   CONDITION_FAILED,
   /** The log has no session of that name. */
-  UNKNOWN_SESSION;
+  UNKNOWN_SESSION,
+  /** The leader no longer knows which keys were appended since the offset of a condition; nothing was stored. */
+  CONDITION_TOO_OLD;
 
   /** Returns whether the same request may succeed later or on another node. */
   public boolean isRetriable() {

@@ -8,6 +8,9 @@ public final class Limits {
   /** The largest record batch: one record of the largest size, with room for its framing. */
   public static final int MAX_BATCH_BYTES = MAX_RECORD_BYTES + (1 << 20);
 
+  /** The most records of one atomic append. */
+  public static final int MAX_ATOMIC_RECORDS = 1000;
+
   /** The largest frame on a connection, header included. */
   public static final int MAX_FRAME_BYTES = 64 << 20;
 

@@ -34,7 +34,7 @@ public final class LogCommands {
   private static final String SET_DESCRIPTION = "A log setting: max-bytes, retain-bytes, segment-bytes, "
       + "max-record-bytes, snapshot-policy (required or position), snapshot-kinds, snapshots-per-kind, "
       + "snapshot-bytes or "
-      + "allow-non-idempotent. Repeatable.";
+      + "key-conditions, allow-non-idempotent. Repeatable.";
 
   private LogCommands() {}
 

@@ -31,7 +31,7 @@ public final class PositionOptions {
     return findToken().map(options::positionToken).orElse(options);
   }
 
-  private Optional<PositionToken> findToken() {
+  public Optional<PositionToken> findToken() {
     return TextArguments.selectToken(Optional.ofNullable(tokenText).map(PositionToken::parse), force);
   }
 }

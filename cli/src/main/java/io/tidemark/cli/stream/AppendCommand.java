@@ -7,8 +7,10 @@ import io.tidemark.cli.command.CommandFailure;
 import io.tidemark.cli.command.Converters;
 import io.tidemark.cli.command.LogCommand;
 import io.tidemark.cli.command.Output;
+import io.tidemark.client.AppendCondition;
 import io.tidemark.client.AppendException;
 import io.tidemark.client.AppendSession;
+import io.tidemark.client.NewRecord;
 import io.tidemark.client.PositionToken;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.TidemarkClient;
@@ -16,11 +18,15 @@ import io.tidemark.protocol.ErrorCode;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,6 +57,9 @@ public final class AppendCommand extends LogCommand {
   @Mixin
   private LineFormat lineFormat;
 
+  @Mixin
+  private AtomicOptions atomicOptions;
+
   /** One future per line, in order: an offset, {@link #ALREADY_STORED}, and finally {@link #END_OF_INPUT}. */
   private final BlockingQueue<CompletableFuture<Long>> results = new ArrayBlockingQueue<>(MAX_UNPRINTED_LINES);
 
@@ -62,8 +71,13 @@ public final class AppendCommand extends LogCommand {
     if (firstNumber != null && sessionName == null) {
       throw createUsageError("--first-number needs --session, which remembers the numbers");
     }
+    Optional<AppendCondition> condition = atomicOptions.findCondition();
     AppendSession session =
         sessionName == null ? client.openSession(logName) : client.openSession(logName, sessionName);
+    if (condition.isPresent()) {
+      appendAtomically(client, session, condition.get());
+      return;
+    }
     Thread.ofPlatform().daemon().name("tidemark-input").start(() -> submitLines(client, session));
     try {
       printResults();
@@ -74,13 +88,40 @@ public final class AppendCommand extends LogCommand {
     }
   }
 
+  private void appendAtomically(TidemarkClient client, AppendSession session, AppendCondition condition) {
+    List<NewRecord> records =
+        AtomicOptions.readRecords(openInput(session, () -> {}), lineFormat, session.getMaxRecordBytes());
+    if (records.isEmpty()) {
+      if (!condition.equals(AppendCondition.NONE)) {
+        throw new IllegalArgumentException("standard input is empty, so the condition was not checked");
+      }
+    } else if (firstNumber != null && firstNumber <= session.getLastNumber()) {
+      DuplicateCheck.requireWholeRepetition(firstNumber, records.size(), session.getLastNumber());
+      try (DuplicateCheck duplicates = createDuplicateCheck(client, session)) {
+        duplicates.checkRecords(firstNumber, records);
+      }
+      IntStream.range(0, records.size()).forEach(index -> printOffset(ALREADY_STORED, index));
+    } else {
+      long firstOffset = awaitOffset(firstNumber == null ? session.appendAll(records, condition)
+          : session.appendAll(firstNumber, records, condition), OperationFailure::fromFailedAppend);
+      IntStream.range(0, records.size()).forEach(index -> printOffset(firstOffset + index, index));
+    }
+  }
+
+  private DuplicateCheck createDuplicateCheck(TidemarkClient client, AppendSession session) {
+    return new DuplicateCheck(session.getSequenceRanges(), session.getLastNumber(), session.createNumberLookup(),
+        offset -> client.openReader(logName, ReadOptions.fromOffset(offset).positionToken(PositionToken.ANY)));
+  }
+
+  private LineReader openInput(AppendSession session, LineReader.ReadListener beforeRead) {
+    return new LineReader(new FileInputStream(FileDescriptor.in).getChannel(),
+        lineFormat.getMaxLineBytes(session.getMaxRecordBytes()), beforeRead);
+  }
+
   private void submitLines(TidemarkClient client, AppendSession session) {
     long storedNumber = session.getLastNumber();
-    var duplicates = new DuplicateCheck(session.getSequenceRanges(), storedNumber, session.createNumberLookup(),
-        offset -> client.openReader(logName, ReadOptions.fromOffset(offset).positionToken(PositionToken.ANY)));
-    var reader = new LineReader(new FileInputStream(FileDescriptor.in).getChannel(),
-        lineFormat.getMaxLineBytes(session.getMaxRecordBytes()),
-        () -> confirmIfInputIsIdle(duplicates));
+    DuplicateCheck duplicates = createDuplicateCheck(client, session);
+    LineReader reader = openInput(session, () -> confirmIfInputIsIdle(duplicates));
     try {
       for (long lineIndex = 0; true; lineIndex++) {
         byte[] line = reader.readLine();
@@ -155,7 +196,9 @@ public final class AppendCommand extends LogCommand {
       if (result == null || !result.isDone()) {
         getOutput().flush();
       }
-      long offset = awaitOffset(result == null ? results.take() : result, lineIndex + 1);
+      long lineNumber = lineIndex + 1;
+      long offset = awaitOffset(result == null ? results.take() : result,
+          failure -> OperationFailure.fromFailedLine(failure, lineNumber));
       if (offset == END_OF_INPUT) {
         return;
       }
@@ -163,12 +206,13 @@ public final class AppendCommand extends LogCommand {
     }
   }
 
-  private static long awaitOffset(CompletableFuture<Long> result, long lineNumber) {
+  private static long awaitOffset(CompletableFuture<Long> result,
+      Function<AppendException, OperationFailure> convertFailure) {
     try {
       return result.join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof AppendException failure) {
-        throw OperationFailure.fromFailedLine(failure, lineNumber);
+        throw convertFailure.apply(failure);
       }
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

@@ -3,6 +3,7 @@ package io.tidemark.client.internal;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.AppendException;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionResponse;
@@ -49,33 +50,80 @@ final class AppendBuffer {
 
   synchronized CompletableFuture<Long> addRecord(long number, long timestampMillis, byte @Nullable [] key,
       byte @Nullable [] value, List<Header> headers) {
+    long recordBytes = measureRecord(key, value, headers);
+    if (rejection != null) {
+      return CompletableFuture.failedFuture(rejection);
+    }
+    reserveNumbers(number, number);
+    int previousBatchCount = batches.size();
+    PendingBatch batch = selectBatch((int) recordBytes, number != LogRequest.NO_NUMBER, false);
+    int previousSize = batch.getSize();
+    CompletableFuture<Long> future = batch.addRecord(number, timestampMillis, key, value, headers);
+    countAddedRecords(batch, previousBatchCount, previousSize, 1);
+    return future;
+  }
+
+  /** Adds the records to one batch, which the log stores in one entry. Returns the future of the first. */
+  synchronized CompletableFuture<Long> addRecords(AtomicAppend append) {
+    long totalBytes = 0;
+    for (AtomicAppend.RecordContent record : append.records()) {
+      totalBytes += measureRecord(record.key(), record.value(), record.headers());
+    }
+    int recordCount = append.records().size();
+    long contentBytes = totalBytes - (long) recordCount * RECORD_FRAMING_BYTES;
+    if (contentBytes > Limits.MAX_RECORD_BYTES) {
+      rejectLaterRecords(new AppendException(ErrorCode.RECORD_TOO_LARGE, "an atomic append of " + contentBytes
+          + " bytes exceeds the limit of " + Limits.MAX_RECORD_BYTES + "; neither it nor a later record of the session"
+          + " was stored. Split it, and open a new session"));
+    }
+    if (rejection != null) {
+      return CompletableFuture.failedFuture(rejection);
+    }
+    reserveNumbers(append.firstNumber(), append.getNumber(recordCount - 1));
+    int previousBatchCount = batches.size();
+    PendingBatch batch = selectBatch((int) totalBytes, append.hasNumbers(), append.condition().isPresent());
+    int previousSize = batch.getSize();
+    CompletableFuture<Long> future = batch.addRecords(append);
+    countAddedRecords(batch, previousBatchCount, previousSize, recordCount);
+    return future;
+  }
+
+  /** Frees the numbers above {@code storedNumber}, unless one above {@code refusedNumber} is in use. */
+  synchronized void releaseNumbers(long refusedNumber, long storedNumber) {
+    if (lastNumber == refusedNumber) {
+      lastNumber = storedNumber;
+    }
+  }
+
+  /** Returns an upper bound of the record's encoded size. A record that is too large ends the session. */
+  private long measureRecord(byte @Nullable [] key, byte @Nullable [] value, List<Header> headers) {
     long contentBytes = RecordBatchBuilder.computeContentBytes(key, value, headers);
     if (contentBytes > maxRecordBytes) {
       rejectLaterRecords(new AppendException(ErrorCode.RECORD_TOO_LARGE, "a record of " + contentBytes
           + " bytes exceeds max-record-bytes=" + maxRecordBytes + "; neither it nor a later record of the session was"
           + " stored. Split the record or raise the log's setting, and open a new session"));
     }
-    if (rejection != null) {
-      return CompletableFuture.failedFuture(rejection);
+    return contentBytes + RECORD_FRAMING_BYTES;
+  }
+
+  private void reserveNumbers(long firstNumber, long newLastNumber) {
+    if (firstNumber == LogRequest.NO_NUMBER) {
+      return;
     }
-    if (number != LogRequest.NO_NUMBER) {
-      if (number <= lastNumber) {
-        throw new IllegalArgumentException("number=" + number + " must be above the session's last number "
-            + lastNumber + "; skip the records up to getLastNumber()");
-      }
-      lastNumber = number;
+    if (firstNumber <= lastNumber) {
+      throw new IllegalArgumentException("number=" + firstNumber + " must be above the session's last number "
+          + lastNumber + "; skip the records up to getLastNumber()");
     }
-    int previousBatchCount = batches.size();
-    PendingBatch batch = selectBatch((int) contentBytes + RECORD_FRAMING_BYTES);
-    int previousSize = batch.getSize();
-    CompletableFuture<Long> future = batch.addRecord(number, timestampMillis, key, value, headers);
-    bufferedBytes += batch.getSize() - previousSize + RECORD_FUTURE_BYTES;
+    lastNumber = newLastNumber;
+  }
+
+  private void countAddedRecords(PendingBatch batch, int previousBatchCount, int previousSize, int recordCount) {
+    bufferedBytes += batch.getSize() - previousSize + (long) recordCount * RECORD_FUTURE_BYTES;
     boolean isNewBatch = batches.size() > previousBatchCount;
     boolean reachesMinimum = batch.getSize() >= minSendBytes && (isNewBatch || previousSize < minSendBytes);
     if (reachesMinimum || isNewBatch && previousBatchCount > 0) {
       context.loop.execute(sendTask);
     }
-    return future;
   }
 
   /** Sets the size from which a batch that could take more records is ready to send. */
@@ -128,14 +176,14 @@ final class AppendBuffer {
     }
   }
 
-  private PendingBatch selectBatch(int recordBytes) {
+  private PendingBatch selectBatch(int recordBytes, boolean hasNumbers, boolean hasCondition) {
     int batchBytes = context.options.getBatchBytes();
     PendingBatch last = batches.peekLast();
-    if (last != null && last.getSize() + recordBytes <= batchBytes && last.canAddNumberRange()) {
+    if (last != null && last.getSize() + recordBytes <= batchBytes && last.canAddRecords(hasNumbers, hasCondition)) {
       return last;
     }
     int expectedBytes = last != null ? batchBytes : Math.min(previousBatchBytes, batchBytes);
-    if (last != null && !last.canAddNumberRange()) {
+    if (last != null && !last.canAddRecords(hasNumbers, hasCondition)) {
       expectedBytes = last.getSize();
     }
     ByteBuf buffer = context.allocator.ioBuffer(Math.max(expectedBytes, RecordBatches.HEADER_BYTES + recordBytes));

@@ -73,6 +73,19 @@ public final class AsyncSession {
     return buffer.addRecord(number, timestampMillis, key, value, headers);
   }
 
+  /** Like {@link #append}, for all records or none. Returns the future offset of the first. */
+  public CompletableFuture<Long> appendAll(AtomicAppend append) {
+    return buffer.addRecords(append);
+  }
+
+  public boolean hasEnded() {
+    return buffer.getRejection() != null;
+  }
+
+  public long getLogId() {
+    return location.logId();
+  }
+
   /** Returns whether the unacknowledged records have reached {@link ClientOptions#getAppendBufferBytes}. */
   public boolean isBufferFull() {
     return buffer.isFull();

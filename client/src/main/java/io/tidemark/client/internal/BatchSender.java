@@ -27,7 +27,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private static final Set<ErrorCode> REFUSALS = Set.of(ErrorCode.OVERLOADED, ErrorCode.SEQUENCE_GAP,
       ErrorCode.REPLICA_UNAVAILABLE, ErrorCode.DISK_FULL, ErrorCode.RECORD_TOO_LARGE, ErrorCode.SESSION_EXPIRED,
       ErrorCode.SESSION_FENCED, ErrorCode.UNKNOWN_LOG, ErrorCode.INVALID_ARGUMENT, ErrorCode.MALFORMED_REQUEST,
-      ErrorCode.UNREACHABLE, ErrorCode.ACCESS_DENIED, ErrorCode.UNAUTHENTICATED);
+      ErrorCode.UNREACHABLE, ErrorCode.ACCESS_DENIED, ErrorCode.UNAUTHENTICATED, ErrorCode.UNSUPPORTED_VERSION);
 
   /**
    * Each unanswered batch raises the size of the next by this much. A busy session then does not wait a round trip to
@@ -162,10 +162,10 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private void handleResponse(PendingBatch batch, NodeInfo node, Response response) {
     batch.attempt = null;
     if (response instanceof SessionResponse.Appended appended) {
-      batch.baseOffset = appended.baseOffset();
-      progressFrameCount = context.connections.getFrameCount();
-      backoff.reset();
-      route.countAcknowledgement();
+      acknowledgeBatch(batch, appended.baseOffset());
+    } else if (response instanceof SessionResponse.PartlyAppended partial) {
+      batch.refusals = partial.refusals();
+      acknowledgeBatch(batch, partial.baseOffset());
     } else {
       Failure answer = Failures.toFailure(response);
       batch.mayBeStored = answer.code() != ErrorCode.SESSION_FENCED
@@ -178,6 +178,13 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       }
     }
     advance();
+  }
+
+  private void acknowledgeBatch(PendingBatch batch, long baseOffset) {
+    batch.baseOffset = baseOffset;
+    progressFrameCount = context.connections.getFrameCount();
+    backoff.reset();
+    route.countAcknowledgement();
   }
 
   private void recordFailure(long sequence, Failure reason) {
@@ -210,7 +217,11 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private void completeBatch(PendingBatch batch) {
     buffer.releaseCapacity(batch);
     if (batch.isAcknowledged()) {
-      lastNumber = Math.max(lastNumber, batch.getLastNumber());
+      if (batch.refusals.isEmpty()) {
+        lastNumber = Math.max(lastNumber, batch.getLastNumber());
+      } else {
+        buffer.releaseNumbers(batch.getLastNumber(), lastNumber);
+      }
       batch.completeFutures();
     } else {
       AppendException exception = createException(Objects.requireNonNull(failure), batch.mayBeStored);

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.client.AppendException;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.BatchCondition;
+import io.tidemark.protocol.model.ConditionRefusal;
 import io.tidemark.protocol.model.NumberRange;
 import io.tidemark.protocol.record.Compression;
 import io.tidemark.protocol.record.Header;
@@ -31,11 +33,13 @@ final class PendingBatch {
   long baseOffset = NOT_ACKNOWLEDGED;
   /** Whether some attempt ended without showing that the batch was refused. */
   boolean mayBeStored;
+  List<ConditionRefusal> refusals = List.of();
 
   private final ByteBuf buffer;
   private final RecordBatchBuilder builder;
   private final List<CompletableFuture<Long>> futures = new ArrayList<>();
   private final List<NumberRange> numberRanges = new ArrayList<>();
+  private final List<BatchCondition> conditions = new ArrayList<>();
   private int uncompressedBytes;
   private long firstNumber = LogRequest.NO_NUMBER;
   private long lastNumber = LogRequest.NO_NUMBER;
@@ -64,6 +68,17 @@ final class PendingBatch {
     return future;
   }
 
+  /** Returns the future of the first record. */
+  CompletableFuture<Long> addRecords(AtomicAppend append) {
+    int firstIndex = futures.size();
+    append.condition().ifPresent(condition -> conditions.add(condition.withFirstIndex(firstIndex)));
+    for (AtomicAppend.RecordContent record : append.records()) {
+      addRecord(append.getNumber(futures.size() - firstIndex), record.timestampMillis(), record.key(), record.value(),
+          record.headers());
+    }
+    return futures.get(firstIndex);
+  }
+
   private void addNumber(long number) {
     NumberRange last = numberRanges.isEmpty() ? null : numberRanges.get(numberRanges.size() - 1);
     if (last != null && last.getLastNumber() == number - 1
@@ -75,8 +90,10 @@ final class PendingBatch {
     }
   }
 
-  boolean canAddNumberRange() {
-    return numberRanges.size() < NumberRange.MAX_COUNT;
+  /** A leader cannot remove a part of a batch with numbers, so numbers and conditions of two calls never mix. */
+  boolean canAddRecords(boolean hasNumbers, boolean hasCondition) {
+    return numberRanges.size() < NumberRange.MAX_COUNT && conditions.size() < BatchCondition.MAX_COUNT
+        && !((hasNumbers || !numberRanges.isEmpty()) && (hasCondition || !conditions.isEmpty()));
   }
 
   /** Returns the size before compression. */
@@ -100,10 +117,11 @@ final class PendingBatch {
     RecordBatches.compressBatch(builder.finishBatch(), 0, compression);
   }
 
-  LogRequest.Append createRequest(long logId, long sessionId, long sessionToken, boolean isOldestBatch) {
+  LogRequest createRequest(long logId, long sessionId, long sessionToken, boolean isOldestBatch) {
     boolean isConsecutive = numberRanges.size() == 1 && numberRanges.get(0).recordCount() == futures.size();
-    return new LogRequest.Append(logId, sessionId, sequence, firstNumber, lastNumber, sessionToken, digest,
+    var append = new LogRequest.Append(logId, sessionId, sequence, firstNumber, lastNumber, sessionToken, digest,
         isConsecutive ? List.of() : List.copyOf(numberRanges), isOldestBatch);
+    return conditions.isEmpty() ? append : new LogRequest.ConditionalAppend(append, conditions);
   }
 
   List<ByteBuf> retainPayload() {
@@ -120,8 +138,19 @@ final class PendingBatch {
 
   void completeFutures() {
     buffer.release();
-    for (int index = 0; index < futures.size(); index++) {
-      futures.get(index).complete(baseOffset + index);
+    int recordIndex = 0;
+    long offset = baseOffset;
+    for (ConditionRefusal refusal : refusals) {
+      BatchCondition condition = conditions.get(refusal.conditionIndex());
+      while (recordIndex < condition.firstIndex()) {
+        futures.get(recordIndex++).complete(offset++);
+      }
+      futures.get(recordIndex).completeExceptionally(
+          new AppendException(refusal.getErrorCode(), "nothing was stored: " + refusal.describe(condition)));
+      recordIndex = condition.getEndIndex();
+    }
+    while (recordIndex < futures.size()) {
+      futures.get(recordIndex++).complete(offset++);
     }
     completion.complete(Response.DONE);
   }

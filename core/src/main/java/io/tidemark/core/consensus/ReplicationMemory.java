@@ -11,4 +11,9 @@ public interface ReplicationMemory {
 
   /** Changes the totals by amounts that may be negative. */
   void addBytes(long cachedDeltaBytes, long unflushedDeltaBytes);
+
+  /** Changes the heap that the node's tables for key conditions use. Returns what is left, which may be negative. */
+  default long addKeyTableBytes(long deltaBytes) {
+    return Long.MAX_VALUE;
+  }
 }

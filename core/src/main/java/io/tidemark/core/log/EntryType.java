@@ -16,7 +16,9 @@ public enum EntryType {
   /** A retention command that the leader issued itself. */
   LEADER_COMMAND,
   /** A {@link Membership}, which takes effect when it is appended. */
-  MEMBERSHIP;
+  MEMBERSHIP,
+  /** The payload of {@link #DATA} with refusals of conditional appends, but without batches. Needs format 3. */
+  REFUSALS;
 
   /**
    * Returns whether a leader appends this type only after the first entry of its term has committed. The exception is

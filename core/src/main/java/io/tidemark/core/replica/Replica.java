@@ -1,5 +1,6 @@
 package io.tidemark.core.replica;
 
+import io.tidemark.core.condition.ConditionChecker;
 import io.tidemark.core.consensus.ConsensusConfig;
 import io.tidemark.core.consensus.FollowerStatus;
 import io.tidemark.core.consensus.Leader;
@@ -253,7 +254,7 @@ public final class Replica {
       previous.failAll(createNotLeaderFailure());
     }
     if (sequencer == null && leader != null) {
-      sequencer = new Sequencer(leader, raft, state, this::propose);
+      sequencer = new Sequencer(leader, raft, state, new ConditionChecker(raft, state, host), this::propose);
     }
     return sequencer;
   }

@@ -1,11 +1,13 @@
 package io.tidemark.core.replica;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.core.condition.ConditionChecker;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.retention.RetentionState;
+import io.tidemark.core.session.BatchRefusals;
 import io.tidemark.core.session.ProducerTable;
 import io.tidemark.core.session.SessionTable;
 import io.tidemark.core.state.CommandDeduplicationTable;
@@ -23,6 +25,7 @@ import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.message.SnapshotResponse;
+import io.tidemark.protocol.model.ConditionRefusal;
 import io.tidemark.protocol.record.ProducerHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -65,6 +68,7 @@ final class Sequencer {
   private final Leader leader;
   private final RaftReplica raft;
   private final LogState state;
+  private final ConditionChecker conditions;
   private final Consumer<Proposal> onRepropose;
   private final Deque<Proposal> queue = new ArrayDeque<>();
   private final Deque<PendingResponse> pendingResponses = new ArrayDeque<>();
@@ -73,9 +77,11 @@ final class Sequencer {
   private final Deque<Long> roundEndIndexes = new ArrayDeque<>();
   private final List<Proposal.Batch> openBatches = new ArrayList<>();
 
+  private final List<BatchRefusals> openRefusals = new ArrayList<>();
   private @Nullable SessionTable speculativeSessions;
   private long segmentStartPosition;
   private long queuedBytes;
+  /** Includes the refusals. */
   private int openBatchBytes;
   private int openRecordCount;
   private int openRangeCount;
@@ -84,11 +90,13 @@ final class Sequencer {
   /** The latest entry that may delete the log. Whether later proposals are refused is known once it is applied. */
   private long deletionIndex;
 
-  Sequencer(Leader leader, RaftReplica raft, LogState state, Consumer<Proposal> onRepropose) {
+  Sequencer(Leader leader, RaftReplica raft, LogState state, ConditionChecker conditions,
+      Consumer<Proposal> onRepropose) {
     this.onRepropose = onRepropose;
     this.leader = leader;
     this.raft = raft;
     this.state = state;
+    this.conditions = conditions;
   }
 
   Leader getLeader() {
@@ -109,6 +117,7 @@ final class Sequencer {
 
   /** Appends the queued proposals, if it is time for a round. */
   void appendQueuedProposals(boolean isCoalescing, int clusterFormat) {
+    conditions.updateKeyTable();
     int maxRounds = isCoalescing ? MAX_COALESCING_ROUNDS_IN_FLIGHT : MAX_ROUNDS_IN_FLIGHT;
     // A round of this size starts without waiting, so that a long round trip does not limit throughput.
     int fullRoundBytes = leader.getMaxMessageBytes() / 2;
@@ -155,6 +164,7 @@ final class Sequencer {
 
   /** Answers every open proposal with {@code failure}. Those that were appended may still commit. */
   void failAll(Failure failure) {
+    conditions.close();
     while (!pendingResponses.isEmpty()) {
       pendingResponses.removeFirst().onResponse().accept(failure);
     }
@@ -205,8 +215,11 @@ final class Sequencer {
     if (answer == null) {
       answer = checkLimits(batch);
     }
+    if (answer == null) {
+      answer = conditions.checkReadiness(batch);
+    }
     if (answer != null) {
-      long index = leader.getTail().getIndex() + (openBatches.isEmpty() ? 0 : 1);
+      long index = leader.getTail().getIndex() + (hasOpenEntry() ? 1 : 0);
       if (index <= raft.getWatermarks().getVisible().getIndex()) {
         refuse(batch, answer);
       } else {
@@ -221,14 +234,35 @@ final class Sequencer {
       appendOpenBatches();
     }
     long baseOffset = leader.getTail().getEndOffset() + openRecordCount;
-    var appended = new SessionResponse.Appended(baseOffset, sessions.getMaxTimestamp(append.sessionId()));
+    List<ConditionRefusal> refusals = conditions.admitBatch(batch, baseOffset);
+    Response response;
+    if (refusals.isEmpty()) {
+      response = new SessionResponse.Appended(baseOffset, sessions.getMaxTimestamp(append.sessionId()));
+      addOpenBatch(batch, baseOffset, header, sessions);
+    } else {
+      response = new SessionResponse.PartlyAppended(baseOffset, refusals);
+      Optional<Proposal.Batch> remainder = batch.removeRecords(refusals);
+      // A stored refusal is final: a delayed copy of the batch finds its sequence used.
+      openRefusals.add(new BatchRefusals(append.sessionId(), append.sequence(), remainder.isEmpty(), refusals));
+      openBatchBytes += DataEntries.computeRefusalBytes(refusals.size());
+      sessions.recordRefusals(openRefusals.getLast(), leader.getTail().getEndOffset());
+      remainder.ifPresent(stored -> addOpenBatch(stored, baseOffset, header, sessions));
+    }
+    pendingResponses.add(new PendingResponse(leader.getTail().getIndex() + 1, response, batch.onResponse()));
+  }
+
+  private boolean hasOpenEntry() {
+    return openBatchBytes > 0;
+  }
+
+  private void addOpenBatch(Proposal.Batch batch, long baseOffset, ProducerHeader header, SessionTable sessions) {
+    LogRequest.Append append = batch.append();
     sessions.recordBatch(append.sessionId(), append.sequence(), append.lastNumber(), baseOffset, header);
     openBatches.add(batch);
     hasOpenDigest |= DataEntries.hasDigest(batch, state.getRetention().getFormatVersion());
     openBatchBytes += batch.getSize();
     openRecordCount += batch.getRecordCount();
-    openRangeCount += rangeCount;
-    pendingResponses.add(new PendingResponse(leader.getTail().getIndex() + 1, appended, batch.onResponse()));
+    openRangeCount += DataEntries.getStoredRanges(batch, state.getRetention().getFormatVersion()).size();
   }
 
   /**
@@ -258,9 +292,10 @@ final class Sequencer {
       return Failure.of(ErrorCode.UNKNOWN_LOG, "log " + batch.append().logId() + " was deleted");
     }
     int rangeCount = openRangeCount + DataEntries.getStoredRanges(batch, retention.getFormatVersion()).size();
-    long endPosition = leader.getTail().bytePosition() + EntryHeader.BYTES
-        + DataEntries.computePayloadBytes(openBatches.size() + 1, openBatchBytes + batch.getSize(),
-            hasOpenDigest || DataEntries.hasDigest(batch, retention.getFormatVersion()), rangeCount);
+    long endPosition =
+        leader.getTail().bytePosition() + EntryHeader.BYTES + DataEntries.computeRefusalBytes(batch.conditions().size())
+            + DataEntries.computePayloadBytes(openBatches.size() + 1, openBatchBytes + batch.getSize(),
+                hasOpenDigest || DataEntries.hasDigest(batch, retention.getFormatVersion()), rangeCount);
     Optional<Failure> failure = retention.checkAppend(raft.getSegments(), endPosition);
     if (failure.isEmpty() && raft.mustReclaimBefore(endPosition)) {
       return Failure.of(ErrorCode.OVERLOADED, "the leader is deleting segments to make room; retry the append");
@@ -269,14 +304,16 @@ final class Sequencer {
   }
 
   private void appendOpenBatches() {
-    if (openBatches.isEmpty()) {
+    if (!hasOpenEntry()) {
       return;
     }
     ByteBuf frame = leader.allocateFrame(
         DataEntries.computePayloadBytes(openBatches.size(), openBatchBytes, hasOpenDigest, openRangeCount));
     DataEntries.writePayload(frame, leader.getTail().getEndOffset(), openBatches,
-        state.getRetention().getFormatVersion(), hasOpenDigest, Objects.requireNonNull(speculativeSessions));
-    appendEntry(EntryType.DATA, openRecordCount, frame);
+        state.getRetention().getFormatVersion(), hasOpenDigest, Objects.requireNonNull(speculativeSessions),
+        openRefusals);
+    appendEntry(openBatches.isEmpty() ? EntryType.REFUSALS : EntryType.DATA, openRecordCount, frame);
+    openRefusals.clear();
     openBatches.forEach(batch -> batch.bytes().release());
     openBatches.clear();
     openBatchBytes = 0;

@@ -13,6 +13,7 @@ import io.tidemark.protocol.model.SessionInfo;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one session. */
@@ -22,9 +23,11 @@ final class Session {
    *
    * @param baseOffsets a ring indexed by sequence
    * @param deleted whether the name was deleted since, so that the session only answers its last holder
+   * @param refusals those of the batches in {@code baseOffsets}
    */
   record Image(long sessionId, long token, String name, boolean fenced, long nextSequence, long lastNumber,
-      long lastUseOffset, List<Long> baseOffsets, SequenceRanges numbers, String owner, boolean deleted) {}
+      long lastUseOffset, List<Long> baseOffsets, SequenceRanges numbers, String owner, boolean deleted,
+      List<BatchRefusals> refusals) {}
 
   private final long sessionId;
   private final long token;
@@ -37,6 +40,7 @@ final class Session {
   private long lastNumber;
   private long lastUseOffset;
   private SequenceRanges numbers;
+  private List<BatchRefusals> refusals;
   /** 0 until its first use. */
   private long nameDigest;
 
@@ -51,6 +55,7 @@ final class Session {
     lastNumber = image.lastNumber();
     lastUseOffset = image.lastUseOffset();
     numbers = image.numbers();
+    refusals = image.refusals();
     for (int slot = 0; slot < image.baseOffsets().size(); slot++) {
       baseOffsets[slot] = image.baseOffsets().get(slot);
     }
@@ -58,7 +63,7 @@ final class Session {
 
   Image toImage() {
     return new Image(sessionId, token, name, fenced, nextSequence, lastNumber, lastUseOffset,
-        Arrays.stream(baseOffsets).limit(nextSequence).boxed().toList(), numbers, owner, deleted);
+        Arrays.stream(baseOffsets).limit(nextSequence).boxed().toList(), numbers, owner, deleted, refusals);
   }
 
   SessionInfo toInfo() {
@@ -137,7 +142,7 @@ final class Session {
     long sequence = append.sequence();
     if (sequence < nextSequence) {
       return sequence >= 0 && nextSequence - sequence <= baseOffsets.length
-          ? new SessionResponse.Appended(baseOffsets[(int) (sequence % baseOffsets.length)])
+          ? repeatResponse(sequence)
           : Failure.of(ErrorCode.OUTCOME_UNKNOWN, "batch " + sequence + " of session " + sessionId
               + " is older than the last " + baseOffsets.length + " batches, whose offsets the log remembers");
     }
@@ -167,5 +172,36 @@ final class Session {
     baseOffsets[(int) (nextSequence++ % baseOffsets.length)] = baseOffset;
     lastNumber = Math.max(lastNumber, batchLastNumber);
     lastUseOffset = baseOffset;
+    if (!refusals.isEmpty()) {
+      skipRefusedBatches();
+    }
+  }
+
+  /** An entry's refusals are recorded before its batches, so {@code batch} may be ahead of the next sequence. */
+  void recordRefusals(BatchRefusals batch, long entryOffset) {
+    Invariants.checkInvariant(batch.sequence() >= nextSequence && !fenced, "session %s cannot refuse batch %s",
+        sessionId, batch.sequence());
+    refusals = Stream.concat(refusals.stream(), Stream.of(batch)).toList();
+    // The leader records them between the batches, and must reach the same value.
+    lastUseOffset = Math.max(lastUseOffset, entryOffset);
+    skipRefusedBatches();
+  }
+
+  private void skipRefusedBatches() {
+    while (findRefusals(nextSequence).filter(BatchRefusals::isComplete).isPresent()) {
+      baseOffsets[(int) (nextSequence++ % baseOffsets.length)] = 0;
+    }
+    refusals = refusals.stream().filter(batch -> nextSequence - batch.sequence() <= baseOffsets.length).toList();
+  }
+
+  private Optional<BatchRefusals> findRefusals(long sequence) {
+    return refusals.stream().filter(batch -> batch.sequence() == sequence).findFirst();
+  }
+
+  private Response repeatResponse(long sequence) {
+    long baseOffset = baseOffsets[(int) (sequence % baseOffsets.length)];
+    return findRefusals(sequence)
+        .<Response>map(batch -> new SessionResponse.PartlyAppended(baseOffset, batch.refusals()))
+        .orElseGet(() -> new SessionResponse.Appended(baseOffset));
   }
 }

@@ -167,6 +167,12 @@ public final class SessionTable {
         lastNumber, baseOffset);
   }
 
+  /** Records the refusals of a batch that passed {@link #checkBatch}. Call it before {@link #recordBatch}. */
+  public void recordRefusals(BatchRefusals batch, long entryOffset) {
+    Objects.requireNonNull(sessionsById.get(batch.sessionId()), "a refused batch belongs to no session")
+        .recordRefusals(batch, entryOffset);
+  }
+
   private Response openSession(EntryHeader entry, long token, String actor, String name, int maxRecordBytes,
       int formatVersion) {
     Session session = token == 0 ? null : sessionsByToken.get(token);
@@ -185,7 +191,7 @@ public final class SessionTable {
       session = new Session(
           new Session.Image(entry.index(), token, name, false, 0, lastNumber, entry.firstOffset(), List.of(),
               previous == null ? SequenceRanges.EMPTY : previous.takeNumbers(),
-              formatVersion >= FormatVersion.V3 && !name.isEmpty() ? actor : "", false));
+              formatVersion >= FormatVersion.V3 && !name.isEmpty() ? actor : "", false, List.of()));
       addSession(session);
       // From format 2 on, replaced and anonymous sessions have a limit each, so neither kind displaces the other.
       expireSessions(

@@ -3,8 +3,10 @@ package io.tidemark.core.state;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.session.BatchRefusals;
 import io.tidemark.core.session.SessionTable;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.NumberRange;
@@ -22,7 +24,8 @@ import java.util.List;
  * batch then has numbers, the number of batches has {@link #DIGEST_FLAG} and {@link #NAME_FLAG}. Each adds 8 bytes to
  * every row: the digest of the records, and that of the session's name. With {@link #RANGE_FLAG}, the rows are
  * followed by the number ranges of the sparse batches and their count in 4 bytes. A range is the index of its first
- * record in the entry and its record count, 4 bytes each, and its last number in 8 bytes.
+ * record in the entry and its record count, 4 bytes each, and its last number in 8 bytes. With {@link #REFUSAL_FLAG},
+ * an encoded list of {@link BatchRefusals} and its size in 4 bytes lie between the rows and the ranges.
  */
 public final class DataEntries {
   private static final int ROW_BYTES = 3 * Long.BYTES;
@@ -32,6 +35,8 @@ public final class DataEntries {
   private static final int NUMBERED_FLAGS = DIGEST_FLAG | NAME_FLAG;
   private static final int RANGE_FLAG = 1 << 28;
   private static final int RANGE_BYTES = 2 * Integer.BYTES + Long.BYTES;
+  private static final int REFUSAL_FLAG = 1 << 27;
+  private static final Codec<BatchRefusals> REFUSALS_CODEC = Codec.of(BatchRefusals.class);
 
   private DataEntries() {}
 
@@ -88,6 +93,11 @@ public final class DataEntries {
     return rangeCount == 0 ? 0 : rangeCount * RANGE_BYTES + Integer.BYTES;
   }
 
+  /** Returns an upper bound of what the refusals of {@code conditionCount} conditions of a batch add to a payload. */
+  public static int computeRefusalBytes(int conditionCount) {
+    return conditionCount == 0 ? 0 : 29 + 17 * conditionCount;
+  }
+
   public static List<NumberRange> getStoredRanges(Proposal.Batch batch, int formatVersion) {
     return hasDigest(batch, formatVersion) ? batch.append().numberRanges() : List.of();
   }
@@ -99,7 +109,7 @@ public final class DataEntries {
 
   /** Copies the batches into {@code frame} and numbers their records from {@code firstOffset}. */
   public static void writePayload(ByteBuf frame, long firstOffset, List<Proposal.Batch> batches, int formatVersion,
-      boolean hasDigests, SessionTable sessions) {
+      boolean hasDigests, SessionTable sessions, List<BatchRefusals> refusals) {
     long offset = firstOffset;
     for (Proposal.Batch batch : batches) {
       int start = frame.writerIndex();
@@ -118,8 +128,14 @@ public final class DataEntries {
         frame.writeLong(append.digest()).writeLong(sessions.getNameDigest(append.sessionId()));
       }
     }
+    if (!refusals.isEmpty()) {
+      int start = frame.writerIndex();
+      refusals.forEach(batch -> REFUSALS_CODEC.write(frame, batch));
+      frame.writeInt(frame.writerIndex() - start);
+    }
     boolean hasRanges = writeRanges(frame, batches, formatVersion);
-    frame.writeInt(batches.size() | (hasDigests ? NUMBERED_FLAGS : 0) | (hasRanges ? RANGE_FLAG : 0));
+    frame.writeInt(batches.size() | (hasDigests ? NUMBERED_FLAGS : 0) | (hasRanges ? RANGE_FLAG : 0)
+        | (refusals.isEmpty() ? 0 : REFUSAL_FLAG));
   }
 
   /** Returns whether a batch has ranges. Otherwise nothing is written. */
@@ -143,7 +159,7 @@ public final class DataEntries {
     ByteBuf frame = entry.frame();
     int rangeCount = getRangeCount(entry);
     Deque<SessionResponse.NumberedBatches.Batch> ranges = new ArrayDeque<>(rangeCount);
-    int start = entry.getSize() - Integer.BYTES - computeRangeBytes(rangeCount);
+    int start = findRanges(entry);
     while (ranges.size() < rangeCount) {
       long firstOffset = entry.header().firstOffset() + frame.getInt(start);
       ranges.add(
@@ -154,7 +170,7 @@ public final class DataEntries {
     return ranges;
   }
 
-  /** Adds the entry's batches to {@code sessions}, and returns the highest timestamp in their headers. */
+  /** Adds the entry's refusals and batches to {@code sessions}, and returns the batches' highest timestamp. */
   static long recordBatches(Entry entry, SessionTable sessions, int formatVersion) {
     ByteBuf frame = entry.frame();
     int tableIndex = findTable(entry);
@@ -162,6 +178,13 @@ public final class DataEntries {
     boolean hasDigests = (getCountField(entry) & DIGEST_FLAG) != 0;
     int row = tableIndex;
     long maxTimestamp = Long.MIN_VALUE;
+    int refusalBytes = getRefusalBytes(entry);
+    if (refusalBytes > 0) {
+      ByteBuf refusals = frame.slice(findRanges(entry) - refusalBytes, refusalBytes - Integer.BYTES);
+      while (refusals.isReadable()) {
+        sessions.recordRefusals(REFUSALS_CODEC.read(refusals), entry.header().firstOffset());
+      }
+    }
     for (int start = EntryHeader.BYTES; start < tableIndex; start += RecordBatches.getSize(frame, start)) {
       long sessionId = frame.getLong(row);
       long sequence = frame.getLong(row + Long.BYTES);
@@ -186,8 +209,18 @@ public final class DataEntries {
 
   private static int findTable(Entry entry) {
     int countField = getCountField(entry);
-    return entry.getSize() - Integer.BYTES - computeRangeBytes(getRangeCount(entry))
-        - (countField & ~(NUMBERED_FLAGS | RANGE_FLAG)) * getRowBytes(countField);
+    return findRanges(entry) - getRefusalBytes(entry)
+        - (countField & ~(NUMBERED_FLAGS | RANGE_FLAG | REFUSAL_FLAG)) * getRowBytes(countField);
+  }
+
+  private static int findRanges(Entry entry) {
+    return entry.getSize() - Integer.BYTES - computeRangeBytes(getRangeCount(entry));
+  }
+
+  /** Returns the size of the refusals, with the field that holds it. */
+  private static int getRefusalBytes(Entry entry) {
+    return (getCountField(entry) & REFUSAL_FLAG) == 0 ? 0
+        : entry.frame().getInt(findRanges(entry) - Integer.BYTES) + Integer.BYTES;
   }
 
   private static int getRangeCount(Entry entry) {

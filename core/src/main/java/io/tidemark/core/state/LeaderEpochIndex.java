@@ -68,7 +68,7 @@ public final class LeaderEpochIndex {
   }
 
   /** Returns whether {@code offset} may also have followed records that a restore has discarded. */
-  boolean isAboveRestore(long offset) {
+  public boolean isAboveRestore(long offset) {
     return restoredEndOffset.isPresent() && offset > restoredEndOffset.get();
   }
 

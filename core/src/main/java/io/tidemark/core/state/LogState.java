@@ -150,6 +150,10 @@ public final class LogState implements StateMachine {
         retention.applyData(entry.header());
         yield Response.DONE;
       }
+      case REFUSALS -> {
+        DataEntries.recordBatches(entry, sessions, retention.getFormatVersion());
+        yield Response.DONE;
+      }
       case CLIENT_COMMAND -> applyClientCommand(entry.header(), CONTROL_CODEC.decode(entry.slicePayload()));
       case LEADER_COMMAND -> {
         Response result = retention.applyLeaderCommand(entry.header(), entry.slicePayload());

@@ -6,7 +6,13 @@ import io.tidemark.core.retention.LeaderCommand;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.BatchCondition;
+import io.tidemark.protocol.model.ConditionRefusal;
+import io.tidemark.protocol.record.KeyHashes;
 import io.tidemark.protocol.record.RecordBatches;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +22,18 @@ public sealed interface Proposal {
 
   int getSize();
 
-  /** A validated record batch. The proposal owns one reference to {@code bytes}. */
-  record Batch(LogRequest.Append append, ByteBuf bytes, int largestRecordBytes, Consumer<Response> onResponse)
-      implements
-        Proposal {
+  /**
+   * A validated record batch. The proposal owns one reference to {@code bytes}.
+   *
+   * @param keyHashes null unless the thread that validated the batch has computed them
+   */
+  record Batch(LogRequest.Append append, ByteBuf bytes, int largestRecordBytes, List<BatchCondition> conditions,
+      @Nullable KeyHashes keyHashes, Consumer<Response> onResponse) implements Proposal {
+    /** Proposes a batch without conditions. */
+    public Batch(LogRequest.Append append, ByteBuf bytes, int largestRecordBytes, Consumer<Response> onResponse) {
+      this(append, bytes, largestRecordBytes, List.of(), null, onResponse);
+    }
+
     @Override
     public int getSize() {
       return bytes.readableBytes();
@@ -27,6 +41,23 @@ public sealed interface Proposal {
 
     public int getRecordCount() {
       return RecordBatches.getRecordCount(bytes, bytes.readerIndex());
+    }
+
+    /** Releases this batch, and returns one of the records that {@code refusals} leave, if any. */
+    public Optional<Batch> removeRecords(List<ConditionRefusal> refusals) {
+      BitSet removedIndexes = new BitSet();
+      for (ConditionRefusal refusal : refusals) {
+        BatchCondition condition = conditions.get(refusal.conditionIndex());
+        removedIndexes.set(condition.firstIndex(), condition.getEndIndex());
+      }
+      try {
+        return removedIndexes.cardinality() == getRecordCount() ? Optional.empty()
+            : Optional.of(new Batch(append,
+                RecordBatches.copyBatchWithout(bytes, removedIndexes, bytes.alloc().buffer(getSize())),
+                largestRecordBytes, onResponse));
+      } finally {
+        bytes.release();
+      }
     }
   }
 

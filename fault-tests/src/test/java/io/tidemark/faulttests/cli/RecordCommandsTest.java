@@ -206,4 +206,19 @@ class RecordCommandsTest {
     assertThat(cluster.runCommand("append missing --json").expectError("UNKNOWN_LOG").get("message").asString())
         .contains("missing");
   }
+
+  @Test
+  void atomicAppendStoresAllLinesOrNone() throws IOException {
+    cluster.runCommand("log create atomic --set key-conditions=true --set max-record-bytes=100").expectSuccess();
+    String command = "append atomic --json --atomic --key-separator = ";
+    byte[] lines = "order=1\npayment=2\n".getBytes(UTF_8);
+
+    cluster.runCommand(("order=1\npayment=" + "9".repeat(100)).getBytes(UTF_8), command)
+        .expectError("RECORD_TOO_LARGE");
+    cluster.runCommand(lines, command + "--if-end 1").expectError("CONDITION_FAILED");
+    assertThat(cluster.runCommand(lines, command + "--if-end 0 --if-key-unchanged-since 0").expectObjects()).hasSize(2);
+    cluster.runCommand(lines, command + "--if-key-unchanged-since 1").expectError("CONDITION_FAILED");
+
+    assertThat(cluster.runCommand("read atomic").expectSuccess()).isEqualTo("0\torder\t1\n1\tpayment\t2\n");
+  }
 }

@@ -3,6 +3,7 @@ package io.tidemark.http.operations;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tidemark.api.OperationFailure;
 import io.tidemark.api.RecordJson;
+import io.tidemark.client.AppendCondition;
 import io.tidemark.client.AppendException;
 import io.tidemark.client.AppendSession;
 import io.tidemark.client.NewRecord;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import tools.jackson.core.JsonGenerator;
 
 /** The records of one request in one session, and what became of each. */
@@ -24,6 +26,7 @@ final class AppendAttempt {
   private final AppendSession session;
   private final boolean reused;
   private final long firstNumber;
+  private final boolean isAtomic;
   private final int duplicateCount;
   private final List<CompletableFuture<Long>> offsets = new ArrayList<>();
 
@@ -31,13 +34,21 @@ final class AppendAttempt {
    * Submits the records that the session has not stored.
    *
    * @param reused whether an earlier request opened the session
-   * @param firstNumber the number of the first record, or {@link AppendSession#NO_NUMBER}
    */
-  AppendAttempt(AppendSession session, boolean reused, List<NewRecord> records, long firstNumber) {
+  AppendAttempt(AppendSession session, boolean reused, AppendRequest request) {
     this.session = session;
     this.reused = reused;
-    this.firstNumber = firstNumber;
+    firstNumber = request.firstNumber();
+    isAtomic = request.condition().isPresent();
+    List<NewRecord> records = request.records();
     duplicateCount = countDuplicates(session, records, firstNumber);
+    if (isAtomic && duplicateCount < records.size()) {
+      AppendCondition condition = request.condition().orElseThrow();
+      CompletableFuture<Long> firstOffset =
+          isNumbered() ? session.appendAll(firstNumber, records, condition) : session.appendAll(records, condition);
+      IntStream.range(0, records.size()).forEach(index -> offsets.add(firstOffset.thenApply(offset -> offset + index)));
+      return;
+    }
     for (int index = duplicateCount; index < records.size(); index++) {
       NewRecord record = records.get(index);
       offsets.add(isNumbered() ? session.append(firstNumber + index, record) : session.append(record));
@@ -106,6 +117,9 @@ final class AppendAttempt {
     if (mayBeStoredElsewhere(storedCount) && failure.isDefinitelyAbsent()) {
       return OperationFailure.fromFailedLine(new AppendException(ErrorCode.OUTCOME_UNKNOWN,
           "an earlier request may have stored the record; in this one, " + failure.getMessage()), 1);
+    }
+    if (isAtomic) {
+      return OperationFailure.fromFailedAppend(failure);
     }
     OperationFailure lineFailure = OperationFailure.fromFailedLine(failure, duplicateCount + storedCount + 1L);
     // Status 413 promises that nothing was stored. The limit was lowered after the session was opened.

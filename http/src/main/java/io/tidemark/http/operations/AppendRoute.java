@@ -2,8 +2,11 @@ package io.tidemark.http.operations;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.tidemark.api.TextArguments;
+import io.tidemark.client.AppendCondition;
 import io.tidemark.client.AppendSession;
 import io.tidemark.client.NewRecord;
+import io.tidemark.client.PositionToken;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
@@ -37,7 +40,8 @@ public final class AppendRoute {
 
   public Route getRoute() {
     return Route.of("POST /api/v1/logs/{log}/records", this::appendRecords)
-        .withQuery("session", "first_number", "allow_gaps", "base64")
+        .withQuery("session", "first_number", "allow_gaps", "base64", "atomic", "if_end", "if_key_unchanged_since",
+            ExpectedState.TOKEN)
         .withStream(MediaTypes.JSON, MediaTypes.JSON_LINES);
   }
 
@@ -49,6 +53,9 @@ public final class AppendRoute {
       throw new IllegalArgumentException(
           "session and first_number need each other: the session recognizes a repeated record by its number");
     }
+    Optional<AppendCondition> condition = TextArguments.selectCondition(arguments.isSet("atomic"),
+        arguments.findNumber("if_end"), arguments.findNumber("if_key_unchanged_since"),
+        arguments.findValue(ExpectedState.TOKEN, PositionToken::parse));
     if (HttpUtil.getContentLength(call.getExchange().getRequest(), 0L) > RecordParser.MAX_BODY_BYTES) {
       throw RecordParser.createTooLarge();
     }
@@ -58,8 +65,8 @@ public final class AppendRoute {
     try (MemoryBudget.Reservation reservation = memory.openReservation(); var lease = sessions.acquireLease(key)) {
       List<NewRecord> records = RecordParser.parseRecords(call.getExchange().getRequestBody(), reservation,
           arguments.isSet("base64"));
-      AppendAttempt attempt = lease.getValue().appendRecords(records, firstNumber.orElse(AppendSession.NO_NUMBER),
-          arguments.isSet("allow_gaps"), call.getExchange());
+      AppendAttempt attempt = lease.getValue().appendRecords(new AppendRequest(records,
+          firstNumber.orElse(AppendSession.NO_NUMBER), arguments.isSet("allow_gaps"), condition), call.getExchange());
       if (!attempt.awaitAnswers()) {
         throw attempt.createFailure();
       }

@@ -16,10 +16,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+
 /** The operations of {@code tidemark log}. */
 public final class LogRoutes {
   /** The settings that cannot cause a cut. */
-  private static final Set<String> APPEND_SETTINGS = Set.of("max-record-bytes", "allow-non-idempotent");
+  private static final Set<String> APPEND_SETTINGS =
+      Set.of("max-record-bytes", "allow-non-idempotent", "key-conditions");
 
   private LogRoutes() {}
 

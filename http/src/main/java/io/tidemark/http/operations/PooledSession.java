@@ -1,5 +1,6 @@
 package io.tidemark.http.operations;
 
+import io.tidemark.api.DuplicateCheck;
 import io.tidemark.api.OperationFailure;
 import io.tidemark.client.AppendSession;
 import io.tidemark.client.NewRecord;
@@ -8,11 +9,9 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.http.exchange.Exchange;
 import io.tidemark.http.routing.FailureResponses;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.record.RecordBatchBuilder;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,15 +41,10 @@ final class PooledSession {
     this.key = key;
   }
 
-  /**
-   * Returns once every record is answered.
-   *
-   * @param firstNumber the number of the first record, or {@link AppendSession#NO_NUMBER}
-   * @param allowGaps whether {@code firstNumber} may be above the session's next number
-   */
-  AppendAttempt appendRecords(List<NewRecord> records, long firstNumber, boolean allowGaps, Exchange exchange) {
-    AppendAttempt attempt = runAttempt(records, firstNumber, allowGaps, exchange);
-    return attempt.isRepeatable() ? runAttempt(records, firstNumber, allowGaps, exchange) : attempt;
+  /** Returns once every record is answered. */
+  AppendAttempt appendRecords(AppendRequest request, Exchange exchange) {
+    AppendAttempt attempt = runAttempt(request, exchange);
+    return attempt.isRepeatable() ? runAttempt(request, exchange) : attempt;
   }
 
   /** Closes the session in the background, once its records are answered. */
@@ -68,19 +62,19 @@ final class PooledSession {
     }
   }
 
-  private AppendAttempt runAttempt(List<NewRecord> records, long firstNumber, boolean allowGaps, Exchange exchange) {
+  private AppendAttempt runAttempt(AppendRequest request, Exchange exchange) {
     RuntimeException earlierOutage = lastOutage;
-    if (firstNumber == AppendSession.NO_NUMBER) {
-      return awaitAttempt(submitRecords(records, firstNumber, allowGaps, exchange, earlierOutage));
+    if (request.firstNumber() == AppendSession.NO_NUMBER) {
+      return awaitAttempt(submitRecords(request, exchange, earlierOutage));
     }
     // The next request of a named session needs the last committed number, so it waits for this one.
     synchronized (this) {
-      return awaitAttempt(submitRecords(records, firstNumber, allowGaps, exchange, earlierOutage));
+      return awaitAttempt(submitRecords(request, exchange, earlierOutage));
     }
   }
 
   private AppendAttempt awaitAttempt(AppendAttempt attempt) {
-    if (!attempt.awaitAnswers()) {
+    if (!attempt.awaitAnswers() && attempt.getSession().hasEnded()) {
       if (attempt.createFailure() instanceof OperationFailure failure && OUTAGE_CODES.contains(failure.getCode())) {
         lastOutage = failure;
       }
@@ -90,8 +84,10 @@ final class PooledSession {
     return attempt;
   }
 
-  private synchronized AppendAttempt submitRecords(List<NewRecord> records, long firstNumber, boolean allowGaps,
+  private synchronized AppendAttempt submitRecords(AppendRequest request,
       Exchange exchange, @Nullable RuntimeException earlierOutage) {
+    List<NewRecord> records = request.records();
+    long firstNumber = request.firstNumber();
     RuntimeException outage = lastOutage;
     if (outage != null && !outage.equals(earlierOutage)) {
       throw new OperationFailure(
@@ -105,31 +101,34 @@ final class PooledSession {
     failedSessions.removeIf(failed -> !failed.equals(session));
     // Only the log can say that a record is a duplicate: it may have been deleted and created again since.
     // Likewise for a gap, which a request to another node may have filled.
-    if (session != null && !records.isEmpty() && findOversizedRecord(session, records) < 0
-        && (allowGaps || !skipsNumbers(session, firstNumber))
+    if (session != null && !records.isEmpty() && request.findOversizedRecord(session.getMaxRecordBytes()) < 0
+        && (request.allowsGaps() || !skipsNumbers(session, firstNumber))
         && (firstNumber == AppendSession.NO_NUMBER || firstNumber > session.getLastNumber())) {
-      return new AppendAttempt(session, true, records, firstNumber);
+      return new AppendAttempt(session, true, request);
     }
     discardSession();
     AppendSession opened = openSession();
     session = opened;
-    int index = findOversizedRecord(opened, records);
+    int index = request.findOversizedRecord(opened.getMaxRecordBytes());
     if (index >= 0) {
       // Submitting it would fail the session, and with it the requests that share it.
       throw new OperationFailure(ErrorCode.RECORD_TOO_LARGE.name(), "record " + (index + 1) + " exceeds "
           + "max-record-bytes=" + opened.getMaxRecordBytes() + ", so no record was stored; split it, or raise the "
           + "log's setting");
     }
-    if (!allowGaps && !records.isEmpty() && skipsNumbers(opened, firstNumber)) {
+    if (!request.allowsGaps() && !records.isEmpty() && skipsNumbers(opened, firstNumber)) {
       // A request that this one has overtaken could no longer be stored under its numbers.
       throw new OperationFailure("NUMBER_GAP",
           "first_number=" + firstNumber + " is above " + (opened.getLastNumber() + 1)
               + ", the next number of session '" + key.sessionName() + "', so no record was stored; send the earlier "
               + "numbers first, or add allow_gaps if they do not exist");
     }
+    if (request.condition().isPresent() && firstNumber != AppendSession.NO_NUMBER) {
+      DuplicateCheck.requireWholeRepetition(firstNumber, records.size(), opened.getLastNumber());
+    }
     duplicates.requireStored(key.logName(), opened,
         records.subList(0, AppendAttempt.countDuplicates(opened, records, firstNumber)), firstNumber, exchange);
-    return new AppendAttempt(opened, false, records, firstNumber);
+    return new AppendAttempt(opened, false, request);
   }
 
   private AppendSession openSession() {
@@ -147,13 +146,5 @@ final class PooledSession {
 
   private static boolean skipsNumbers(AppendSession target, long firstNumber) {
     return firstNumber - 1 > target.getLastNumber();
-  }
-
-  private static int findOversizedRecord(AppendSession target, List<NewRecord> records) {
-    int maxRecordBytes = target.getMaxRecordBytes();
-    return IntStream.range(0, records.size()).filter(index -> {
-      NewRecord record = records.get(index);
-      return RecordBatchBuilder.computeContentBytes(record.key(), record.value(), record.headers()) > maxRecordBytes;
-    }).findFirst().orElse(-1);
   }
 }

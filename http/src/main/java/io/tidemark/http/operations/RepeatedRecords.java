@@ -29,10 +29,7 @@ record RepeatedRecords(IdlePool<String, TidemarkClient> nodeClients, RecordMemor
     try (var lease = nodeClients.acquireLease("");
         var check = new DuplicateCheck(opened.getSequenceRanges(), opened.getLastNumber(), opened.createNumberLookup(),
             createSource(lease.getValue(), logName, exchange))) {
-      for (int index = 0; index < records.size(); index++) {
-        check.checkRecord(firstNumber + index, records.get(index), index + 1L);
-      }
-      check.confirmRemaining();
+      check.checkRecords(firstNumber, records);
     }
   }
 

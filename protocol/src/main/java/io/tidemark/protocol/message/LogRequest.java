@@ -3,6 +3,7 @@ package io.tidemark.protocol.message;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.BatchCondition;
 import io.tidemark.protocol.model.NumberRange;
 import io.tidemark.protocol.model.Precondition;
 import java.nio.ByteBuffer;
@@ -14,7 +15,8 @@ import java.util.stream.Stream;
 
 /** A request to one replica of a log. Each names its response; any may be answered with a {@link Failure}. */
 public sealed interface LogRequest extends Message
-    permits SnapshotRequest, ReplicaRequest, LogRequest.Append, LogRequest.Produce, LogRequest.ListFetchRanges,
+    permits SnapshotRequest, ReplicaRequest, LogRequest.Append, LogRequest.ConditionalAppend, LogRequest.Produce,
+    LogRequest.ListFetchRanges,
     LogRequest.Control, LogRequest.Inspect, LogRequest.Subscribe, LogRequest.CallController {
   /** The value of {@link Append#firstNumber} and {@link Append#lastNumber} for records without numbers. */
   long NO_NUMBER = -1;
@@ -46,6 +48,19 @@ public sealed interface LogRequest extends Message
     /** Names the session by its id alone. */
     public Append(long logId, long sessionId, long sequence, long firstNumber, long lastNumber) {
       this(logId, sessionId, sequence, firstNumber, lastNumber, 0, 0, List.of(), false);
+    }
+  }
+
+  /**
+   * Like {@link Append}, but the records of each condition are stored only if it holds after all earlier records.
+   * Answered with {@link SessionResponse.PartlyAppended} if one does not. Needs format 3. A batch with numbers has one
+   * condition, for all its records.
+   */
+  @WireTag(241)
+  record ConditionalAppend(Append append, List<BatchCondition> conditions) implements LogRequest {
+    @Override
+    public long logId() {
+      return append.logId();
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.ConditionRefusal;
 import io.tidemark.protocol.model.SequenceRanges;
 import io.tidemark.protocol.model.SessionInfo;
 import java.util.List;
@@ -19,6 +20,13 @@ public sealed interface SessionResponse extends Response {
       this(baseOffset, 0);
     }
   }
+
+  /**
+   * The refusals are committed, and so are the batch's other records, if any, at consecutive offsets from
+   * {@code baseOffset}.
+   */
+  @WireTag(242)
+  record PartlyAppended(long baseOffset, List<ConditionRefusal> refusals) implements SessionResponse {}
 
   /**
    * An open session.

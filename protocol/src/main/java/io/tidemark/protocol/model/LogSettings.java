@@ -24,12 +24,14 @@ import java.util.function.Function;
  *        stored twice; turn it on for a log whose readers tolerate duplicates. See
  *        journal/decisions/63-kafka-listener.md
  * @param snapshotBytes the part of the budget that records cannot use; needs format 3
+ * @param keyConditions whether appends may have a condition on their keys; needs format 3. It is off because the leader
+ *        then hashes every key, and keeps up to 64 MiB of hashes. See journal/decisions/145-conditional-appends.md
  */
 public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, int maxRecordBytes,
     SnapshotPolicy snapshotPolicy, List<String> snapshotKinds, int snapshotsPerKind, boolean allowNonIdempotent,
-    long snapshotBytes) {
+    long snapshotBytes, boolean keyConditions) {
   public static final LogSettings DEFAULTS =
-      new LogSettings(0, 0, 0, 1 << 20, SnapshotPolicy.REQUIRED, List.of(), 3, false, 0);
+      new LogSettings(0, 0, 0, 1 << 20, SnapshotPolicy.REQUIRED, List.of(), 3, false, 0, false);
 
   private static final long MIN_LOG_BYTES = 1 << 20;
   private static final long MIN_SEGMENT_BYTES = 4 << 10;
@@ -37,7 +39,7 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
   private static final int MAX_SNAPSHOTS_PER_KIND = 100;
   private static final int MAX_SNAPSHOT_KINDS = 64;
   private static final String AUTO = "auto";
-  private static final Set<String> FORMAT_3_KEYS = Set.of("snapshot-bytes");
+  private static final Set<String> FORMAT_3_KEYS = Set.of("snapshot-bytes", "key-conditions");
 
   /** What allows a log to be cut. */
   public enum SnapshotPolicy {
@@ -78,7 +80,8 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
         parse(values, "snapshot-kinds", LogSettings::parseSnapshotKinds),
         parse(values, "snapshots-per-kind", text -> (int) checkRange(Long.parseLong(text), 1, MAX_SNAPSHOTS_PER_KIND)),
         parse(values, "allow-non-idempotent", LogSettings::parseBoolean),
-        parse(values, "snapshot-bytes", text -> parseAutoSize(text, 1, Long.MAX_VALUE / 128)));
+        parse(values, "snapshot-bytes", text -> parseAutoSize(text, 1, Long.MAX_VALUE / 128)),
+        parse(values, "key-conditions", LogSettings::parseBoolean));
     if (result.maxBytes > 0 && result.retainBytes > result.maxBytes) {
       throw new IllegalArgumentException(
           "retain-bytes=" + result.retainBytes + " must not exceed max-bytes=" + result.maxBytes);
@@ -98,6 +101,7 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
     values.put("snapshots-per-kind", Integer.toString(snapshotsPerKind));
     values.put("allow-non-idempotent", Boolean.toString(allowNonIdempotent));
     values.put("snapshot-bytes", formatAutoSize(snapshotBytes));
+    values.put("key-conditions", Boolean.toString(keyConditions));
     return values;
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.protocol.record;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,17 +30,8 @@ public final class RecordBatchBuilder {
 
   /** Copies one record into the batch. */
   public void addRecord(long timestampMillis, byte @Nullable [] key, byte @Nullable [] value, List<Header> headers) {
-    if (recordCount == 0) {
-      baseTimestamp = timestampMillis;
-    }
-    maxTimestamp = Math.max(maxTimestamp, timestampMillis);
-    long timestampDelta = timestampMillis - baseTimestamp;
-    Varints.write(buffer, 1L + Varints.computeSize(timestampDelta) + Varints.computeSize(recordCount)
-        + computeFieldBytes(key) + computeFieldBytes(value) + Varints.computeSize(headers.size())
-        + computeHeaderBytes(headers));
-    buffer.writeByte(0);
-    Varints.write(buffer, timestampDelta);
-    Varints.write(buffer, recordCount);
+    beginRecord(timestampMillis, computeFieldBytes(key) + computeFieldBytes(value)
+        + Varints.computeSize(headers.size()) + computeHeaderBytes(headers));
     writeField(key);
     writeField(value);
     Varints.write(buffer, headers.size());
@@ -47,7 +39,13 @@ public final class RecordBatchBuilder {
       writeField(header.name().getBytes(StandardCharsets.UTF_8));
       writeField(header.value());
     }
-    recordCount++;
+  }
+
+  /** Copies the cursor's record into the batch, without decoding its key, value and headers. */
+  public void copyRecord(RecordCursor cursor) {
+    ByteBuffer fields = cursor.sliceFields();
+    beginRecord(cursor.getTimestamp(), fields.remaining());
+    buffer.writeBytes(fields);
   }
 
   public int getRecordCount() {
@@ -66,6 +64,18 @@ public final class RecordBatchBuilder {
     buffer.setInt(startIndex + RecordBatches.RECORD_COUNT_INDEX, recordCount);
     RecordBatches.setLengthAndChecksum(buffer, startIndex);
     return buffer;
+  }
+
+  private void beginRecord(long timestampMillis, long fieldBytes) {
+    if (recordCount == 0) {
+      baseTimestamp = timestampMillis;
+    }
+    maxTimestamp = Math.max(maxTimestamp, timestampMillis);
+    long timestampDelta = timestampMillis - baseTimestamp;
+    Varints.write(buffer, 1L + Varints.computeSize(timestampDelta) + Varints.computeSize(recordCount) + fieldBytes);
+    buffer.writeByte(0);
+    Varints.write(buffer, timestampDelta);
+    Varints.write(buffer, recordCount++);
   }
 
   private static long computeHeaderBytes(List<Header> headers) {

@@ -8,6 +8,7 @@ import io.tidemark.protocol.MalformedDataException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.function.Consumer;
 
 /**
@@ -80,6 +81,22 @@ public final class RecordBatches {
       buffer.setShort(index + ATTRIBUTES_INDEX, compression.toAttributes());
       setLengthAndChecksum(buffer, index);
     }
+  }
+
+  /**
+   * Writes a batch of the records of {@code batch} whose indexes are not in {@code removedIndexes}; one must remain.
+   */
+  public static ByteBuf copyBatchWithout(ByteBuf batch, BitSet removedIndexes, ByteBuf output) {
+    int startIndex = output.writerIndex();
+    RecordBatchBuilder builder = new RecordBatchBuilder(output);
+    RecordCursor cursor = new RecordCursor(batch.nioBuffer());
+    for (int index = 0; cursor.advance(); index++) {
+      if (!removedIndexes.get(index)) {
+        builder.copyRecord(cursor);
+      }
+    }
+    compressBatch(builder.finishBatch(), startIndex, getCompression(batch, batch.readerIndex()));
+    return output;
   }
 
   /** Completes the batch that ends at the writer index. */

@@ -34,6 +34,7 @@ public final class RecordCursor {
   private long baseTimestamp;
 
   private long timestamp;
+  private int fieldsIndex;
   private int keyIndex;
   private int keyLength;
   private int valueIndex;
@@ -150,6 +151,11 @@ public final class RecordCursor {
     return Collections.unmodifiableList(headers);
   }
 
+  /** Returns the encoded key, value and headers. */
+  ByteBuffer sliceFields() {
+    return buffer.slice(fieldsIndex, recordEnd - fieldsIndex);
+  }
+
   private void readBatchHeader() {
     int start = nextBatchIndex;
     checkFormat(batches.limit() - start >= RecordBatches.HEADER_BYTES, "the batch header is truncated");
@@ -188,6 +194,7 @@ public final class RecordCursor {
     position++; // The record attributes are unused.
     timestamp = baseTimestamp + readVarint(MAX_VARLONG_BYTES);
     checkFormat(readVarint(MAX_VARINT_BYTES) == nextRecordIndex, "its offset delta differs from its index");
+    fieldsIndex = position;
     keyLength = skipField(-1);
     keyIndex = position - Math.max(keyLength, 0);
     valueLength = skipField(-1);

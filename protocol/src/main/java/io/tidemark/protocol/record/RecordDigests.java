@@ -40,7 +40,7 @@ public final class RecordDigests {
   }
 
   /** The finalizer of SplitMix64. Checksums are linear, so their plain sum would miss exchanged records. */
-  private static long mixBits(long value) {
+  static long mixBits(long value) {
     long mixed = (value ^ value >>> 30) * 0xbf58476d1ce4e5b9L;
     mixed = (mixed ^ mixed >>> 27) * 0x94d049bb133111ebL;
     return mixed ^ mixed >>> 31;

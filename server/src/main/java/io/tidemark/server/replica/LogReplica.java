@@ -20,6 +20,7 @@ import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.ReplicaStatus;
+import io.tidemark.protocol.record.KeyHashes;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.loop.NodeServices;
@@ -76,6 +77,8 @@ public final class LogReplica {
   private volatile boolean discardingFiles;
   private String failureReason = "";
   private volatile int leaderId;
+  /** A copy of the setting {@code key-conditions}, so that other threads than the log's hash the keys. */
+  private volatile boolean hashesKeys;
 
   LogReplica(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory, NodeServices services,
       EventLoopContext loop, LogDescriptor descriptor, NodeSpace.Account spaceAccount, BootNonce bootNonce,
@@ -140,23 +143,33 @@ public final class LogReplica {
   public void submitBatch(Proposal.Batch batch) {
     MemoryQuota.Reservation reservation = services.resources().getRequestQuota().tryOverdraw(batch.getSize());
     long arrivalNanos = eventLoop.getNanoTime();
-    var timedBatch = new Proposal.Batch(batch.append(), batch.bytes(), batch.largestRecordBytes(), response -> {
-      if (reservation != null) {
-        reservation.close();
-      }
-      loop.meters().countAppend(response, eventLoop.getNanoTime() - arrivalNanos);
-      batch.onResponse().accept(response);
-    });
+    KeyHashes keyHashes = hashesKeys ? new KeyHashes(batch.bytes()) : null;
+    var timedBatch = new Proposal.Batch(batch.append(), batch.bytes(), batch.largestRecordBytes(), batch.conditions(),
+        keyHashes, response -> {
+          if (reservation != null) {
+            reservation.close();
+          }
+          loop.meters().countAppend(response, eventLoop.getNanoTime() - arrivalNanos);
+          batch.onResponse().accept(response);
+        });
     if (reservation == null && descriptor.logId() != LogDescriptor.METADATA_LOG_ID) {
       batch.bytes().release();
       eventLoop.execute(() -> timedBatch.onResponse().accept(Failure.of(ErrorCode.OVERLOADED,
           "node " + config.nodeId() + " has no memory for more unanswered appends; retry later")));
       return;
     }
-    submit(current -> current.getReplica().propose(timedBatch), () -> {
+    submit(current -> proposeBatch(current.getReplica(), timedBatch), () -> {
       batch.bytes().release();
       timedBatch.onResponse().accept(createUnavailableFailure());
     });
+  }
+
+  private void proposeBatch(Replica replica, Proposal.Batch batch) {
+    boolean hasKeyConditions = replica.getRetention().getSettings().keyConditions();
+    if (hashesKeys != hasKeyConditions) {
+      hashesKeys = hasKeyConditions;
+    }
+    replica.propose(batch);
   }
 
   /** Takes over one reference to {@code payload}. */

@@ -8,6 +8,7 @@ import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.model.BatchCondition;
 import io.tidemark.protocol.model.NumberRange;
 import io.tidemark.protocol.record.CodecUnavailableException;
 import io.tidemark.protocol.record.RecordBatches;
@@ -17,6 +18,7 @@ import io.tidemark.server.catalog.MetadataLogDefinition;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.transport.Connection;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -26,7 +28,10 @@ final class AppendHandlers {
 
   static void registerHandlers(RequestTable.Builder table) {
     table.addUncountedHandler(LogRequest.Append.class, (request, context) -> routeBatch(request, context,
-        replica -> submitAppend(replica, request, context.payload(), context.responder())));
+        replica -> submitAppend(replica, request, List.of(), context.payload(), context.responder())));
+    table.addUncountedHandler(LogRequest.ConditionalAppend.class, (request, context) -> routeBatch(request, context,
+        replica -> submitAppend(replica, request.append(), request.conditions(), context.payload(),
+            context.responder())));
     table.addUncountedHandler(LogRequest.Produce.class, (request, context) -> routeBatch(request, context,
         replica -> ProducerBatches.submitBatch(replica, request, context.payload(), context.responder())));
   }
@@ -41,7 +46,8 @@ final class AppendHandlers {
     });
   }
 
-  private static void submitAppend(LogReplica replica, LogRequest.Append append, ByteBuf batch, Responder responder) {
+  private static void submitAppend(LogReplica replica, LogRequest.Append append, List<BatchCondition> conditions,
+      ByteBuf batch, Responder responder) {
     if (append.sessionId() < 0) {
       responder.respond(Failure.of(ErrorCode.INVALID_ARGUMENT, "sessionId=" + append.sessionId() + " is negative"));
       return;
@@ -51,6 +57,7 @@ final class AppendHandlers {
       largestRecordBytes = RecordBatches.validateBatch(batch);
       NumberRange.validateRanges(append.numberRanges(), RecordBatches.getRecordCount(batch, batch.readerIndex()),
           append.firstNumber(), append.lastNumber());
+      validateConditions(append, conditions, RecordBatches.getRecordCount(batch, batch.readerIndex()));
       if (append.logId() == LogDescriptor.METADATA_LOG_ID) {
         validateCatalogRecords(batch);
       }
@@ -61,7 +68,19 @@ final class AppendHandlers {
       responder.respond(Failure.of(ErrorCode.MALFORMED_REQUEST, Objects.requireNonNull(e.getMessage())));
       return;
     }
-    replica.submitBatch(new Proposal.Batch(append, batch.retain(), largestRecordBytes, responder::respond));
+    replica.submitBatch(
+        new Proposal.Batch(append, batch.retain(), largestRecordBytes, conditions, null, responder::respond));
+  }
+
+  private static void validateConditions(LogRequest.Append append, List<BatchCondition> conditions, int recordCount) {
+    if (conditions.isEmpty()) {
+      return;
+    }
+    BatchCondition.validateConditions(conditions, recordCount);
+    if (append.lastNumber() != LogRequest.NO_NUMBER && conditions.getFirst().recordCount() != recordCount) {
+      throw new MalformedDataException(
+          "a batch with numbers must have one condition for all its " + recordCount + " records");
+    }
   }
 
   /**

@@ -69,7 +69,7 @@ final class ReplicaRouter {
       return findForwardedLog(connection, request).isPresent();
     }
     return !unreachableLeaderIds.isEmpty() && unreachableLeaderIds.containsKey(request.logId())
-        && (request instanceof LogRequest.Append
+        && (request instanceof LogRequest.Append || request instanceof LogRequest.ConditionalAppend
             || request instanceof LogRequest.Control control && control.command() instanceof SessionCommand);
   }
 }

@@ -8,9 +8,11 @@ final class AtomicReplicationMemory implements ReplicationMemory {
   private final long limitBytes;
   private final AtomicLong cachedBytes = new AtomicLong();
   private final AtomicLong unflushedBytes = new AtomicLong();
+  private final AtomicLong freeKeyTableBytes;
 
-  AtomicReplicationMemory(long limitBytes) {
+  AtomicReplicationMemory(long limitBytes, long keyTableLimitBytes) {
     this.limitBytes = limitBytes;
+    freeKeyTableBytes = new AtomicLong(keyTableLimitBytes);
   }
 
   @Override
@@ -32,5 +34,10 @@ final class AtomicReplicationMemory implements ReplicationMemory {
   public void addBytes(long cachedDeltaBytes, long unflushedDeltaBytes) {
     cachedBytes.addAndGet(cachedDeltaBytes);
     unflushedBytes.addAndGet(unflushedDeltaBytes);
+  }
+
+  @Override
+  public long addKeyTableBytes(long deltaBytes) {
+    return freeKeyTableBytes.addAndGet(-deltaBytes);
   }
 }

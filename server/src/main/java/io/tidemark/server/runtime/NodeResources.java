@@ -30,7 +30,7 @@ public final class NodeResources {
 
   public NodeResources(ResourceLimits limits, EventLoop timerLoop) {
     this.limits = limits;
-    replicationMemory = new AtomicReplicationMemory(limits.directBytes() / 8);
+    replicationMemory = new AtomicReplicationMemory(limits.directBytes() / 8, limits.heapBytes() / 8);
     requestQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop);
     readQuota = new MemoryQuota(limits.directBytes() / 4, timerLoop);
     catalogReadQuota = new MemoryQuota(Long.MAX_VALUE, timerLoop);

@@ -30,6 +30,7 @@ public final class RequiredFields {
 
   private static Optional<String> findMissingField(Message request) {
     return switch (request) {
+      case LogRequest.ConditionalAppend conditional -> checkField("sessionToken", conditional.append().sessionToken());
       case LogRequest.Append append when append.sessionId() >= 0 -> checkField("sessionToken", append.sessionToken());
       case LogRequest.Control control -> findMissingCommandField(control);
       case ReplicaRequest.TransferLeadership transfer -> checkField("term", transfer.term());

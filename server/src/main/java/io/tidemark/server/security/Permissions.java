@@ -125,7 +125,7 @@ public final class Permissions {
 
   private static Permission forOrdinaryLog(LogRequest request, String logName) {
     return switch (request) {
-      case LogRequest.Append _ -> Permission.of(Right.APPEND, logName);
+      case LogRequest.Append _,LogRequest.ConditionalAppend _ -> Permission.of(Right.APPEND, logName);
       case LogRequest.Produce _ -> Permission.of(Right.APPEND, logName);
       case LogRequest.Control control -> forCommand(control.command(), logName);
       case LogRequest.Subscribe _ -> Permission.of(Right.READ, logName);

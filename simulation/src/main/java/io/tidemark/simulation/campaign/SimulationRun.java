@@ -63,6 +63,9 @@ public final class SimulationRun {
       if (seed % 11 < 3) {
         workload.startProxies();
       }
+      if (seed % 11 < 4) {
+        workload.startConditionalProducers();
+      }
       if (seed % 3 == 0) {
         workload.startLateSender(new SeededRandom(~seed));
       }

@@ -38,7 +38,8 @@ public final class InvariantChecker {
     this.scheduler = scheduler;
     invariants = List.of(new OneLeaderPerTerm(), new OrderedWatermarks(disks), new CommitIsDurable(disks),
         new MembershipIsSafe(disks), new RecoveryKeepsDurable(disks), new IntactDiskIsNotRolledBack(disks),
-        new AcknowledgedIsCommitted(), new ReadsAreCommitted(), new ReadsAreCurrent(), sessions, new FloorIsSafe(),
+        new AcknowledgedIsCommitted(), new ConditionsHold(), new ReadsAreCommitted(), new ReadsAreCurrent(), sessions,
+        new FloorIsSafe(),
         new BelowFloorNamesSnapshot(), new DecisionsAreRecorded(), new EvictionsAreJustified(), new NoInternalErrors(),
         new SuspensionsAreEnforced(), new CoverageRecorder(coverage));
     history = new SingleHistory(invariants);

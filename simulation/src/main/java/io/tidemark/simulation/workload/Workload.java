@@ -62,6 +62,14 @@ public final class Workload {
     user.scheduleStep(user::start);
   }
 
+  /** Starts producers whose conditional appends race. */
+  public void startConditionalProducers() {
+    for (int count = 0; count < 3; count++) {
+      Actor producer = new ConditionalProducer(context);
+      producer.scheduleStep(producer::start);
+    }
+  }
+
   /** Makes some of the users' commands arrive a second time, up to seconds later. */
   public void startLateSender(SeededRandom random) {
     context.cluster().getNetwork().addObserver(new LateSender(context.cluster(), random, () -> stopped)::recordFrame);
