@@ -4,6 +4,7 @@ import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
@@ -55,12 +56,26 @@ final class BlockingClient {
 
   /** Names are resolved anew for each operation, since a log may have been deleted and created again. */
   Response.LogLocation resolveLog(String logName) {
-    return requireTokenLog(await(async.resolveLog(Names.requireValidLogName("log name", logName), timeout)));
+    return requireTokenLog(await(async.resolveLog(Partitions.requireValidName("log name", logName), timeout)));
   }
 
   /** For a change of the catalog, which would succeed without effect on a log that was deleted since. */
   Response.LogLocation resolveConfirmedLog(String logName) {
-    return requireTokenLog(await(async.resolveConfirmedLog(Names.requireValidLogName("log name", logName), timeout)));
+    return requireTokenLog(await(async.resolveConfirmedLog(Partitions.requireValidName("log name", logName), timeout)));
+  }
+
+  /** See {@link AsyncClient#resolveFirstPartition}. */
+  Response.LogLocation resolveFirstPartition(String logName, boolean requiresConfirmation) {
+    return requireTokenLog(await(
+        async.resolveFirstPartition(Partitions.requireValidName("log name", logName), requiresConfirmation, timeout)));
+  }
+
+  /** See {@link AsyncClient#resolvePartitions}. */
+  List<Response.LogLocation> resolvePartitions(String logName) {
+    List<Response.LogLocation> partitions =
+        await(async.resolvePartitions(Partitions.requireValidName("log name", logName), timeout));
+    requireTokenLog(partitions.get(0));
+    return partitions;
   }
 
   private Response.LogLocation requireTokenLog(Response.LogLocation location) {

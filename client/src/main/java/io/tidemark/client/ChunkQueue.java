@@ -27,6 +27,7 @@ final class ChunkQueue implements SubscriptionListener {
   private volatile long endOffset;
   private @Nullable TidemarkException failure;
   private boolean completed;
+  private Runnable listener = () -> {};
   /** The memory for the next message, from its request until that message arrives. */
   private MemoryQuota.@Nullable Reservation reservation;
   /** Owned by the event loop. */
@@ -50,6 +51,16 @@ final class ChunkQueue implements SubscriptionListener {
 
   long getEndOffset() {
     return endOffset;
+  }
+
+  /** {@code newListener} runs, under this queue's lock, whenever a poll may have a new result. */
+  synchronized void setListener(Runnable newListener) {
+    listener = newListener;
+  }
+
+  @Override
+  public int getMaxWindowBytes() {
+    return memory == null ? Integer.MAX_VALUE : memory.maxWindowBytes();
   }
 
   @Override
@@ -106,7 +117,7 @@ final class ChunkQueue implements SubscriptionListener {
       chunks.addLast(new Chunk(owned, fromOffset, toOffset, leaderEpochId));
       endOffset = Math.max(endOffset, visibleOffset);
       continueSearch();
-      notifyAll();
+      notifyReader();
     }
   }
 
@@ -118,20 +129,20 @@ final class ChunkQueue implements SubscriptionListener {
       search = null;
     }
     continueSearch();
-    notifyAll();
+    notifyReader();
   }
 
   @Override
   public synchronized void onCompleted() {
     completed = true;
-    notifyAll();
+    notifyReader();
   }
 
   @Override
   public void onFailure(TidemarkException exception) {
     synchronized (this) {
       failure = exception;
-      notifyAll();
+      notifyReader();
     }
     opened.completeExceptionally(exception);
   }
@@ -156,6 +167,11 @@ final class ChunkQueue implements SubscriptionListener {
     return polled;
   }
 
+  private synchronized void notifyReader() {
+    notifyAll();
+    listener.run();
+  }
+
   private void releaseReservation() {
     if (reservation != null) {
       reservation.close();
@@ -168,7 +184,7 @@ final class ChunkQueue implements SubscriptionListener {
     chunks.forEach(chunk -> chunk.batches().release());
     chunks.clear();
     failure = TidemarkException.of(ErrorCode.CLOSED, "the reader is closed");
-    notifyAll();
+    notifyReader();
   }
 
   private boolean hasCheckedChunk() {

@@ -86,6 +86,10 @@ public final class LogConsumer implements AutoCloseable {
     return reader.getHistory();
   }
 
+  LogReader getReader() {
+    return reader;
+  }
+
   boolean isAboveRestore(long offset) {
     return reader.isAboveRestore(offset);
   }

@@ -111,6 +111,16 @@ public final class LogReader implements AutoCloseable {
     return token.withLeaderEpochId(leaderEpochId).formatHistory();
   }
 
+  /** See {@link ChunkQueue#setListener}. */
+  void setListener(Runnable listener) {
+    queue.setListener(listener);
+  }
+
+  /** Invalidates the last batch without a poll. */
+  void releaseBatch() {
+    replaceCurrentBatch(null);
+  }
+
   long getLeaderEpochId() {
     return leaderEpochId;
   }

@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import java.time.Duration;
 
 /**
@@ -15,7 +16,7 @@ public record ProjectionOptions(String logName, String consumerName, String snap
     String owner, Duration snapshotInterval) {
   /** Validates the values. */
   public ProjectionOptions {
-    Names.requireValidLogName("log name", logName);
+    Partitions.requireValidName("log name", logName);
     Arguments.requireConsumerName(consumerName);
     Arguments.requireSnapshotKind(snapshotKind);
     Names.requireValidText("owner", owner);

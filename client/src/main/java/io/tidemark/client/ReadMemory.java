@@ -8,5 +8,11 @@ import java.util.function.LongSupplier;
  *
  * @param getProgress increases while the caller uses the records
  * @param onStalled must make the caller close the reader; runs if others wait, and there is no progress
+ * @param maxWindowBytes lowers {@link ClientOptions#getReadWindowBytes} for this reader
  */
-public record ReadMemory(MemoryQuota quota, LongSupplier getProgress, Runnable onStalled) {}
+public record ReadMemory(MemoryQuota quota, LongSupplier getProgress, Runnable onStalled, int maxWindowBytes) {
+  /** Keeps the client's read window. */
+  public ReadMemory(MemoryQuota quota, LongSupplier getProgress, Runnable onStalled) {
+    this(quota, getProgress, onStalled, Integer.MAX_VALUE);
+  }
+}

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.client.internal.LogStatusQuery;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ConsumerResponse;
@@ -35,6 +36,9 @@ import java.util.function.LongFunction;
 /**
  * Operations on logs, consumers and retention. Each blocks until it is committed or answered. A change that fails with
  * the code OUTCOME_UNKNOWN may still take effect; one that fails with another code has not. Thread-safe.
+ *
+ * <p>
+ * An operation on offsets takes one partition of a partitioned log, by its {@link Partitions#formatName name}.
  */
 public final class TidemarkAdmin {
   /** All clients share the controller's queue, in which a request that waits for seconds is sent again. */
@@ -61,7 +65,7 @@ public final class TidemarkAdmin {
    * log of that name was deleted, the new one starts at its end offset.
    */
   public Response.LogLocation createLog(String logName, Map<String, String> settings) {
-    return commitCreation(logName, settings, Optional.empty());
+    return commitCreation(logName, settings, Optional.empty(), 0);
   }
 
   /**
@@ -70,7 +74,7 @@ public final class TidemarkAdmin {
    */
   public Response.LogLocation createLog(String logName, Map<String, String> settings, long firstOffset) {
     Response.LogLocation location =
-        commitCreation(logName, settings, Optional.of(Arguments.requireOffset(firstOffset)));
+        commitCreation(logName, settings, Optional.of(Arguments.requireOffset(firstOffset)), 0);
     if (location.firstOffset() != firstOffset) {
       throw TidemarkException.of(ErrorCode.OUTCOME_UNKNOWN, "a node of an older release has created log "
           + Names.quote(logName) + " and ignored firstOffset=" + firstOffset + "; delete it, and finish the upgrade");
@@ -78,17 +82,46 @@ public final class TidemarkAdmin {
     return location;
   }
 
-  private Response.LogLocation commitCreation(String logName, Map<String, String> settings,
+  /**
+   * Creates a log of 1 to 4,096 partitions atomically, and returns partition 0 once all accept appends. The count never
+   * changes. The settings apply to each partition, sizes included.
+   *
+   * @param firstOffset where every partition starts; empty for the highest end offset of a deleted log of that name
+   */
+  public Response.LogLocation createPartitionedLog(String logName, int partitionCount, Map<String, String> settings,
       Optional<Long> firstOffset) {
+    Response.LogLocation first = commitCreation(logName, settings, firstOffset.map(Arguments::requireOffset),
+        Partitions.requireValidCount(partitionCount));
+    if (first.partitionCount() != partitionCount) {
+      throw TidemarkException.of(ErrorCode.OUTCOME_UNKNOWN, "a node of an older release has created log "
+          + Names.quote(logName) + " without partitions; delete it, and finish the upgrade");
+    }
+    return first;
+  }
+
+  /** Like {@link #createPartitionedLog(String, int, Map, Optional)}, with the default first offset. */
+  public Response.LogLocation createPartitionedLog(String logName, int partitionCount, Map<String, String> settings) {
+    return createPartitionedLog(logName, partitionCount, settings, Optional.empty());
+  }
+
+  /** Returns the number of partitions, or 0 if {@code logName} is that of an unpartitioned log or of one partition. */
+  public int getPartitionCount(String logName) {
+    Response.LogLocation first = client.resolveFirstPartition(logName, false);
+    return first.name().equals(logName) ? 0 : first.partitionCount();
+  }
+
+  private Response.LogLocation commitCreation(String logName, Map<String, String> settings,
+      Optional<Long> firstOffset, int partitionCount) {
     try {
       // Without a majority this fails with NO_QUORUM, where the creation could only report an unknown outcome.
-      client.resolveLog(logName);
+      client.resolveFirstPartition(Names.requireValidLogName("log name", logName), false);
     } catch (TidemarkException e) {
       if (e.getCode() != ErrorCode.UNKNOWN_LOG) {
         throw e;
       }
     }
-    return client.await(client.async.createLog(logName, new TreeMap<>(settings), firstOffset, client.timeout));
+    return client
+        .await(client.async.createLog(logName, new TreeMap<>(settings), firstOffset, partitionCount, client.timeout));
   }
 
   /** Returns the id and the replicas of a log. */
@@ -106,14 +139,15 @@ public final class TidemarkAdmin {
         name -> client.async.createLog(name, new TreeMap<>(settings), client.timeout));
   }
 
-  /** Returns all logs in the order of their names. */
+  /** Returns all unpartitioned logs and all partitions, in the order of their names. */
   public List<Response.LogLocation> listLogs() {
     return client.listLogs(0);
   }
 
   /** Deletes a log and its records. Fails with the code LOG_IN_USE while consumers are registered. */
   public void deleteLog(String logName) {
-    client.await(client.async.deleteLog(client.resolveConfirmedLog(logName), client.timeout));
+    PartitionCommands.requireWholeLog(logName, "is deleted only with its log");
+    client.await(client.async.deleteLog(client.resolveFirstPartition(logName, true), client.timeout));
   }
 
   /** Returns the token of a log's present state. It covers every record that was acknowledged before the call. */
@@ -138,13 +172,14 @@ public final class TidemarkAdmin {
 
   /** Returns a log's settings and byte budget. */
   public Response.Settings getSettings(String logName) {
-    return client.queryLog(logName, new Query.GetSettings(), Response.Settings.class);
+    return client.queryLog(client.resolveFirstPartition(logName, false), new Query.GetSettings(),
+        Response.Settings.class);
   }
 
   /** Changes the named settings and returns all of them. */
   public Response.Settings updateSettings(String logName, Map<String, String> changes) {
-    return client.commitCommand(logName, new PolicyCommand.UpdateSettings(new TreeMap<>(changes)),
-        Response.Settings.class);
+    PartitionCommands.requireWholeLog(logName, "has the settings of its log");
+    return new PartitionCommands(client, logName).updateSettings(changes);
   }
 
   /** Returns the floor, and an end that covers every record acknowledged before the call. */
@@ -223,12 +258,16 @@ public final class TidemarkAdmin {
   /**
    * Registers a new or evicted consumer. No record at or above its checkpoint is deleted while it is registered.
    *
+   * <p>
+   * In a partitioned log it returns once the consumer is registered on every partition, with its state on partition 0.
+   * Repeating an interrupted call completes it.
+   *
    * @throws BelowFloorException if the first checkpoint has been deleted
    */
   public ConsumerInfo registerConsumer(String logName, ConsumerRegistration registration) {
-    Command command = new ConsumerCommand.RegisterConsumer(registration.name(), registration.fromOffset(),
+    var command = new ConsumerCommand.RegisterConsumer(registration.name(), registration.fromOffset(),
         registration.evictable(), registration.snapshotKind(), registration.owner());
-    return client.commitCommand(logName, command, ConsumerResponse.ConsumerResult.class).consumer();
+    return new PartitionCommands(client, logName).registerConsumer(command);
   }
 
   /** Returns the registered and the evicted consumers. */
@@ -292,10 +331,9 @@ public final class TidemarkAdmin {
     return client.commitCommand(logName, command, Response.Eviction.class);
   }
 
-  /** Removes a consumer. */
+  /** Removes a consumer, in a partitioned log from every partition. */
   public void unregisterConsumer(String logName, String consumerName) {
-    client.commitCommand(logName, new ConsumerCommand.UnregisterConsumer(Arguments.requireConsumerName(consumerName)),
-        Response.Done.class);
+    new PartitionCommands(client, logName).unregisterConsumer(Arguments.requireConsumerName(consumerName));
   }
 
   /** Cuts the log to the safe limit: the lowest checkpoint, and no further than snapshots cover. */

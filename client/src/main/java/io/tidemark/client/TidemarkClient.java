@@ -5,6 +5,7 @@ import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.client.internal.CheckpointWriter;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ConsumerResponse;
@@ -25,7 +26,9 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,7 @@ public final class TidemarkClient implements AutoCloseable {
   private final @Nullable Network ownedNetwork;
   private final BlockingClient client;
   private final Set<AppendSession> sessions = ConcurrentHashMap.newKeySet();
+  private final Set<PartitionedSession> partitionedSessions = ConcurrentHashMap.newKeySet();
   private final Set<LogReader> readers = ConcurrentHashMap.newKeySet();
 
   private TidemarkClient(List<Address> bootstrap, ClientOptions options) {
@@ -124,14 +128,53 @@ public final class TidemarkClient implements AutoCloseable {
         options);
   }
 
+  /** Opens an anonymous session over all partitions of a log. An unpartitioned log counts as one partition. */
+  public PartitionedSession openPartitionedSession(String logName) {
+    return createPartitionedSession(logName, "");
+  }
+
+  /** Opens a named session on every partition of a log, and fences its previous holder. */
+  public PartitionedSession openPartitionedSession(String logName, String sessionName) {
+    return createPartitionedSession(logName, Names.requireValidName("session name", sessionName));
+  }
+
+  /** Opens a reader of all partitions of a log. An unpartitioned log counts as one partition. */
+  public PartitionedReader openPartitionedReader(String logName, ReadOptions options) {
+    return openPartitionedReader(logName, partition -> options);
+  }
+
+  /** Opens a reader with separate options for each partition. {@code getOptions} is called on several threads. */
+  public PartitionedReader openPartitionedReader(String logName, IntFunction<ReadOptions> getOptions) {
+    return PartitionedReader.open(client, logName, (reader, location) -> {
+      int partition = Partitions.findIndex(location.name()).orElse(0);
+      reader.addReader(partition,
+          addReader(getOptions.apply(partition).openReader(client, location, reader.getMemory(), readers::remove)));
+    });
+  }
+
+  /** Like {@link #openConsumer(String, ReadOptions)}, for one instance that takes over all partitions of a log. */
+  public PartitionedReader openPartitionedConsumer(String logName, ReadOptions options) {
+    Command command = new ConsumerCommand.OpenConsumer(options.getConsumerName());
+    return PartitionedReader.open(client, logName, (reader, location) -> reader.addConsumer(
+        Partitions.findIndex(location.name()).orElse(0), resumeConsumer(location,
+            client.commitCommand(location, command, ConsumerResponse.ConsumerResult.class).consumer(), options,
+            reader.getMemory())));
+  }
+
   BlockingClient getBlockingClient() {
     return client;
   }
 
   /** Reads from the checkpoint as the instance that holds the epoch of {@code consumer}, and fences nobody. */
   LogConsumer resumeConsumer(Response.LogLocation location, ConsumerInfo consumer, ReadOptions options) {
+    return resumeConsumer(location, consumer, options, null);
+  }
+
+  private LogConsumer resumeConsumer(Response.LogLocation location, ConsumerInfo consumer, ReadOptions options,
+      @Nullable ReadMemory memory) {
     SubscriptionSpec spec = options.createSpec(location, consumer.checkpointOffset(), client.timeout);
-    LogReader reader = addReader(LogReader.open(client, location, spec, consumer.epoch(), null, null, readers::remove));
+    LogReader reader =
+        addReader(LogReader.open(client, location, spec, consumer.epoch(), null, memory, readers::remove));
     return new LogConsumer(client, consumer, reader, new CheckpointWriter(client.async, location, consumer));
   }
 
@@ -185,7 +228,8 @@ public final class TidemarkClient implements AutoCloseable {
     try {
       List.copyOf(readers).forEach(LogReader::close);
       List<CompletableFuture<Response>> closings =
-          List.copyOf(sessions).stream().map(AppendSession::startClose).toList();
+          Stream.concat(List.copyOf(sessions).stream().map(AppendSession::startClose),
+              List.copyOf(partitionedSessions).stream().map(PartitionedSession::startClose)).toList();
       closings.forEach(closing -> client.await(closing.exceptionally(ignored -> Response.DONE)));
       closings.stream().filter(CompletableFuture::isCompletedExceptionally).findFirst().ifPresent(client::await);
     } finally {
@@ -202,6 +246,12 @@ public final class TidemarkClient implements AutoCloseable {
     AppendSession session = new AppendSession(client, opened, offset -> client.queryLog(location,
         new Query.ListNumberedBatches(sessionName, offset), SessionResponse.NumberedBatches.class), sessions::remove);
     sessions.add(session);
+    return session;
+  }
+
+  private PartitionedSession createPartitionedSession(String logName, String sessionName) {
+    PartitionedSession session = new PartitionedSession(client, logName, sessionName, partitionedSessions::remove);
+    partitionedSessions.add(session);
     return session;
   }
 

@@ -6,6 +6,7 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * A client that never blocks. Its methods may be called from any thread. Its futures and callbacks complete on its
@@ -96,18 +98,51 @@ public final class AsyncClient implements AutoCloseable {
     return new LogResolution(context, name, timeout).start(true);
   }
 
+  /** Finds partition 0 of a partitioned log, or else the log or partition that has this name. */
+  public CompletableFuture<Response.LogLocation> resolveFirstPartition(String name, boolean requiresConfirmation,
+      Duration timeout) {
+    // A node refuses a valid name only if it is that of a partitioned log.
+    return new LogResolution(context, name, timeout).start(requiresConfirmation).exceptionallyCompose(
+        error -> Failures.unwrapFailure(error).code() == ErrorCode.INVALID_ARGUMENT && Names.isValidLogName(name)
+            ? new LogResolution(context, Partitions.formatName(name, 0), timeout).start(requiresConfirmation)
+            : CompletableFuture.failedFuture(error));
+  }
+
+  /** Finds a partition of the log whose partition 0 is {@code first}, and never one of a later log of that name. */
+  public CompletableFuture<Response.LogLocation> resolvePartition(Response.LogLocation first, int partition,
+      Duration timeout) {
+    if (partition == 0) {
+      return CompletableFuture.completedFuture(first);
+    }
+    String logName = Partitions.getLogName(first.name());
+    return resolveLog(Partitions.formatName(logName, partition), timeout).thenApply(location -> {
+      if (location.logId() != first.logId() + partition) {
+        throw TidemarkException.of(ErrorCode.UNKNOWN_LOG,
+            "log " + Names.quote(logName) + " was deleted and created again");
+      }
+      return location;
+    });
+  }
+
+  /** Finds all partitions of a partitioned log, or else only the log or partition that has this name. */
+  public CompletableFuture<List<Response.LogLocation>> resolvePartitions(String name, Duration timeout) {
+    return resolveFirstPartition(name, false, timeout).thenCompose(first -> ConcurrentCalls.callEach(
+        IntStream.range(0, first.name().equals(name) ? 1 : Math.max(1, first.partitionCount())).boxed().toList(),
+        partition -> resolvePartition(first, partition, timeout)));
+  }
+
   /** Creates a log, once however often the request is retried. */
   public CompletableFuture<Response.LogLocation> createLog(String name, Map<String, String> settings,
       Duration timeout) {
-    return createLog(name, settings, Optional.empty(), timeout);
+    return createLog(name, settings, Optional.empty(), 0, timeout);
   }
 
   /** Creates a log that starts at {@code firstOffset}, or else at the end of the deleted logs of its name. */
   public CompletableFuture<Response.LogLocation> createLog(String name, Map<String, String> settings,
-      Optional<Long> firstOffset, Duration timeout) {
+      Optional<Long> firstOffset, int partitionCount, Duration timeout) {
     return new AnyNodeCall(context, "creating log " + Names.quote(name),
         () -> new NodeRequest.CreateLog(name, settings, context.createToken(), context.options.getActor(), 0,
-            firstOffset),
+            firstOffset, partitionCount),
         timeout, context::rankContacts).submit()
         .thenApply(response -> Failures.castResponse(response, Response.LogLocation.class));
   }

@@ -90,7 +90,7 @@ public final class AsyncSubscription {
     this.location = location;
     this.spec = spec;
     this.listener = listener;
-    window = new CreditWindow(context.options.getReadWindowBytes());
+    window = new CreditWindow(Math.min(context.options.getReadWindowBytes(), listener.getMaxWindowBytes()));
     nextOffset = location.resolveOffset(spec.fromOffset());
     leaderEpochId = spec.leaderEpochId();
     rotation = new NodeRotation(this::rankReplicas, context.random);

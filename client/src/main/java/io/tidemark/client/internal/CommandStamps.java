@@ -52,7 +52,7 @@ final class CommandStamps {
     long index = answer instanceof Response.LogList list ? list.nextLogId() : 0;
     if (request instanceof NodeRequest.CreateLog create) {
       return new NodeRequest.CreateLog(create.name(), create.settings(), create.token(), create.actor(), index,
-          create.firstOffset());
+          create.firstOffset(), create.partitionCount());
     }
     if (request instanceof NodeRequest.SetNodeState change) {
       return new NodeRequest.SetNodeState(change.nodeId(), change.state(), change.actor(), token, index);

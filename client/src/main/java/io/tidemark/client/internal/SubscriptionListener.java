@@ -16,6 +16,11 @@ public interface SubscriptionListener {
     return true;
   }
 
+  /** Returns a limit of the subscription's credit, which applies if it is below the client's read window. */
+  default int getMaxWindowBytes() {
+    return Integer.MAX_VALUE;
+  }
+
   /** Called once, first. {@code endOffset} is the end of the log at that time. */
   default void onOpened(long startOffset, long endOffset) {}
 

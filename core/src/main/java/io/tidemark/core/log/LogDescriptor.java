@@ -11,9 +11,10 @@ import java.util.random.RandomGenerator;
  * @param membership a committed membership, the newest that the catalog knew when the replica was started; the replica
  *        votes for no candidate that lacks it
  * @param firstOffset the offset of the log's first record; 0 before format 3
+ * @param partitionCount that of the partitioned log to which this one belongs, or 0. Partitions have consecutive ids
  */
 public record LogDescriptor(long logId, String name, Membership membership, LogSettings initialSettings,
-    long initialBudgetBytes, long firstOffset) {
+    long initialBudgetBytes, long firstOffset, int partitionCount) {
   /** The id of the log that records the other logs. */
   public static final long METADATA_LOG_ID = 0;
   /**
@@ -24,6 +25,12 @@ public record LogDescriptor(long logId, String name, Membership membership, LogS
   private static final long ID_STRIDE = 720_720L << 12;
   /** Ids stay exact in the floating-point numbers of JSON. */
   private static final long MAX_ID = 1L << 53;
+
+  /** Describes a log that is no partition. */
+  public LogDescriptor(long logId, String name, Membership membership, LogSettings initialSettings,
+      long initialBudgetBytes, long firstOffset) {
+    this(logId, name, membership, initialSettings, initialBudgetBytes, firstOffset, 0);
+  }
 
   /** Describes a new log that starts at offset 0. */
   public LogDescriptor(long logId, String name, List<Integer> voters, LogSettings initialSettings,
@@ -42,7 +49,8 @@ public record LogDescriptor(long logId, String name, Membership membership, LogS
   }
 
   public LogDescriptor withMembership(Membership newMembership) {
-    return new LogDescriptor(logId, name, newMembership, initialSettings, initialBudgetBytes, firstOffset);
+    return new LogDescriptor(logId, name, newMembership, initialSettings, initialBudgetBytes, firstOffset,
+        partitionCount);
   }
 
   /** Returns the voters of {@link #membership}. A running replica may know later ones. */

@@ -8,6 +8,7 @@ import io.tidemark.core.space.Budget;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
@@ -60,10 +61,11 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     return new Response.Settings(data.budget.settings(), data.budget.totalBytes());
   }
 
-  Response markDeleted() {
+  Response markDeleted(PolicyCommand.MarkDeleted command) {
     List<String> names = data.consumers.values().stream().filter(ConsumerRecord::isRegistered)
         .map(ConsumerRecord::name).toList();
-    if (!names.isEmpty()) {
+    boolean followsFirstPartition = command.ignoresConsumers() && Partitions.findIndex(data.getLogName()).orElse(0) > 0;
+    if (!names.isEmpty() && !followsFirstPartition) {
       throw new RefusedException(ErrorCode.LOG_IN_USE, "log '" + data.getLogName() + "' has " + names.size()
           + " registered consumer(s), including "
           + String.join(", ", names.subList(0, Math.min(names.size(), MAX_LISTED_CONSUMERS)))

@@ -82,7 +82,7 @@ public record CreateTopicsHandler(Cluster cluster, Caller caller) {
     return caller.getChannel().submitRequest(NodeRequest.ListLogs.CATALOG_END)
         .thenCompose(response -> response instanceof Response.LogList end
             ? caller.getChannel().submitRequest(new NodeRequest.CreateLog(topic.name(), topic.settings(),
-                cluster.createToken(), caller.getActor(), end.nextLogId(), Optional.empty()))
+                cluster.createToken(), caller.getActor(), end.nextLogId(), Optional.empty(), 0))
             : CompletableFuture.completedFuture(response));
   }
 

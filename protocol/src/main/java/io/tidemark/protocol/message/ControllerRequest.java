@@ -40,7 +40,7 @@ public sealed interface ControllerRequest
    */
   @WireTag(145)
   record AdoptLog(long logId, String name, Membership membership, List<NodeInfo> members, LogSettings initialSettings,
-      long initialBudgetBytes, long firstOffset) implements ControllerRequest {}
+      long initialBudgetBytes, long firstOffset, int partitionCount) implements ControllerRequest {}
 
   /** The use of one log, as its leader of {@code term} sees it. */
   record LogReport(long logId, long term, RetentionResponse.Usage usage) {}

@@ -75,17 +75,21 @@ public sealed interface NodeRequest extends Message {
    *
    * @param token a random nonzero number; a retry with the same token succeeds if the first attempt did
    * @param firstOffset replaces the end offset of the deleted logs of that name; a positive one needs format 3
+   * @param partitionCount 0 for an unpartitioned log; otherwise it needs format 3, and the answer locates partition 0
    */
   @WireTag(5)
   record CreateLog(String name, Map<String, String> settings, long token, String actor, long firstIndex,
-      Optional<Long> firstOffset) implements NodeRequest, ControllerRequest {
+      Optional<Long> firstOffset, int partitionCount) implements NodeRequest, ControllerRequest {
     /** Creates a request without {@code firstIndex}. */
     public CreateLog(String name, Map<String, String> settings, long token, String actor) {
-      this(name, settings, token, actor, 0, Optional.empty());
+      this(name, settings, token, actor, 0, Optional.empty(), 0);
     }
   }
 
-  /** Answered with {@link Response.Done}, also if the log is already deleted. {@code firstIndex} is the log's own. */
+  /**
+   * Deletes a log, or all partitions of one if {@code logId} is the first. Answered with {@link Response.Done}, also if
+   * the log is already deleted. {@code firstIndex} is the log's own.
+   */
   @WireTag(6)
   record DeleteLog(long logId, String actor, long token, long firstIndex) implements NodeRequest {}
 

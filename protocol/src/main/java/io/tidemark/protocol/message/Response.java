@@ -45,10 +45,17 @@ public sealed interface Response extends Message
    * @param placementVersion grows with every change of {@code replicas}
    * @param unconfirmedVersion as in {@link Failure}; set only in the answer to {@link NodeRequest.ResolveLog}
    * @param firstOffset the offset at which the log was created
+   * @param partitionCount that of the partitioned log to which this one belongs, or 0
    */
   @WireTag(103)
   record LogLocation(long logId, String name, List<NodeInfo> replicas, int leaderId, List<Integer> readReplicaIds,
-      long placementVersion, long unconfirmedVersion, long firstOffset) implements Response {
+      long placementVersion, long unconfirmedVersion, long firstOffset, int partitionCount) implements Response {
+    /** Creates the location of a log that is no partition. */
+    public LogLocation(long logId, String name, List<NodeInfo> replicas, int leaderId, List<Integer> readReplicaIds,
+        long placementVersion, long unconfirmedVersion, long firstOffset) {
+      this(logId, name, replicas, leaderId, readReplicaIds, placementVersion, unconfirmedVersion, firstOffset, 0);
+    }
+
     /** Creates the confirmed location of a log that starts at offset 0. */
     public LogLocation(long logId, String name, List<NodeInfo> replicas, int leaderId, List<Integer> readReplicaIds,
         long placementVersion) {
@@ -61,7 +68,8 @@ public sealed interface Response extends Message
 
     /** Returns this location as the answer of a node that could not confirm its catalog. */
     public LogLocation withUnconfirmedVersion(long version) {
-      return new LogLocation(logId, name, replicas, leaderId, readReplicaIds, placementVersion, version, firstOffset);
+      return new LogLocation(logId, name, replicas, leaderId, readReplicaIds, placementVersion, version, firstOffset,
+          partitionCount);
     }
 
     /** Returns the offset that a reader's {@code offset} stands for: 0 is the log's first offset. */

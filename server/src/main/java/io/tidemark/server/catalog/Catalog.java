@@ -3,6 +3,7 @@ package io.tidemark.server.catalog;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.state.CommandDeduplicationTable;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeState;
@@ -31,7 +32,7 @@ public final class Catalog {
   public record Image(long nextOffset, long controllerEpoch, List<NodeEntry> nodes, List<LogMetadata> logs,
       int formatVersion, String clusterUuid, List<Long> deletedLogIds, CommandDeduplicationTable.Image commands,
       long epochBase,
-      Map<String, Long> endOffsetsByName) {}
+      Map<String, Long> endOffsetsByName, int reservedIdCount) {}
 
   /** The ids of the nodes and logs that were added, changed or removed. */
   public record Changes(Set<Integer> nodeIds, Set<Long> logIds) {
@@ -46,13 +47,14 @@ public final class Catalog {
   private static final long ADOPTION_VERSION_STEP = 1 << 20;
   private static final int REMEMBERED_COMMAND_COUNT = 1024;
   /** The record count that is assumed for a log whose replicas are all lost: 21 years of 150,000 records a second. */
-  private static final long LOST_RECORD_COUNT = 100_000_000_000_000L;
+  public static final long LOST_RECORD_COUNT = 100_000_000_000_000L;
 
   private final CommandDeduplicationTable commands = new CommandDeduplicationTable(REMEMBERED_COMMAND_COUNT);
   private final Map<Integer, NodeEntry> nodesById = new TreeMap<>();
   private final Map<Integer, Integer> replicaCountsByNodeId = new HashMap<>();
   private final NavigableMap<Long, LogMetadata> logsById = new TreeMap<>();
-  private final Map<String, LogMetadata> logsByName = new HashMap<>();
+  /** By the name without a partition index, and then by that index. */
+  private final Map<String, NavigableMap<Integer, LogMetadata>> partitionsByName = new HashMap<>();
   private final SequencedSet<Long> deletedLogIds = new LinkedHashSet<>();
   /** The highest end offset of the removed logs of each name, if it is positive. Empty before format 3. */
   private final Map<String, Long> endOffsetsByName = new TreeMap<>();
@@ -60,6 +62,7 @@ public final class Catalog {
   private volatile long nextOffset;
   private long controllerEpoch;
   private long epochBase;
+  private int reservedIdCount;
   private int formatVersion = FormatVersion.V1;
   private Changes changes = new Changes();
 
@@ -121,8 +124,31 @@ public final class Catalog {
     return logsById.tailMap(logId, true).values().stream();
   }
 
+  /** Returns the log or partition that has exactly this name. */
   public Optional<LogMetadata> findByName(String name) {
-    return Optional.ofNullable(logsByName.get(name));
+    return Optional.ofNullable(getPartitions(name).get(Partitions.findIndex(name).orElse(0)))
+        .filter(log -> log.getName().equals(name));
+  }
+
+  /** Returns the partitions of the log that {@code name} names or is part of. An unpartitioned log is its only one. */
+  public List<LogMetadata> listPartitions(String name) {
+    return List.copyOf(getPartitions(name).values());
+  }
+
+  /** Returns the first of {@link #listPartitions}. */
+  public Optional<LogMetadata> findFirstPartition(String name) {
+    return Optional.ofNullable(getPartitions(name).firstEntry()).map(Map.Entry::getValue);
+  }
+
+  /** Returns whether another log has the name that the log or partition with {@code logId} needs. */
+  public boolean isNameTaken(String name, long logId) {
+    return findFirstPartition(name)
+        .filter(other -> other.getFirstPartitionId() != logId - Partitions.findIndex(name).orElse(0)).isPresent();
+  }
+
+  /** Returns whether no later record can create a log with this id. */
+  public boolean isCreationApplied(long logId) {
+    return LogDescriptor.getCreationVersion(logId) <= nextOffset - reservedIdCount;
   }
 
   public Optional<LogMetadata> findById(long logId) {
@@ -131,8 +157,7 @@ public final class Catalog {
 
   /** Returns whether the log is not listed, and will not be created by a later record. It may yet be adopted. */
   public boolean isAbsent(long logId) {
-    return logId != LogDescriptor.METADATA_LOG_ID && LogDescriptor.getCreationVersion(logId) <= nextOffset
-        && !logsById.containsKey(logId);
+    return logId != LogDescriptor.METADATA_LOG_ID && isCreationApplied(logId) && !logsById.containsKey(logId);
   }
 
   /** Returns whether a record has deleted the log. Absence is no proof of that, since this catalog may be restored. */
@@ -161,7 +186,7 @@ public final class Catalog {
   public Image createImage() {
     return new Image(nextOffset, controllerEpoch, List.copyOf(nodesById.values()), List.copyOf(logsById.values()),
         formatVersion, clusterUuid, List.copyOf(deletedLogIds), commands.createImage(), epochBase,
-        new TreeMap<>(endOffsetsByName));
+        new TreeMap<>(endOffsetsByName), reservedIdCount);
   }
 
   /** Replaces the whole content. */
@@ -175,6 +200,7 @@ public final class Catalog {
     nextOffset = image.nextOffset();
     controllerEpoch = image.controllerEpoch();
     epochBase = image.epochBase();
+    reservedIdCount = image.reservedIdCount();
     clusterUuid = image.clusterUuid();
     endOffsetsByName.clear();
     endOffsetsByName.putAll(image.endOffsetsByName());
@@ -191,11 +217,18 @@ public final class Catalog {
   public void applyRecord(CatalogRecord record) {
     long version = nextOffset + 1;
     nextOffset = version;
+    reservedIdCount = switch (record) {
+      case CatalogRecord.LogIdReserved _ -> reservedIdCount + 1;
+      case CatalogRecord.PartitionsCreated _,CatalogRecord.ControllerStarted _ -> 0;
+      // The record of another node may be among the reservations. It creates no log, so its offset is free too.
+      default -> reservedIdCount == 0 ? 0 : reservedIdCount + 1;
+    };
     switch (record) {
+      case CatalogRecord.PartitionsCreated creation -> createPartitions(creation, version);
       case CatalogRecord.LogCreated creation -> createLog(new LogDescriptor(
           version + (formatVersion >= FormatVersion.V2 ? creation.idBase() : 0), creation.name(),
           Membership.createInitial(creation.voters()), creation.settings(), creation.budgetBytes(),
-          chooseFirstOffset(creation)), creation.token(), creation.foundingNonces());
+          chooseFirstOffset(creation.name(), creation.firstOffset())), creation.token(), creation.foundingNonces());
       case CatalogRecord.ClusterFounded founding -> {
         formatVersion = Math.max(formatVersion, founding.formatVersion());
         createLog(MetadataLogDefinition.createDescriptor(Membership.createInitial(founding.metadataVoters())), 0,
@@ -206,6 +239,7 @@ public final class Catalog {
           findById(deletion.logId()).ifPresent(log -> {
             commands.cacheResponse(log.token(), Response.DONE, version);
             recordEndOffset(log, Math.max(deletion.endOffset(), log.descriptor().firstOffset()));
+            listPartitions(log.getName()).forEach(partition -> deleteLog(partition.getLogId()));
           });
           deleteLog(deletion.logId());
         }
@@ -217,6 +251,9 @@ public final class Catalog {
             removeLog(log.getLogId());
             changes.logIds().add(log.getLogId());
           });
+      case CatalogRecord.LogIdReserved _ -> {
+        // It is counted above.
+      }
       case CatalogRecord.AccessChanged _ -> {
         // The access store applies it.
       }
@@ -260,21 +297,43 @@ public final class Catalog {
         && membership.readReplicas().equals(log.getTargetReadReplicas());
   }
 
+  private void createPartitions(CatalogRecord.PartitionsCreated creation, long version) {
+    List<CatalogRecord.Placement> placements = creation.placements();
+    if (partitionsByName.containsKey(creation.name())
+        || !placements.stream().allMatch(placement -> isValidPlacement(placement.voters(), List.of()))) {
+      return;
+    }
+    long firstId = creation.idBase() + version - placements.size() + 1;
+    long firstOffset = chooseFirstOffset(creation.name(), creation.firstOffset());
+    for (int index = 0; index < placements.size(); index++) {
+      CatalogRecord.Placement placement = placements.get(index);
+      var descriptor = new LogDescriptor(firstId + index, Partitions.formatName(creation.name(), index),
+          Membership.createInitial(placement.voters()), creation.settings(), placement.budgetBytes(), firstOffset,
+          placements.size());
+      putLog(new LogMetadata(descriptor, creation.token(), placement.selectNonces(creation.noncesByNodeId()), 0,
+          Optional.empty(), 0));
+    }
+  }
+
+  private NavigableMap<Integer, LogMetadata> getPartitions(String name) {
+    return partitionsByName.getOrDefault(Partitions.getLogName(name), Collections.emptyNavigableMap());
+  }
+
   private void createLog(LogDescriptor descriptor, long token, List<Long> foundingNonces) {
-    if (!logsByName.containsKey(descriptor.name()) && isValidPlacement(descriptor.voters(), List.of())) {
+    if (!partitionsByName.containsKey(descriptor.name()) && isValidPlacement(descriptor.voters(), List.of())) {
       putLog(new LogMetadata(descriptor, token, foundingNonces, 0, Optional.empty(), 0));
     }
   }
 
-  private long chooseFirstOffset(CatalogRecord.LogCreated creation) {
+  private long chooseFirstOffset(String name, Optional<Long> requestedOffset) {
     return formatVersion < FormatVersion.V3
         ? 0
-        : creation.firstOffset().orElse(endOffsetsByName.getOrDefault(creation.name(), 0L));
+        : requestedOffset.orElse(endOffsetsByName.getOrDefault(name, 0L));
   }
 
   private void recordEndOffset(LogMetadata log, long endOffset) {
     if (formatVersion >= FormatVersion.V3 && endOffset > 0) {
-      endOffsetsByName.merge(log.getName(), endOffset, Math::max);
+      endOffsetsByName.merge(Partitions.getLogName(log.getName()), endOffset, Math::max);
     }
   }
 
@@ -291,7 +350,8 @@ public final class Catalog {
     LogDescriptor descriptor = adoption.descriptor();
     Membership membership = descriptor.membership();
     LogMetadata listed = logsById.get(descriptor.logId());
-    if (adoption.wasListed() == (listed != null) && Objects.equals(logsByName.get(descriptor.name()), listed)
+    if (adoption.wasListed() == (listed != null) && Objects.equals(findByName(descriptor.name()).orElse(null), listed)
+        && !isNameTaken(descriptor.name(), descriptor.logId())
         && isBehind(descriptor.logId(), membership) && isValidPlacement(membership.listMembers(Membership.Role.VOTER),
             membership.listMembers(Membership.Role.READ_REPLICA))) {
       long newVersion = Math.max(version, membership.epoch() + ADOPTION_VERSION_STEP);
@@ -333,7 +393,8 @@ public final class Catalog {
     LogMetadata log = addVoterCapacities(changed);
     removeLog(log.getLogId());
     logsById.put(log.getLogId(), log);
-    logsByName.put(log.getName(), log);
+    partitionsByName.computeIfAbsent(Partitions.getLogName(log.getName()), _ -> new TreeMap<>())
+        .put(Partitions.findIndex(log.getName()).orElse(0), log);
     log.listHosts().forEach(nodeId -> replicaCountsByNodeId.merge(nodeId, 1, Integer::sum));
     changes.logIds().add(log.getLogId());
   }
@@ -341,7 +402,10 @@ public final class Catalog {
   private void removeLog(long logId) {
     LogMetadata log = logsById.remove(logId);
     if (log != null) {
-      logsByName.remove(log.getName());
+      partitionsByName.computeIfPresent(Partitions.getLogName(log.getName()), (_, partitions) -> {
+        partitions.remove(Partitions.findIndex(log.getName()).orElse(0));
+        return partitions.isEmpty() ? null : partitions;
+      });
       log.listHosts().forEach(nodeId -> replicaCountsByNodeId.merge(nodeId, -1, Integer::sum));
       changes.logIds().add(logId);
     }

@@ -9,6 +9,7 @@ import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MoveReason;
 import io.tidemark.server.security.AccessRecord;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The value of a record in the metadata log. Its encoding is a disk format. */
@@ -27,7 +28,32 @@ public sealed interface CatalogRecord {
   record LogCreated(String name, long token, List<Integer> voters, List<Long> foundingNonces, LogSettings settings,
       long budgetBytes, long idBase, Optional<Long> firstOffset) implements CatalogRecord {}
 
-  /** Removes a log from the catalog. From format 3 on, the next log of its name starts at {@code endOffset}. */
+  /** Takes an offset, so that the next {@link PartitionsCreated} can derive an id from it. Needs format 3. */
+  @WireTag(215)
+  record LogIdReserved() implements CatalogRecord {}
+
+  /**
+   * Creates all partitions of a log, unless the name is taken. Their ids are consecutive, and the last is that of a
+   * {@link LogCreated} at this offset. A {@link LogIdReserved} precedes it for each other one. Needs format 3.
+   *
+   * @param noncesByNodeId see {@link LogCreated#foundingNonces}
+   */
+  @WireTag(216)
+  record PartitionsCreated(String name, long token, List<Placement> placements, Map<Integer, List<Long>> noncesByNodeId,
+      LogSettings settings, long idBase, Optional<Long> firstOffset) implements CatalogRecord {}
+
+  /** The voters and the initial budget of a new log or partition. */
+  record Placement(List<Integer> voters, long budgetBytes) {
+    /** Returns the founding nonces of the voters. */
+    public List<Long> selectNonces(Map<Integer, List<Long>> noncesByNodeId) {
+      return voters.stream().flatMap(nodeId -> noncesByNodeId.getOrDefault(nodeId, List.of()).stream()).toList();
+    }
+  }
+
+  /**
+   * Removes a log from the catalog, with all other partitions if it is one. From format 3 on, the next log of its name
+   * starts at {@code endOffset}.
+   */
   @WireTag(2)
   record LogDeleted(long logId, long endOffset) implements CatalogRecord {}
 

@@ -3,6 +3,7 @@ package io.tidemark.server.catalog;
 import io.tidemark.core.retention.SnapshotCatalog;
 import io.tidemark.core.space.Budget;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.model.LogSettings;
 
@@ -17,6 +18,9 @@ public final class CreateLogParser {
   public static LogSettings parseSettings(NodeRequest.CreateLog request, int formatVersion) {
     if (Names.requireValidLogName("log name", request.name()).equals(MetadataLogDefinition.NAME)) {
       throw new IllegalArgumentException("log name '" + request.name() + "' is reserved; choose another");
+    }
+    if (request.partitionCount() != 0) {
+      Partitions.requireValidCount(request.partitionCount());
     }
     long firstOffset = request.firstOffset().orElse(0L);
     if (firstOffset < 0 || firstOffset > MAX_FIRST_OFFSET) {

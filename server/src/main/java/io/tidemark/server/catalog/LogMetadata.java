@@ -2,6 +2,7 @@ package io.tidemark.server.catalog;
 
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.placement.ReferenceCapacity;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MoveReason;
@@ -46,6 +47,11 @@ public record LogMetadata(LogDescriptor descriptor, long token, List<Long> found
     return descriptor.name();
   }
 
+  /** Returns the id of partition 0 of the partitioned log to which this one belongs, or else its own. */
+  public long getFirstPartitionId() {
+    return getLogId() - Partitions.findIndex(getName()).orElse(0);
+  }
+
   /** Returns the nodes that must run a replica, ascending. */
   public List<Integer> listHosts() {
     if (move.isPresent()) {
@@ -71,7 +77,7 @@ public record LogMetadata(LogDescriptor descriptor, long token, List<Long> found
         .concat(descriptor.membership().readReplicas().stream(), getTargetReadReplicas().stream()).distinct()
         .filter(nodeId -> !descriptor.voters().contains(nodeId) && !getTargetVoters().contains(nodeId)).toList();
     return new Response.LogLocation(getLogId(), getName(), nodes.apply(listHosts()), leaderId, readReplicas, version, 0,
-        descriptor.firstOffset());
+        descriptor.firstOffset(), descriptor.partitionCount());
   }
 
   /** Returns the version after the record with {@code recordVersion}, which an adoption may have passed. */

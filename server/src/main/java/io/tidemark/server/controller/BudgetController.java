@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -73,10 +74,11 @@ final class BudgetController {
   }
 
   /** Completes with a new log's budget, which is held until the log is in the catalog or {@link #releaseSpace}. */
-  CompletableFuture<Long> reserveSpace(String name, List<Integer> voters, long maxBytes) {
-    CompletableFuture<Long> budget = reservations.reserveSpace(name, voters, maxBytes, context.eventLoop.getNanoTime());
+  List<CompletableFuture<Long>> reserveSpace(Map<String, List<Integer>> votersByName, long maxBytes) {
+    List<CompletableFuture<Long>> budgets =
+        reservations.reserveSpace(votersByName, maxBytes, context.eventLoop.getNanoTime());
     requestDivision();
-    return budget;
+    return budgets;
   }
 
   void releaseSpace(String name) {

@@ -159,7 +159,7 @@ final class Controller {
   /** A log keeps the token of its creation for as long as it exists. */
   private CompletableFuture<Response> createLog(NodeRequest.CreateLog request) {
     Supplier<CompletableFuture<Response>> start = () -> creator.createLog(request).thenApply(this::locateLog);
-    return context.catalog.findByName(request.name()).filter(log -> log.token() == request.token())
+    return context.catalog.findFirstPartition(request.name()).filter(log -> log.token() == request.token())
         .map(log -> CompletableFuture.completedFuture(locateLog(log)))
         .orElseGet(() -> commands.runOnce(request.token(), request.firstIndex(), start,
             () -> Failure.of(ErrorCode.UNKNOWN_LOG, "log '" + request.name() + "' was created, and deleted since")));

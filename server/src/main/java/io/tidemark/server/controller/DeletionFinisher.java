@@ -3,6 +3,7 @@ package io.tidemark.server.controller;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.server.catalog.LogMetadata;
 import io.tidemark.server.metadata.LogRemoval;
 import java.time.Duration;
 import java.util.HashSet;
@@ -20,23 +21,28 @@ final class DeletionFinisher {
   }
 
   void onLogDeleted(long logId) {
-    if (deletedLogIds.add(logId)) {
+    // The removal of the first partition covers the others.
+    boolean isLaterPartition =
+        context.catalog.findById(logId).flatMap(log -> context.catalog.findFirstPartition(log.getName()))
+            .filter(first -> first.getLogId() != logId).isPresent();
+    if (!isLaterPartition && deletedLogIds.add(logId)) {
       scheduleRemoval(logId);
     }
   }
 
   private void scheduleRemoval(long logId) {
     context.scheduleTask(DELAY_NANOS, () -> context.catalog.findById(logId).ifPresentOrElse(
-        log -> removeIfDeleted(context.locateLog(log, 0)), () -> deletedLogIds.remove(logId)));
+        this::removeIfDeleted, () -> deletedLogIds.remove(logId)));
   }
 
   /** A report is only a hint. The log's own committed state is the proof. */
-  private void removeIfDeleted(Response.LogLocation log) {
+  private void removeIfDeleted(LogMetadata entry) {
+    Response.LogLocation log = context.locateLog(entry, 0);
     context.onResponse(context.client.queryLog(log, new Query.GetUsage(), ControllerContext.CALL_TIMEOUT), response -> {
       if (!(response instanceof RetentionResponse.Usage usage)) {
         scheduleRemoval(log.logId());
       } else if (usage.deleted()) {
-        new LogRemoval(context.client, context.metadataLog).removeLog(log)
+        new LogRemoval(context.nodeDirectory, context.client, context.metadataLog).removeLog(entry)
             .whenComplete((_, _) -> scheduleRemoval(log.logId()));
       } else {
         deletedLogIds.remove(log.logId());

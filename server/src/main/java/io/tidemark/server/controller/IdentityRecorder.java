@@ -5,6 +5,7 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.NodeInfo;
@@ -15,6 +16,7 @@ import io.tidemark.server.catalog.NodeEntry;
 import io.tidemark.server.cluster.ClusterIdentity;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -81,7 +83,7 @@ final class IdentityRecorder {
         || !catalog.isBehind(request.logId(), request.membership())) {
       return CompletableFuture.completedFuture(null);
     }
-    if (catalog.findByName(request.name()).filter(other -> other.getLogId() != request.logId()).isPresent()) {
+    if (catalog.isNameTaken(request.name(), request.logId())) {
       throw TidemarkException.of(ErrorCode.LOG_EXISTS, "the log with id " + request.logId() + " on the nodes "
           + request.membership().listMembers() + " stays unlisted until the other log named '" + request.name()
           + "' is deleted");
@@ -91,12 +93,20 @@ final class IdentityRecorder {
     LOGGER.warn("the catalog is older than log {}, which it now lists on the nodes {}", request.name(),
         request.membership().listMembers());
     return context.appendRecord(new CatalogRecord.LogAdopted(new LogDescriptor(request.logId(), request.name(),
-        request.membership(), request.initialSettings(), request.initialBudgetBytes(), request.firstOffset()),
+        request.membership(), request.initialSettings(), request.initialBudgetBytes(), request.firstOffset(),
+        request.partitionCount()),
         catalog.findById(request.logId()).isPresent()));
   }
 
   private static void requireValid(ControllerRequest.AdoptLog request) {
-    Names.requireValidLogName("log name", request.name());
+    Partitions.requireValidName("log name", request.name());
+    OptionalInt partition = Partitions.findIndex(request.name());
+    if (partition.isEmpty()
+        ? request.partitionCount() != 0
+        : partition.getAsInt() >= Partitions.requireValidCount(request.partitionCount())) {
+      throw new IllegalArgumentException(
+          "partitionCount=" + request.partitionCount() + " does not match log '" + request.name() + "'");
+    }
     request.members().forEach(node -> Names.requireValidName("rack", node.rack()));
     List<Integer> voters = request.membership().voters();
     List<Integer> memberIds = request.membership().listMembers();

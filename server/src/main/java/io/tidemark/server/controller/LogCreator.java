@@ -1,31 +1,20 @@
 package io.tidemark.server.controller;
 
 import io.tidemark.client.TidemarkException;
-import io.tidemark.core.placement.CopysetPlacement;
-import io.tidemark.core.placement.PlacedLog;
-import io.tidemark.core.space.SpaceDivision;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.NodeRequest;
-import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.LogSettings;
-import io.tidemark.server.catalog.CatalogRecord;
 import io.tidemark.server.catalog.CreateLogParser;
 import io.tidemark.server.catalog.LogMetadata;
-import io.tidemark.server.catalog.NodeEntry;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** Places new logs, reserves their space and records them. Creations beyond a limit wait in a queue. */
 public final class LogCreator {
-  /** A probe that finds a chosen node down marks it so, and the next choice avoids it. */
-  private static final int MAX_PLACEMENT_ATTEMPTS = 3;
 
   /**
    * Placement runs on the metadata log's event loop. Thousands of creations at once would delay its heartbeats beyond
@@ -56,28 +45,31 @@ public final class LogCreator {
       throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION, "log '" + request.name() + "' cannot start at offset "
           + request.firstOffset().orElseThrow() + " until every node is upgraded");
     }
+    if (request.partitionCount() > 0 && context.catalog.getFormatVersion() < FormatVersion.V3) {
+      throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION,
+          "log '" + request.name() + "' cannot have partitions until every node is upgraded");
+    }
     Creation running = creationsByName.get(request.name());
     if (running != null) {
       return running.token() == request.token()
           ? running.result()
           : running.result().handle((_, _) -> request).thenCompose(this::createLog);
     }
-    if (context.catalog.findByName(request.name()).isPresent()) {
+    if (context.catalog.findFirstPartition(request.name()).isPresent()) {
       // Any node may have recorded a deletion that this catalog has yet to see.
       return context.metadataLog.readCurrentCatalog(ControllerContext.CALL_TIMEOUT)
-          .thenCompose(catalog -> catalog.findByName(request.name()).isPresent()
+          .thenCompose(catalog -> catalog.findFirstPartition(request.name()).isPresent()
               ? CompletableFuture.completedFuture(getOwnLog(request))
               : createLog(request));
     }
     Creation creation = new Creation(request.token(), new CompletableFuture<>());
     creationsByName.put(request.name(), creation);
-    long provisionalId = --lastProvisionalId;
-    acquirePermit().thenCompose(_ -> placeLog(request, settings, provisionalId, 1))
+    LogPlacer placer = new LogPlacer(context, nodes, budgets, request, settings, () -> --lastProvisionalId);
+    acquirePermit().thenCompose(_ -> placer.placeLog())
         .thenApply(_ -> getOwnLog(request)).whenComplete((log, error) -> {
           releasePermit();
           creationsByName.remove(request.name());
-          context.layout.removeLog(provisionalId);
-          budgets.releaseSpace(request.name());
+          placer.releaseReservations();
           if (error == null) {
             creation.result().complete(log);
           } else {
@@ -107,56 +99,15 @@ public final class LogCreator {
     }
   }
 
-  private CompletableFuture<Long> placeLog(NodeRequest.CreateLog request, LogSettings settings, long provisionalId,
-      int attempt) {
-    if (context.isClosed()) {
-      throw ControllerContext.createClosedException();
-    }
-    context.layout.removeLog(provisionalId);
-    if (context.layout.getMemberCount() < context.layout.computeMinMemberCount()) {
-      throw new IllegalArgumentException("only " + context.layout.getMemberCount() + " nodes are not being "
-          + "decommissioned, too few for the voters of log '" + request.name() + "'; add a node, or undrain one");
-    }
-    long requiredBytes = SpaceDivision.computeRequiredBytes(settings.maxBytes());
-    List<Integer> voters = CopysetPlacement.chooseVoters(context.layout, requiredBytes, request.token());
-    context.layout.putLog(new PlacedLog(provisionalId, voters, settings.maxBytes(), requiredBytes));
-    long expectedCount = voters.stream().filter(nodeId -> context.layout.getNode(nodeId).getNode().up()).count();
-    List<CompletableFuture<Optional<StatusResponse.NodeDescription>>> probes =
-        voters.stream().map(nodes::probeNode).toList();
-    return CompletableFuture.allOf(probes.toArray(CompletableFuture[]::new)).thenCompose(_ -> {
-      List<Long> nonces = probes.stream().flatMap(probe -> probe.join().stream())
-          .map(StatusResponse.NodeDescription::processNonce).toList();
-      if (context.isClosed()) {
-        throw ControllerContext.createClosedException();
-      }
-      if (nonces.size() < expectedCount && attempt < MAX_PLACEMENT_ATTEMPTS
-          && voters.size() < context.layout.getMemberCount()) {
-        return placeLog(request, settings, provisionalId, attempt + 1);
-      }
-      if (nonces.size() <= voters.size() / 2) {
-        throw TidemarkException.of(ErrorCode.OVERLOADED, "only " + nonces.size() + " of the nodes " + voters
-            + " that would hold log '" + request.name() + "' answer");
-      }
-      List<Long> foundingNonces = Stream.concat(nonces.stream(), listBootNonces(voters).stream()).toList();
-      return budgets.reserveSpace(request.name(), voters, settings.maxBytes())
-          .thenCompose(budgetBytes -> context.appendRecord(
-              new CatalogRecord.LogCreated(request.name(), request.token(), voters, foundingNonces, settings,
-                  budgetBytes, context.logIdBase, request.firstOffset())));
-    });
-  }
-
-  /** The probes have just recorded those of the voters that answer. */
-  private List<Long> listBootNonces(List<Integer> voters) {
-    return voters.stream().flatMap(nodeId -> nodes.findEntry(nodeId).stream()).map(NodeEntry::bootNonce)
-        .filter(nonce -> nonce != 0).toList();
-  }
-
   private LogMetadata getOwnLog(NodeRequest.CreateLog request) {
-    LogMetadata log = context.catalog.findByName(request.name()).orElseThrow(
+    LogMetadata log = context.catalog.findFirstPartition(request.name()).orElseThrow(
         () -> TidemarkException.of(ErrorCode.UNKNOWN_LOG, "log '" + request.name() + "' was deleted at once"));
     if (log.token() != request.token()) {
       throw TidemarkException.of(ErrorCode.LOG_EXISTS,
-          "log '" + request.name() + "' already exists; use 'log update' to change its settings");
+          "log '" + request.name() + "' already exists" + (request.partitionCount() == log.descriptor().partitionCount()
+              ? "; use 'log update' to change its settings"
+              : " with " + Math.max(1, log.descriptor().partitionCount()) + " partition(s), and that count cannot "
+                  + "change; create a log with another name"));
     }
     return log;
   }

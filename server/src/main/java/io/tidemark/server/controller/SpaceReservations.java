@@ -11,7 +11,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -44,20 +46,24 @@ final class SpaceReservations {
     this.logs = logs;
   }
 
-  /** The budget is held under {@code name} until the log is tracked or the grant is removed. */
-  CompletableFuture<Long> reserveSpace(String name, List<Integer> voters, long maxBytes, long nanoTime) {
+  /**
+   * Reserves a budget for a log, or for each of its partitions. Each is held under its name until the log is tracked or
+   * the grant is removed. Partitions are judged together, so that the first ones leave the others an equal share.
+   */
+  List<CompletableFuture<Long>> reserveSpace(Map<String, List<Integer>> votersByName, long maxBytes, long nanoTime) {
     recentRequestNanos.add(nanoTime);
     if (recentRequestNanos.size() > BURST_COUNT) {
       recentRequestNanos.removeFirst();
     }
-    Request request = new Request(name, voters, maxBytes, nanoTime, new CompletableFuture<>());
-    long budgetBytes = computeFreeBudget(request, nanoTime);
+    List<Request> requests = votersByName.entrySet().stream()
+        .map(log -> new Request(log.getKey(), log.getValue(), maxBytes, nanoTime, new CompletableFuture<>())).toList();
+    long budgetBytes = computeFreeBudget(requests, maxBytes, nanoTime);
     if (budgetBytes > 0) {
-      grantRequest(request, budgetBytes);
+      requests.forEach(request -> grantRequest(request, budgetBytes));
     } else {
-      waitingRequests.add(request);
+      waitingRequests.addAll(requests);
     }
-    return request.budget();
+    return requests.stream().map(Request::budget).toList();
   }
 
   boolean isInBurst(long nanoTime) {
@@ -97,19 +103,22 @@ final class SpaceReservations {
   }
 
   /** Returns a budget that is free on every voter now, or 0 if the request needs a division. */
-  private long computeFreeBudget(Request request, long nanoTime) {
+  private long computeFreeBudget(List<Request> requests, long maxBytes, long nanoTime) {
+    Map<Integer, Integer> countsByNodeId = new TreeMap<>();
+    requests.forEach(request -> request.voters().forEach(nodeId -> countsByNodeId.merge(nodeId, 1, Integer::sum)));
     long freeBytes = Long.MAX_VALUE;
     // A log whose max-bytes was raised has the first claim on free space.
     long unfixedBytes = Long.MAX_VALUE;
     long equalShareBytes = Long.MAX_VALUE;
-    for (int nodeId : request.voters()) {
-      TrackedLogs.NodeSpace space = logs.computeSpace(nodeId, 1);
-      freeBytes = Math.min(freeBytes, space.fenced() ? space.capacityBytes() - space.occupiedBytes() : 0);
-      unfixedBytes = Math.min(unfixedBytes, space.capacityBytes() - space.fixedBytes());
+    for (Map.Entry<Integer, Integer> node : countsByNodeId.entrySet()) {
+      int count = node.getValue();
+      TrackedLogs.NodeSpace space = logs.computeSpace(node.getKey(), count);
+      freeBytes = Math.min(freeBytes, space.fenced() ? (space.capacityBytes() - space.occupiedBytes()) / count : 0);
+      unfixedBytes = Math.min(unfixedBytes, (space.capacityBytes() - space.fixedBytes()) / count);
       equalShareBytes = Math.min(equalShareBytes,
-          (space.capacityBytes() - space.fixedBytes()) / (space.sharedCount() + 1));
+          (space.capacityBytes() - space.fixedBytes()) / (space.sharedCount() + count));
     }
-    long budgetBytes = request.maxBytes();
+    long budgetBytes = maxBytes;
     if (budgetBytes == 0) {
       budgetBytes = Math.max(Budget.MIN_BYTES, equalShareBytes / MIN_SHARE_DIVISOR);
       if (!isInBurst(nanoTime)) {

@@ -77,7 +77,7 @@ public final class AdoptionReporter {
     }
     var request = new ControllerRequest.AdoptLog(log.logId(), log.name(), log.membership(),
         replicas.getNodeDirectory().listNodes(log.membership().listMembers()), log.initialSettings(),
-        log.initialBudgetBytes(), log.firstOffset());
+        log.initialBudgetBytes(), log.firstOffset(), log.partitionCount());
     metadataLog.callController(request, TIMEOUT).whenComplete((_, error) -> {
       if (error != null && Failures.unwrapFailure(error).code() == ErrorCode.LOG_EXISTS
           && refusedLogIds.add(log.logId())) {

@@ -2,15 +2,17 @@ package io.tidemark.server.metadata;
 
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.AsyncClient;
-import io.tidemark.client.internal.LogStatusQuery;
+import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.server.catalog.Catalog;
 import io.tidemark.server.catalog.CatalogRecord;
 import io.tidemark.server.catalog.CreateLogParser;
@@ -18,6 +20,7 @@ import io.tidemark.server.catalog.LogMetadata;
 import io.tidemark.server.catalog.MetadataLogDefinition;
 import io.tidemark.server.cluster.NodeDirectory;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,14 +31,16 @@ public final class LogAdministration {
   private final NodeDirectory nodeDirectory;
   private final AsyncClient client;
   private final MetadataLog metadataLog;
+  private final LogRemoval removal;
 
   public LogAdministration(NodeDirectory nodeDirectory, AsyncClient client, MetadataLog metadataLog) {
     this.nodeDirectory = nodeDirectory;
     this.client = client;
     this.metadataLog = metadataLog;
+    removal = new LogRemoval(nodeDirectory, client, metadataLog);
   }
 
-  /** Completes once the log has a leader. */
+  /** Completes once the log, or each of its partitions, has a leader. */
   public CompletableFuture<LogMetadata> createLog(NodeRequest.CreateLog request) {
     CreateLogParser.parseSettings(request, FormatVersion.CURRENT);
     return metadataLog.callController(request, STEP_TIMEOUT).thenCompose(response -> {
@@ -43,13 +48,17 @@ public final class LogAdministration {
       return MetadataLog.afterFirstStep(metadataLog.awaitOffset(LogDescriptor.getCreationVersion(logId), STEP_TIMEOUT))
           .thenApply(catalog -> catalog.findById(logId).orElseThrow(
               () -> TidemarkException.of(ErrorCode.UNKNOWN_LOG, "log '" + request.name() + "' was deleted at once")));
-    }).thenCompose(log -> client.queryLog(locateLog(log), new Query.GetOffsets(), STEP_TIMEOUT).exceptionally(_ -> {
-      throw TidemarkException.of(ErrorCode.OUTCOME_UNKNOWN,
-          "log '" + request.name() + "' is recorded but has no leader yet; see 'log status'");
-    }).thenApply(_ -> log));
+    }).thenCompose(log -> ConcurrentCalls.callEach(metadataLog.getCatalog().listPartitions(log.getName()),
+        partition -> client.queryLog(locateLog(partition), new Query.GetOffsets(), STEP_TIMEOUT)).exceptionally(_ -> {
+          throw TidemarkException.of(ErrorCode.OUTCOME_UNKNOWN,
+              "log '" + request.name() + "' is recorded but has no leader yet; see 'log status'");
+        }).thenApply(_ -> log));
   }
 
-  /** The log itself decides, in its own order, whether a consumer is registered; only then is it removed. */
+  /**
+   * The log itself decides, in its own order, whether a consumer is registered; only then is it removed. Of a
+   * partitioned log the first partition decides, where a consumer is registered first and unregistered last.
+   */
   public CompletableFuture<Catalog> deleteLog(NodeRequest.DeleteLog request) {
     if (request.logId() == LogDescriptor.METADATA_LOG_ID) {
       throw new IllegalArgumentException("log '" + MetadataLogDefinition.NAME + "' cannot be deleted");
@@ -59,26 +68,39 @@ public final class LogAdministration {
       if (log.isEmpty()) {
         return CompletableFuture.completedFuture(catalog);
       }
-      Response.LogLocation location = locateLog(log.get());
-      var markDeleted = new LogRequest.Control(request.logId(), request.token(), request.actor(),
-          new PolicyCommand.MarkDeleted(), request.firstIndex());
-      return LogRemoval.ignoreRemovedLog(client.callLeader(location, markDeleted, STEP_TIMEOUT))
-          .handle((_, error) -> error == null
-              ? MetadataLog.afterFirstStep(new LogRemoval(client, metadataLog).removeLog(location))
-              : removeIfAllLost(location, log.get().listHosts().size(), error))
-          .thenCompose(removal -> removal);
+      List<LogMetadata> partitions = catalog.listPartitions(log.get().getName());
+      if (partitions.getFirst().getLogId() != request.logId()) {
+        throw new IllegalArgumentException("partition '" + log.get().getName() + "' is deleted only with its log");
+      }
+      return ConcurrentCalls.callEach(partitions.subList(1, partitions.size()), this::requireNoConsumer)
+          .thenCompose(_ -> markAndRemove(log.get(), request));
     });
   }
 
+  /** A partition that is lost or removed has no consumers. */
+  private CompletableFuture<Response> requireNoConsumer(LogMetadata partition) {
+    return removal
+        .callUnlessLost(partition, location -> client.queryLog(location, new Query.ListConsumers(), STEP_TIMEOUT))
+        .thenApply(answer -> {
+          if (answer.orElse(Response.DONE) instanceof ConsumerResponse.ConsumerList list) {
+            list.consumers().stream().filter(consumer -> consumer.state() == ConsumerInfo.State.REGISTERED).findFirst()
+                .ifPresent(consumer -> {
+                  throw TidemarkException.of(ErrorCode.LOG_IN_USE, "partition '" + partition.getName()
+                      + "' has the registered consumer " + consumer.name() + "; unregister or evict it first");
+                });
+          }
+          return Response.DONE;
+        });
+  }
+
   /** A log whose every replica is lost and empty has no state to decide with, so it is only unlisted. */
-  private CompletableFuture<Catalog> removeIfAllLost(Response.LogLocation location, int hostCount,
-      Throwable leaderError) {
-    return LogStatusQuery.describeReplicas(client, location).thenCompose(replicas -> {
-      long lostCount = replicas.stream().filter(LogStatusQuery::isLostAndEmpty).count();
-      return lostCount == hostCount && metadataLog.getCatalog().getFormatVersion() >= FormatVersion.V2
-          ? metadataLog.appendRecord(new CatalogRecord.LogUnlisted(location.logId()), STEP_TIMEOUT)
-          : CompletableFuture.failedFuture(leaderError);
-    });
+  private CompletableFuture<Catalog> markAndRemove(LogMetadata log, NodeRequest.DeleteLog request) {
+    var markDeleted = new LogRequest.Control(request.logId(), request.token(), request.actor(),
+        new PolicyCommand.MarkDeleted(), request.firstIndex());
+    return removal.callUnlessLost(log, location -> client.callLeader(location, markDeleted, STEP_TIMEOUT))
+        .thenCompose(answer -> answer.isPresent() || log.descriptor().partitionCount() > 0
+            ? MetadataLog.afterFirstStep(removal.removeLog(log))
+            : metadataLog.appendRecord(new CatalogRecord.LogUnlisted(log.getLogId()), STEP_TIMEOUT));
   }
 
   private Response.LogLocation locateLog(LogMetadata log) {

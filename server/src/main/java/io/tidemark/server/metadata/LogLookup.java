@@ -2,6 +2,7 @@ package io.tidemark.server.metadata;
 
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
@@ -60,7 +61,7 @@ public final class LogLookup {
       return metadataLog.readCurrentCatalog(BARRIER_TIMEOUT)
           .thenApply(_ -> findLog(name).<Response>map(this::locateLog).orElseGet(() -> describeUnknownLog(name, true)));
     }
-    boolean isKnown = findLog(name).isPresent();
+    boolean isKnown = findLog(name).isPresent() || catalog.findFirstPartition(name).isPresent();
     return (isKnown ? awaitSharedBarrier() : startBarrier()).thenApply(isConfirmed -> {
       Optional<LogMetadata> log = findLog(name);
       if (log.isEmpty()) {
@@ -95,7 +96,14 @@ public final class LogLookup {
     return log.toLocation(replicas.getNodeDirectory()::listNodes, replica == null ? 0 : replica.getLeaderId());
   }
 
+  /** An unpartitioned log is its own partition 0. */
   private Optional<LogMetadata> findLog(String name) {
+    return findExactLog(name).or(
+        () -> Partitions.findIndex(name).orElse(-1) == 0 ? findExactLog(Partitions.getLogName(name))
+            : Optional.empty());
+  }
+
+  private Optional<LogMetadata> findExactLog(String name) {
     Optional<LogMetadata> listed = catalog.findByName(name);
     if (metadataLog.isCurrent()) {
       return listed;
@@ -110,7 +118,20 @@ public final class LogLookup {
     return LogDescriptor.getCreationVersion(log.getLogId());
   }
 
-  private Failure describeUnknownLog(String name, boolean isConfirmed) {
+  private Failure describeUnknownLog(String requestedName, boolean isConfirmed) {
+    String name = Partitions.getLogName(requestedName);
+    int count = catalog.findFirstPartition(name).or(() -> findExactLog(Partitions.formatName(name, 0)))
+        .map(log -> Math.max(1, log.descriptor().partitionCount())).orElse(0);
+    // A client that knows partitions then resolves partition 0, which has the usual confirmation.
+    if (count > 0 && name.equals(requestedName)) {
+      return Failure.of(ErrorCode.INVALID_ARGUMENT, "log '" + name + "' has " + count + " partition(s), and this "
+          + "operation needs one of them; pass --partition P, or use the name '" + name + ":P'");
+    }
+    if (count > 0 && isConfirmed) {
+      int partition = Partitions.findIndex(requestedName).orElseThrow();
+      return Failure.of(ErrorCode.UNKNOWN_LOG, "log '" + name + "' has no partition " + partition
+          + (partition < count ? " in the catalog until that has a leader" : "; use one in [0, " + (count - 1) + "]"));
+    }
     return isConfirmed
         ? Failure.of(ErrorCode.UNKNOWN_LOG,
             "log '" + name + "' does not exist; see 'log list', or create it with 'log create " + name + "'")

@@ -1,10 +1,13 @@
 package io.tidemark.server.metadata;
 
 import io.tidemark.client.internal.AsyncClient;
+import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.client.internal.Failures;
+import io.tidemark.client.internal.LogStatusQuery;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
@@ -13,43 +16,80 @@ import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.server.catalog.Catalog;
 import io.tidemark.server.catalog.CatalogRecord;
+import io.tidemark.server.catalog.LogMetadata;
+import io.tidemark.server.cluster.NodeDirectory;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * The second step of a deletion, which follows the log's own entry. The node that was asked takes it, and the
  * controller does if that node has failed. Repeating it changes nothing.
  */
-public record LogRemoval(AsyncClient client, MetadataLog metadataLog) {
-  /** Keeps the log's last decision in the metadata log, and then removes the log from the catalog. */
-  public CompletableFuture<Catalog> removeLog(Response.LogLocation log) {
-    CompletableFuture<Response> recorded = metadataLog.getCatalog().getFormatVersion() < FormatVersion.V2
-        ? CompletableFuture.completedFuture(Response.DONE)
-        : ignoreRemovedLog(client.queryLog(log, new Query.FindDecision(Long.MAX_VALUE), LogAdministration.STEP_TIMEOUT))
-            .thenCompose(response -> response instanceof RetentionResponse.DecisionList list
-                ? recordDecision(log, list.decisions().stream().findFirst().orElseThrow(
-                    () -> new IllegalArgumentException("log '" + log.name() + "' has not committed its deletion")))
-                : CompletableFuture.completedFuture(response));
-    return recorded.thenCompose(_ -> readEndOffset(log)).thenCompose(endOffset -> metadataLog
-        .appendRecord(new CatalogRecord.LogDeleted(log.logId(), endOffset), LogAdministration.STEP_TIMEOUT));
+public record LogRemoval(NodeDirectory nodeDirectory, AsyncClient client, MetadataLog metadataLog) {
+  /**
+   * Keeps the log's last decision in the metadata log, and then removes the log from the catalog. If it is a first
+   * partition, the others commit their deletion in between, and one record removes all.
+   */
+  public CompletableFuture<Catalog> removeLog(LogMetadata log) {
+    List<LogMetadata> partitions = metadataLog.getCatalog().listPartitions(log.getName()).stream()
+        .filter(partition -> partition.getFirstPartitionId() == log.getFirstPartitionId()).toList();
+    return copyLastDecision(log)
+        .thenCompose(_ -> ConcurrentCalls.callEach(partitions,
+            partition -> readEndOffset(partition, partition.getLogId() == log.getLogId())))
+        .thenCompose(endOffsets -> metadataLog.appendRecord(
+            new CatalogRecord.LogDeleted(log.getLogId(), endOffsets.stream().reduce(0L, Math::max)),
+            LogAdministration.STEP_TIMEOUT));
+  }
+
+  /**
+   * Returns the answer to {@code call}, or empty if that fails and every replica of the log is lost and empty. The
+   * answer is {@link Response#DONE} if a concurrent deletion has removed the replicas since the catalog was read.
+   */
+  CompletableFuture<Optional<Response>> callUnlessLost(LogMetadata log,
+      Function<Response.LogLocation, CompletableFuture<Response>> call) {
+    Response.LogLocation location = log.toLocation(nodeDirectory::listDialedNodes, 0);
+    return call.apply(location).thenApply(Optional::of).exceptionallyCompose(error -> {
+      if (Failures.unwrapFailure(error).code() == ErrorCode.UNKNOWN_LOG) {
+        return CompletableFuture.completedFuture(Optional.of(Response.DONE));
+      }
+      return LogStatusQuery.describeReplicas(client, location).thenCompose(replicas -> {
+        long lostCount = replicas.stream().filter(LogStatusQuery::isLostAndEmpty).count();
+        return lostCount == log.listHosts().size() && metadataLog.getCatalog().getFormatVersion() >= FormatVersion.V2
+            ? CompletableFuture.completedFuture(Optional.empty())
+            : CompletableFuture.failedFuture(error);
+      });
+    });
+  }
+
+  private CompletableFuture<Response> copyLastDecision(LogMetadata log) {
+    if (metadataLog.getCatalog().getFormatVersion() < FormatVersion.V2) {
+      return CompletableFuture.completedFuture(Response.DONE);
+    }
+    return callUnlessLost(log,
+        location -> client.queryLog(location, new Query.FindDecision(Long.MAX_VALUE), LogAdministration.STEP_TIMEOUT))
+        .thenCompose(answer -> answer.orElse(Response.DONE) instanceof RetentionResponse.DecisionList list
+            ? recordDecision(Partitions.getLogName(log.getName()), list.decisions().stream().findFirst().orElseThrow(
+                () -> new IllegalArgumentException("log '" + log.getName() + "' has not committed its deletion")))
+            : CompletableFuture.completedFuture(Response.DONE));
   }
 
   /** No record follows the log's deletion entry. Completes with 0 if a concurrent removal has recorded the offset. */
-  private CompletableFuture<Long> readEndOffset(Response.LogLocation log) {
-    return ignoreRemovedLog(client.queryLog(log, new Query.GetOffsets(), LogAdministration.STEP_TIMEOUT))
-        .thenApply(response -> response instanceof Response.Offsets offsets ? offsets.endOffset() : 0L);
+  private CompletableFuture<Long> readEndOffset(LogMetadata log, boolean isMarkedDeleted) {
+    return callUnlessLost(log, location -> (isMarkedDeleted
+        ? CompletableFuture.<Response>completedFuture(Response.DONE)
+        : client.commitCommand(location, new PolicyCommand.MarkDeleted(true), LogAdministration.STEP_TIMEOUT))
+        .thenCompose(_ -> client.queryLog(location, new Query.GetOffsets(), LogAdministration.STEP_TIMEOUT)))
+        .thenApply(
+            answer -> answer.map(response -> response instanceof Response.Offsets offsets ? offsets.endOffset() : 0L)
+                .orElse(log.descriptor().firstOffset() + Catalog.LOST_RECORD_COUNT));
   }
 
-  /** A concurrent deletion may have removed the replicas since the catalog was read. */
-  static CompletableFuture<Response> ignoreRemovedLog(CompletableFuture<Response> call) {
-    return call.exceptionallyCompose(error -> Failures.unwrapFailure(error).code() == ErrorCode.UNKNOWN_LOG
-        ? CompletableFuture.completedFuture(Response.DONE)
-        : CompletableFuture.failedFuture(error));
-  }
-
-  private CompletableFuture<Response> recordDecision(Response.LogLocation log, Decision decision) {
+  private CompletableFuture<Response> recordDecision(String logName, Decision decision) {
     var command =
-        new PolicyCommand.RecordLogDeletion(log.name(), decision.actor(), decision.reason() + " with the floor at "
+        new PolicyCommand.RecordLogDeletion(logName, decision.actor(), decision.reason() + " with the floor at "
             + decision.floorOffset() + ", by decision " + decision.decisionId() + " with hash " + decision.hash());
     // Every node derives the same token, so the decision is recorded once.
     long token = HexFormat.fromHexDigitsToLong(decision.hash(), 0, 2 * Long.BYTES) | 1;

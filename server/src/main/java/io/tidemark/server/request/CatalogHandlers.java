@@ -1,6 +1,6 @@
 package io.tidemark.server.request;
 
-import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.metadata.LogAdministration;
@@ -19,6 +19,7 @@ record CatalogHandlers(ResponseExecutor executor, LogLookup logLookup, LogAdmini
   }
 
   private CompletableFuture<Response> resolveLog(NodeRequest.ResolveLog request) {
-    return logLookup.resolveLog(Names.requireValidLogName("log name", request.name()), request.requiresConfirmation());
+    return logLookup.resolveLog(Partitions.requireValidName("log name", request.name()),
+        request.requiresConfirmation());
   }
 }

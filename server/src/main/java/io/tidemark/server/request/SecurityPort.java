@@ -42,7 +42,7 @@ record SecurityPort(MetadataService service, MetadataLog metadataLog, ReplicaMan
   @Override
   public CompletableFuture<Optional<String>> findLogName(long logId) {
     Catalog catalog = metadataLog.getCatalog();
-    return callOnEventLoop(() -> (LogDescriptor.getCreationVersion(logId) <= catalog.getNextOffset()
+    return callOnEventLoop(() -> (catalog.isCreationApplied(logId)
         ? CompletableFuture.completedFuture(catalog)
         : metadataLog.readCurrentCatalog(BARRIER_TIMEOUT))
         .thenApply(_ -> logId == LogDescriptor.METADATA_LOG_ID

@@ -1,6 +1,7 @@
 package io.tidemark.server.security;
 
 import io.tidemark.core.state.CommandDeduplicationTable;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.Response;
@@ -136,7 +137,9 @@ final class AccessPolicy {
     return grants.keySet().stream().map(Key::user).distinct().toList();
   }
 
-  boolean hasGrant(String user, String logName, Predicate<Grant> condition) {
+  /** The grants on a partitioned log cover its partitions. */
+  boolean hasGrant(String user, String logOrPartition, Predicate<Grant> condition) {
+    String logName = Partitions.getLogName(logOrPartition);
     for (String keyName : List.of(logName, Grant.WILDCARD)) {
       for (Grant grant : grants.getOrDefault(new Key(user, keyName), Set.of())) {
         if (Grant.matchesPattern(grant.logPattern(), logName) && condition.test(grant)) {

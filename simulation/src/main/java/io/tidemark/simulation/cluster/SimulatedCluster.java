@@ -179,7 +179,7 @@ public final class SimulatedCluster {
   /** Creates a log that starts at {@code firstOffset}, or else at the end of the deleted logs of its name. */
   public Response.LogLocation createLog(String name, Map<String, String> settings, Optional<Long> firstOffset) {
     Response.LogLocation log =
-        awaitResult(getClient().getAsyncClient().createLog(name, settings, firstOffset, DEFAULT_TIMEOUT));
+        awaitResult(getClient().getAsyncClient().createLog(name, settings, firstOffset, 0, DEFAULT_TIMEOUT));
     awaitConvergence(log.logId());
     return log;
   }

@@ -2,7 +2,6 @@ package io.tidemark.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
@@ -49,10 +48,6 @@ class DiscardedFloorTest extends RestoreScenario {
         Map.of("snapshot-policy", "position", "max-bytes", maxBytes), TIMEOUT));
     commitCommand(log, new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
     return log;
-  }
-
-  private void commitCommand(Response.LogLocation log, Command command) {
-    awaitResult(cluster.client.commitCommand(log, command));
   }
 
   private void appendRecords(Response.LogLocation log, int recordCount) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.internal.SubscriptionSpec;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.PolicyCommand;
@@ -57,7 +56,7 @@ class RecreatedLogTest extends RestoreScenario {
     startCluster(5, 5);
     removeLog(recreateLog(createLogWithTwoRecords()));
     Response.LogLocation fromZero =
-        awaitResult(cluster.client.getAsyncClient().createLog("orders", Map.of(), Optional.of(0L), TIMEOUT));
+        awaitResult(cluster.client.getAsyncClient().createLog("orders", Map.of(), Optional.of(0L), 0, TIMEOUT));
 
     assertThat(appendValue(fromZero, "new")).isZero();
     assertThat(recreateLog(fromZero).firstOffset()).isEqualTo(2);
@@ -123,9 +122,5 @@ class RecreatedLogTest extends RestoreScenario {
   private Response.LogLocation recreateLog(Response.LogLocation log) {
     removeLog(log);
     return createLog(log.name());
-  }
-
-  private Response commitCommand(Response.LogLocation log, Command command) {
-    return awaitResult(cluster.client.commitCommand(log, command));
   }
 }

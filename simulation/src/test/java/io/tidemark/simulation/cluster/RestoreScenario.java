@@ -3,6 +3,7 @@ package io.tidemark.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
@@ -130,5 +131,9 @@ abstract class RestoreScenario {
   <T> T awaitResult(CompletableFuture<T> future) {
     cluster.runUntil("a response", future::isDone);
     return future.join();
+  }
+
+  Response commitCommand(Response.LogLocation log, Command command) {
+    return awaitResult(cluster.client.commitCommand(log, command));
   }
 }

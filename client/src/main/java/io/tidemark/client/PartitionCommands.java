@@ -1,0 +1,145 @@
+package io.tidemark.client;
+
+import io.tidemark.client.internal.ConcurrentCalls;
+import io.tidemark.client.internal.Failures;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.LogSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * The changes that apply to all partitions of a log. An unpartitioned log is its only partition. Partition 0 is changed
+ * first and released last, so its order decides between concurrent changes and a deletion.
+ */
+final class PartitionCommands {
+  private final BlockingClient client;
+  private final Response.LogLocation first;
+  private final List<Response.LogLocation> others;
+
+  PartitionCommands(BlockingClient client, String logName) {
+    this.client = client;
+    List<Response.LogLocation> partitions = client.resolvePartitions(logName);
+    first = partitions.get(0);
+    others = partitions.subList(1, partitions.size());
+  }
+
+  static void requireWholeLog(String name, String reason) {
+    if (Partitions.findIndex(name).isPresent()) {
+      throw new IllegalArgumentException(
+          "partition " + Names.quote(name) + " " + reason + "; name the log without a partition");
+    }
+  }
+
+  /** Copies the settings of partition 0 until they are unchanged, so that concurrent updates converge. */
+  Response.Settings updateSettings(Map<String, String> changes) {
+    Response.Settings result =
+        client.commitCommand(first, new PolicyCommand.UpdateSettings(new TreeMap<>(changes)), Response.Settings.class);
+    try {
+      LogSettings copied = null;
+      LogSettings current = result.settings();
+      while (!others.isEmpty() && !current.equals(copied)) {
+        Command update = new PolicyCommand.UpdateSettings(current.toMap());
+        client.await(ConcurrentCalls.callEach(others, partition -> commitCommand(partition, update)));
+        copied = current;
+        current = client.queryLog(first, new Query.GetSettings(), Response.Settings.class).settings();
+      }
+    } catch (TidemarkException e) {
+      throw createIncompleteException(e);
+    }
+    return result;
+  }
+
+  /** Registers the consumer wherever it is missing. A failure undoes nothing: another caller may rely on it. */
+  ConsumerInfo registerConsumer(ConsumerCommand.RegisterConsumer registration) {
+    String name = registration.name();
+    if (others.isEmpty()) {
+      return client.commitCommand(first, registration, ConsumerResponse.ConsumerResult.class).consumer();
+    }
+    if (registration.fromOffset() >= 0) {
+      client.await(ConcurrentCalls.callEach(others, partition -> requireOffset(partition, registration.fromOffset())));
+    }
+    Queue<Response.LogLocation> changed = new ConcurrentLinkedQueue<>();
+    try {
+      commitEach(List.of(first), registration, ErrorCode.CONSUMER_EXISTS, changed);
+      commitEach(others, registration, ErrorCode.CONSUMER_EXISTS, changed);
+    } catch (TidemarkException e) {
+      throw changed.isEmpty() ? e : createIncompleteException(e);
+    }
+    if (changed.isEmpty()) {
+      throw TidemarkException.of(ErrorCode.CONSUMER_EXISTS,
+          "consumer " + Names.quote(name) + " is already registered on every partition of log " + quoteLogName());
+    }
+    return ReadOptions.requireConsumer(
+        client.queryLog(first, new Query.FindStart(name), ConsumerResponse.StartPoint.class), first, name);
+  }
+
+  void unregisterConsumer(String name) {
+    Command removal = new ConsumerCommand.UnregisterConsumer(name);
+    Queue<Response.LogLocation> changed = new ConcurrentLinkedQueue<>();
+    try {
+      commitEach(others, removal, ErrorCode.UNKNOWN_CONSUMER, changed);
+      if (changed.isEmpty()) {
+        client.commitCommand(first, removal, Response.Done.class);
+      } else {
+        commitEach(List.of(first), removal, ErrorCode.UNKNOWN_CONSUMER, changed);
+      }
+    } catch (TidemarkException e) {
+      throw changed.isEmpty() ? e : createIncompleteException(e);
+    }
+  }
+
+  /** Finds the usual cause of a refusal before any partition is changed. */
+  private CompletableFuture<Response> requireOffset(Response.LogLocation partition, long requestedOffset) {
+    return client.async.queryLog(partition, new Query.GetOffsets(), client.timeout).thenApply(response -> {
+      Response.Offsets offsets = Failures.castResponse(response, Response.Offsets.class);
+      long offset = partition.resolveOffset(requestedOffset);
+      if (offset < offsets.floorOffset() || offset > offsets.endOffset()) {
+        throw TidemarkException.of(ErrorCode.OFFSET_OUT_OF_RANGE,
+            "offset " + offset + " is outside [" + offsets.floorOffset() + ", "
+                + offsets.endOffset() + "] of partition " + Names.quote(partition.name())
+                + "; register from the floor or the end");
+      }
+      return response;
+    });
+  }
+
+  /** Adds the partitions that accept {@code command} to {@code changed}. {@code unchangedCode} is no failure. */
+  private void commitEach(List<Response.LogLocation> partitions, Command command, ErrorCode unchangedCode,
+      Queue<Response.LogLocation> changed) {
+    if (!partitions.isEmpty() && client.token.filter(token -> !token.equals(PositionToken.ANY)).isPresent()) {
+      throw new IllegalArgumentException("a position token is valid for one partition of log " + quoteLogName()
+          + "; name that partition");
+    }
+    client.await(ConcurrentCalls.callEach(partitions,
+        partition -> commitCommand(partition, command).thenApply(unused -> changed.add(partition))
+            .exceptionallyCompose(error -> Failures.unwrapFailure(error).code() == unchangedCode
+                ? CompletableFuture.completedFuture(false)
+                : CompletableFuture.failedFuture(error))));
+  }
+
+  private CompletableFuture<Response> commitCommand(Response.LogLocation partition, Command command) {
+    return client.async.commitCommand(partition, command, client.timeout);
+  }
+
+  private TidemarkException createIncompleteException(TidemarkException cause) {
+    return TidemarkException.of(ErrorCode.OUTCOME_UNKNOWN, "the change has reached only some partitions of log "
+        + quoteLogName() + "; repeat it. " + cause.getCode() + ": " + cause.getFailure().message());
+  }
+
+  private String quoteLogName() {
+    return Names.quote(Partitions.getLogName(first.name()));
+  }
+}

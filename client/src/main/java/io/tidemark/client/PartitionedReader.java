@@ -1,0 +1,210 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.transport.MemoryQuota;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads all partitions of a log, each as a {@link LogReader} does. Partitions with records take turns; there is no
+ * order between them. They share one memory bound. One thread polls; any thread may checkpoint or close.
+ */
+public final class PartitionedReader implements AutoCloseable {
+  /** All partitions together may hold this many {@linkplain ClientOptions#getReadWindowBytes read windows}. */
+  private static final int WINDOW_COUNT = 4;
+  private static final int MIN_WINDOW_BYTES = 4 << 10;
+
+  private final BlockingClient client;
+  private final Map<Integer, LogReader> readers = new ConcurrentHashMap<>();
+  private final Map<Integer, LogConsumer> consumers = new ConcurrentHashMap<>();
+  private final Set<Integer> unfinishedPartitions = ConcurrentHashMap.newKeySet();
+  /** The partitions that may have records or a failure, in the order in which they are polled. */
+  private final Set<Integer> readyPartitions = new LinkedHashSet<>();
+  private final ReadMemory memory;
+  private @Nullable LogReader lastReader;
+  private boolean closed;
+
+  private PartitionedReader(BlockingClient client, int partitionCount) {
+    this.client = client;
+    long totalBytes = (long) WINDOW_COUNT * client.async.getOptions().getReadWindowBytes();
+    // Credit keeps the usual total below the quota. The quota bounds the batches that exceed a partition's credit.
+    memory = new ReadMemory(new MemoryQuota(WINDOW_COUNT * totalBytes, client.async.getEventLoop()), () -> 0, () -> {},
+        (int) Math.min(Integer.MAX_VALUE, Math.max(MIN_WINDOW_BYTES, totalBytes / partitionCount)));
+  }
+
+  /** {@code openPartition} adds the reader or consumer of one partition, and runs for several at once. */
+  static PartitionedReader open(BlockingClient client, String logName,
+      BiConsumer<PartitionedReader, Response.LogLocation> openPartition) {
+    List<Response.LogLocation> partitions = client.resolvePartitions(logName);
+    PartitionedReader reader = new PartitionedReader(client, partitions.size());
+    try {
+      PartitionTasks.runAll(partitions.size(), index -> {
+        openPartition.accept(reader, partitions.get(index));
+        return index;
+      });
+      return reader;
+    } catch (RuntimeException e) {
+      reader.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Returns the next records of one partition, and invalidates the previous batch. Returns empty if none arrive within
+   * {@code timeout}, or if the reader {@linkplain #isAtEnd() is at its end}. A partition that has failed throws as
+   * {@link LogReader#poll} does, whenever it has its turn.
+   */
+  public Optional<PartitionBatch> poll(Duration timeout) {
+    if (!timeout.isZero()) {
+      client.checkMayBlock();
+    }
+    if (lastReader != null) {
+      lastReader.releaseBatch();
+    }
+    long startNanos = System.nanoTime();
+    while (true) {
+      int partition = takeReadyPartition(startNanos, TimeUnit.NANOSECONDS.convert(timeout));
+      if (partition < 0) {
+        return Optional.empty();
+      }
+      RecordBatch batch = pollPartition(partition);
+      if (!batch.isEmpty()) {
+        return Optional.of(new PartitionBatch(partition, batch));
+      }
+      getReader(partition).releaseBatch();
+    }
+  }
+
+  /** Returns the indexes of the partitions that are read, ascending. */
+  public List<Integer> listPartitions() {
+    return readers.keySet().stream().sorted().toList();
+  }
+
+  /** Returns {@link LogReader#getNextOffset()} of one partition. */
+  public long getNextOffset(int partition) {
+    return getReader(partition).getNextOffset();
+  }
+
+  /** Returns {@link LogReader#getEndOffset()} of one partition. */
+  public long getEndOffset(int partition) {
+    return getReader(partition).getEndOffset();
+  }
+
+  /** Returns {@link LogReader#getPositionToken()} of one partition. */
+  public PositionToken getPositionToken(int partition) {
+    return getReader(partition).getPositionToken();
+  }
+
+  /** Returns whether all records of all partitions have been returned. Never true for a reader that follows the log. */
+  public boolean isAtEnd() {
+    return unfinishedPartitions.isEmpty();
+  }
+
+  /** Calls {@link LogConsumer#checkpoint} for one partition. Needs {@link TidemarkClient#openPartitionedConsumer}. */
+  public void checkpoint(int partition, long offset) {
+    client.await(checkpointAsync(partition, offset));
+  }
+
+  /** Like {@link #checkpoint}, without waiting. */
+  public CompletableFuture<Long> checkpointAsync(int partition, long offset) {
+    LogConsumer consumer = consumers.get(partition);
+    if (consumer == null) {
+      throw new IllegalStateException(
+          "partition=" + partition + " is not read as a consumer; use openPartitionedConsumer");
+    }
+    return consumer.checkpointAsync(offset);
+  }
+
+  /** Ends all subscriptions and invalidates the last batch. A waiting {@link #poll} fails with the code CLOSED. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      closed = true;
+      notifyAll();
+    }
+    readers.values().forEach(LogReader::close);
+  }
+
+  ReadMemory getMemory() {
+    return memory;
+  }
+
+  void addConsumer(int partition, LogConsumer consumer) {
+    consumers.put(partition, consumer);
+    addReader(partition, consumer.getReader());
+  }
+
+  void addReader(int partition, LogReader reader) {
+    readers.put(partition, reader);
+    if (!reader.isAtEnd()) {
+      unfinishedPartitions.add(partition);
+    }
+    reader.setListener(() -> markReady(partition));
+    markReady(partition);
+  }
+
+  private RecordBatch pollPartition(int partition) {
+    LogReader reader = getReader(partition);
+    LogConsumer consumer = consumers.get(partition);
+    lastReader = reader;
+    long previousOffset = reader.getNextOffset();
+    boolean isDrained = false;
+    try {
+      RecordBatch batch = consumer == null ? reader.poll(Duration.ZERO) : consumer.poll(Duration.ZERO);
+      isDrained = reader.getNextOffset() == previousOffset;
+      return batch;
+    } finally {
+      if (reader.isAtEnd()) {
+        unfinishedPartitions.remove(partition);
+      } else if (!isDrained) {
+        markReady(partition);
+      }
+    }
+  }
+
+  private LogReader getReader(int partition) {
+    LogReader reader = readers.get(partition);
+    if (reader == null) {
+      throw new IllegalArgumentException(
+          "partition=" + partition + " is not among the " + readers.size() + " that are read");
+    }
+    return reader;
+  }
+
+  private synchronized void markReady(int partition) {
+    if (readyPartitions.add(partition)) {
+      notifyAll();
+    }
+  }
+
+  /** Returns -1 after the timeout or at the end. */
+  private synchronized int takeReadyPartition(long startNanos, long timeoutNanos) {
+    try {
+      while (!closed && readyPartitions.isEmpty()) {
+        long remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
+        if (remainingNanos <= 0 || isAtEnd()) {
+          return -1;
+        }
+        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+      }
+    } catch (InterruptedException e) {
+      throw BlockingClient.restoreInterrupt(e);
+    }
+    if (closed) {
+      throw TidemarkException.of(ErrorCode.CLOSED, "the reader is closed");
+    }
+    int partition = readyPartitions.iterator().next();
+    readyPartitions.remove(partition);
+    return partition;
+  }
+}

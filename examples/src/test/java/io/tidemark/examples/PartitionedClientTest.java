@@ -1,0 +1,126 @@
+package io.tidemark.examples;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.AppendException;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.ConsumerRegistration;
+import io.tidemark.client.NewRecord;
+import io.tidemark.client.PartitionBatch;
+import io.tidemark.client.PartitionOffset;
+import io.tidemark.client.PartitionTasks;
+import io.tidemark.client.PartitionedReader;
+import io.tidemark.client.PartitionedSession;
+import io.tidemark.client.ReadOptions;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Partitions;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** The Java client's operations over all partitions of a log. */
+@ExtendWith(TestCluster.Resolver.class)
+class PartitionedClientTest {
+  private static final int PARTITION_COUNT = 4;
+  private static final Map<String, String> SETTINGS = Map.of("max-bytes", "16MiB");
+
+  private final TestCluster cluster;
+
+  PartitionedClientTest(TestCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Test
+  void keepsTheOrderOfEachPartitionWithSmallBuffers() {
+    cluster.admin.createPartitionedLog("ordered", PARTITION_COUNT, SETTINGS);
+    ClientOptions options =
+        ClientOptions.builder().appendBufferBytes(64 << 10).batchBytes(16 << 10).readWindowBytes(1 << 10).build();
+    Map<Integer, List<String>> expected = new TreeMap<>();
+    try (TidemarkClient client = TidemarkClient.connect(cluster.bootstrap, options)) {
+      PartitionedSession session = client.openPartitionedSession("ordered");
+      Map<PartitionOffset, CompletableFuture<PartitionOffset>> results = new HashMap<>();
+      for (int index = 0; index < 2000; index++) {
+        byte[] key = encodeText("key-" + index);
+        int partition = Partitions.computePartition(key, PARTITION_COUNT);
+        List<String> keys = expected.computeIfAbsent(partition, unused -> new ArrayList<>());
+        results.put(new PartitionOffset(partition, keys.size()), session.append(key, new byte[100]));
+        keys.add("key-" + index);
+        Arrays.fill(key, (byte) 0);
+      }
+      session.flush();
+
+      results.forEach((position, result) -> assertThat(result).isCompletedWithValue(position));
+      assertThat(readKeys(client.openPartitionedReader("ordered", ReadOptions.fromFloor()))).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void fencesANamedSessionOnEveryPartition() {
+    cluster.admin.createPartitionedLog("named", PARTITION_COUNT, SETTINGS);
+    PartitionedSession previous = cluster.client.openPartitionedSession("named", "outbox");
+    previous.append(1, NewRecord.of(null, null)).join();
+
+    try (PartitionedSession next = cluster.client.openPartitionedSession("named", "outbox")) {
+      assertThat(List.of(next.isStored(0, null), next.isStored(1, null))).containsExactly(false, true);
+    }
+    previous.append(2, NewRecord.of(null, null));
+    assertThatThrownBy(previous::close).isInstanceOfSatisfying(AppendException.class,
+        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.SESSION_FENCED));
+  }
+
+  @Test
+  void completesARegistrationAndCheckpointsEachPartition() {
+    cluster.admin.createPartitionedLog("consumed", PARTITION_COUNT, SETTINGS);
+    cluster.admin.registerConsumer("consumed:0", ConsumerRegistration.fromFloor("billing"));
+    cluster.admin.registerConsumer("consumed", ConsumerRegistration.fromFloor("billing"));
+    cluster.appendValues("consumed:3", List.of("a", "b"));
+
+    try (PartitionedReader reader =
+        cluster.client.openPartitionedConsumer("consumed", ReadOptions.fromCheckpoint("billing"))) {
+      PartitionBatch batch = reader.poll(TestCluster.TIMEOUT).orElseThrow();
+      reader.checkpoint(batch.partition(), batch.records().nextOffset());
+    }
+    assertThat(PartitionTasks.runAll(PARTITION_COUNT,
+        partition -> cluster.admin.listConsumers("consumed:" + partition).get(0).checkpointOffset()))
+        .containsExactly(0L, 0L, 0L, 2L);
+    assertThatThrownBy(() -> cluster.admin.registerConsumer("consumed", ConsumerRegistration.fromFloor("billing")))
+        .hasMessageContaining("already registered on every partition");
+    cluster.admin.unregisterConsumer("consumed", "billing");
+    cluster.admin.deleteLog("consumed");
+    assertThat(cluster.admin.listLogs()).noneMatch(log -> log.name().startsWith("consumed"));
+  }
+
+  @Test
+  void changesTheSettingsOfAllPartitions() {
+    cluster.admin.createPartitionedLog("configured", PARTITION_COUNT, SETTINGS);
+    cluster.admin.updateSettings("configured", Map.of("max-record-bytes", "10"));
+
+    assertThat(cluster.admin.getSettings("configured:3").settings().maxRecordBytes()).isEqualTo(10);
+    assertThatThrownBy(() -> cluster.admin.updateSettings("configured:3", SETTINGS))
+        .hasMessageContaining("has the settings of its log");
+    assertThatThrownBy(() -> cluster.client.openSession("configured")).hasMessageContaining("has 4 partition(s)");
+  }
+
+  private static Map<Integer, List<String>> readKeys(PartitionedReader reader) {
+    Map<Integer, List<String>> keys = new TreeMap<>();
+    while (!reader.isAtEnd()) {
+      PartitionBatch batch = reader.poll(TestCluster.TIMEOUT).orElseThrow();
+      batch.records().forEach(record -> keys.computeIfAbsent(batch.partition(), unused -> new ArrayList<>())
+          .add(new String(record.key(), StandardCharsets.UTF_8)));
+    }
+    return keys;
+  }
+
+  private static byte[] encodeText(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+}
