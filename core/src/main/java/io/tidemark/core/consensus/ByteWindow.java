@@ -5,13 +5,18 @@ import java.util.Deque;
 
 /** Counts the bytes of entries that were sent and are not yet confirmed. */
 final class ByteWindow {
-  private record Span(long lastIndex, long sizeBytes) {}
+  private record Span(long lastIndex, long sizeBytes, long sentNanos) {}
 
   private final Deque<Span> spans = new ArrayDeque<>();
   private long sizeBytes;
 
   long getSizeBytes() {
     return sizeBytes;
+  }
+
+  /** The window must not be empty. */
+  long getOldestSentNanos() {
+    return spans.getFirst().sentNanos();
   }
 
   /** Forgets the spans that end after {@code index}, which will be sent again. */
@@ -21,8 +26,8 @@ final class ByteWindow {
     }
   }
 
-  void addSpan(long lastIndex, long spanBytes) {
-    spans.add(new Span(lastIndex, spanBytes));
+  void addSpan(long lastIndex, long spanBytes, long sentNanos) {
+    spans.add(new Span(lastIndex, spanBytes, sentNanos));
     sizeBytes += spanBytes;
   }
 

@@ -3,59 +3,82 @@ package io.tidemark.core.consensus;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.ReadTarget;
-import io.tidemark.protocol.message.ConsensusMessage;
+import java.util.List;
 
-/** Streams committed entries to one read replica. They are the same in every term, so any replica can send them. */
+/**
+ * Streams the log to one voter, learner or read replica, within a window of unreceived bytes. It takes entries from the
+ * cache or the disk, and the first state checkpoint in place of deleted ones.
+ */
 final class EntrySender {
-  private static final int MAX_MESSAGE_BYTES = 1 << 20;
-  private static final int MAX_UNRECEIVED_BYTES = 8 << 20;
+  static final int MAX_MESSAGE_BYTES = 1 << 20;
+  static final int MAX_UNRECEIVED_BYTES = 8 << 20;
+
+  /** Says what the receiver may get, and turns it into messages. */
+  interface Destination {
+    long getLastSendableIndex();
+
+    /** Returns the size that the next run may exceed only with its first entry, or 0 if no run may be sent now. */
+    int getNextRunBytes();
+
+    /** Returns whether the entries were sent, so that the stream continues after them. */
+    boolean offerEntries(List<Entry> entries);
+
+    /** Must make the sender continue after the checkpoint, or pause it. */
+    void sendCheckpoint(RaftSnapshot checkpoint);
+  }
 
   private final ConsensusContext context;
   private final ReplicaLog log;
-  private final int nodeId;
-  private final long streamId;
+  private final Destination destination;
   private final ByteWindow unreceived = new ByteWindow();
-  private long sentIndex;
-  private long lastRequestNanos;
-  /** Set by the read replica, or after a failed read; its next request decides again. */
+  private long nextIndex;
+  /** Set by the destination, or after a failed read. */
   private boolean paused;
   private boolean reading;
   private boolean closed;
 
-  EntrySender(ConsensusContext context, int nodeId, ConsensusMessage.StreamRequest request) {
+  EntrySender(ConsensusContext context, Destination destination, long nextIndex) {
     this.context = context;
-    this.nodeId = nodeId;
+    this.destination = destination;
+    this.nextIndex = nextIndex;
     log = context.log();
-    streamId = request.streamId();
-    sentIndex = request.receivedIndex();
   }
 
-  long getStreamId() {
-    return streamId;
+  long getNextIndex() {
+    return nextIndex;
   }
 
-  boolean isExpired() {
-    return context.getNanoTime() - lastRequestNanos > context.config().timeouts().getStreamExpiryNanos() && !reading;
+  ByteWindow getUnreceived() {
+    return unreceived;
   }
 
-  void onRequest(ConsensusMessage.StreamRequest request) {
-    lastRequestNanos = context.getNanoTime();
-    paused = request.paused();
-    unreceived.confirmUpTo(request.receivedIndex());
-    sentIndex = Math.max(sentIndex, request.receivedIndex());
-    // Shows that this replica is alive, and reveals the loss of the last messages.
-    context.outbox().send(nodeId, new ConsensusMessage.StreamEntries(streamId, sentIndex));
+  /** Returns whether the sender waits for neither its destination nor the disk. */
+  boolean isReady() {
+    return !paused && !reading;
   }
 
-  /** Sends what the window allows. */
+  void setPaused(boolean isPaused) {
+    paused = isPaused;
+  }
+
+  /** Continues at {@code index} with an empty window. The result of a read in progress is dropped. */
+  void restartAt(long index) {
+    nextIndex = index;
+    unreceived.confirmUpTo(Long.MAX_VALUE);
+  }
+
+  /** Sends what the window and the destination allow. */
   void sendEntries() {
-    while (!paused && !reading && unreceived.getSizeBytes() < MAX_UNRECEIVED_BYTES
-        && sentIndex < log.getCommittedPrefix().index()) {
-      reading = true;
-      if (log.isDeleted(sentIndex + 1)) {
-        sendCheckpoint();
+    while (isReady() && unreceived.getSizeBytes() < MAX_UNRECEIVED_BYTES
+        && nextIndex <= destination.getLastSendableIndex()) {
+      int maxBytes = destination.getNextRunBytes();
+      if (maxBytes == 0) {
+        return;
+      }
+      if (log.isDeleted(nextIndex)) {
+        readCheckpoint();
       } else {
-        readAndSendEntries();
+        readEntries(maxBytes);
       }
     }
   }
@@ -64,41 +87,48 @@ final class EntrySender {
     closed = true;
   }
 
-  private void readAndSendEntries() {
-    boolean cached = log.isCached(sentIndex + 1);
-    log.readEntries(new ReadTarget(ReadTarget.Key.INDEX, sentIndex + 1), log.getCommittedPrefix().index(),
-        MAX_MESSAGE_BYTES, entries -> {
-          reading = false;
-          paused |= entries.isEmpty();
-          if (!closed && !entries.isEmpty()) {
-            context.outbox().send(nodeId,
-                new ConsensusMessage.StreamEntries(streamId, entries.getFirst().getIndex() - 1),
-                entries.stream().map(Entry::retainFrame).toList());
-            sentIndex = Math.max(sentIndex, entries.getLast().getIndex());
-            unreceived.addSpan(sentIndex, entries.stream().mapToLong(Entry::getSize).sum());
-          }
-          if (!cached) {
+  private void readEntries(int maxBytes) {
+    long fromIndex = nextIndex;
+    boolean isCached = log.isCached(fromIndex);
+    reading = true;
+    log.readEntries(new ReadTarget(ReadTarget.Key.INDEX, fromIndex), destination.getLastSendableIndex(), maxBytes,
+        entries -> {
+          long sizeBytes = Entry.sumSizes(entries);
+          if (isCached) {
+            reading = false;
+          } else {
+            context.host().paceCatchUp(sizeBytes, this::finishRead);
             context.host().requestDrain();
+          }
+          if (closed || fromIndex != nextIndex) {
+            return;
+          }
+          if (entries.isEmpty()) {
+            paused = true;
+          } else if (destination.offerEntries(entries)) {
+            nextIndex = entries.getLast().getIndex() + 1;
+            unreceived.addSpan(nextIndex - 1, sizeBytes, context.getNanoTime());
           }
         });
   }
 
-  private void sendCheckpoint() {
+  private void readCheckpoint() {
     if (!log.canOfferCheckpoint()) {
-      reading = false;
       paused = true;
       return;
     }
+    long fromIndex = nextIndex;
+    reading = true;
     log.getStorage().readCheckpoint(log.getSegments().getFirstStart().getIndex(), checkpoint -> {
-      reading = false;
-      paused |= checkpoint.isEmpty();
-      if (!closed && checkpoint.isPresent()) {
-        context.outbox().send(nodeId,
-            new ConsensusMessage.StreamSnapshot(RaftSnapshot.CODEC.encode(checkpoint.get()),
-                context.activations().getActivations()));
-        sentIndex = Math.max(sentIndex, checkpoint.get().tail().getIndex());
+      finishRead();
+      if (!closed && fromIndex == nextIndex) {
+        checkpoint.ifPresentOrElse(destination::sendCheckpoint, () -> paused = true);
       }
-      context.host().requestDrain();
     });
+  }
+
+  private void finishRead() {
+    reading = false;
+    context.host().requestDrain();
   }
 }

@@ -110,16 +110,18 @@ final class Follower {
   }
 
   /** Handles a message that carries entries, a snapshot or the commit point. */
-  void onReplicationMessage(ConsensusMessage.FromLeader message, List<Entry> entries) {
-    switch (message) {
+  void onReplicationMessage(PeerMessage.Consensus envelope, List<Entry> entries) {
+    switch (envelope.body()) {
       case ConsensusMessage.AppendEntries append -> onAppendEntries(append, entries);
       case ConsensusMessage.RoutedEntries routed -> reorderBuffer.onRoutedEntries(routed, entries);
+      case ConsensusMessage.ForwardEntries request ->
+          new EntryForwarder(context, leaderId).onRequest(envelope, request, matched);
       case ConsensusMessage.Heartbeat heartbeat -> onHeartbeat(heartbeat);
       case ConsensusMessage.InstallSnapshot install -> {
         context.guard().mergeActivations(install.activations());
         onInstallSnapshot(RaftSnapshot.CODEC.decode(install.checkpoint()));
       }
-      default -> throw new IllegalArgumentException("message=" + message + " replicates nothing");
+      default -> throw new IllegalArgumentException("envelope=" + envelope + " replicates nothing");
     }
     reorderBuffer.deliverMessages();
   }
@@ -211,7 +213,7 @@ final class Follower {
 
   /** Sends at most one report for all events since the last call. */
   void sendProgress(boolean commitNoticeOptional) {
-    reorderBuffer.sendReceipt();
+    reorderBuffer.sendReceipt(matched.index(), droppedBytePosition == 0);
     sendChangeProgress();
     LogPosition durable = getReportableDurable();
     boolean active = context.guard().isActive();

@@ -23,7 +23,7 @@ public final class Leader {
   private final ConsensusConfig config;
   private final ReplicaLog log;
   private final Map<Integer, Replicator> replicators = new TreeMap<>();
-  private final RelayPlanner relays;
+  private final RoutePlanner planner;
   private final MembershipChange membershipChange;
   private final LeadershipTransfer transfer;
   private final HeartbeatRounds rounds;
@@ -42,7 +42,7 @@ public final class Leader {
     this.stateMachine = stateMachine;
     config = context.config();
     log = context.log();
-    relays = new RelayPlanner(context, replicators);
+    planner = new RoutePlanner(context);
     membershipChange = new MembershipChange(context, this);
     updateReplicators(false);
     rounds = new HeartbeatRounds(context, ownBarriers);
@@ -73,7 +73,7 @@ public final class Leader {
 
   /** Returns the size beyond which an entry should take no further batch, because it travels as one message. */
   public int getMaxMessageBytes() {
-    return relays.isEnabled() ? RelayPlanner.MAX_RUN_BYTES : Replicator.MAX_MESSAGE_BYTES;
+    return planner.getMaxRunBytes();
   }
 
   public LogTail getTail() {
@@ -151,7 +151,7 @@ public final class Leader {
   }
 
   long getDeadlineNanos() {
-    return relays.limitDeadline(rounds.getNextRoundNanos());
+    return planner.limitDeadline(rounds.getNextRoundNanos());
   }
 
   /** Returns whether a majority has answered the latest round, and no read, change, commit or deletion is pending. */
@@ -225,7 +225,7 @@ public final class Leader {
       // Nothing that an earlier run reported says anything about the disk of this one.
       replicator.close();
       transfer.recordRestart(senderId);
-      replicator = new Replicator(context, relays, senderId, true);
+      replicator = new Replicator(context, planner, senderId, true);
       replicator.setRequiredRound(rounds.getRound() + 1);
       rounds.requestRound();
       replicators.put(senderId, replicator);
@@ -234,7 +234,7 @@ public final class Leader {
     replicator.onReply(envelope);
     switch (message) {
       case ConsensusMessage.Progress progress -> replicator.onProgress(progress);
-      case ConsensusMessage.RelayReceipt receipt -> relays.onReceipt(senderId, receipt);
+      case ConsensusMessage.RelayReceipt receipt -> replicator.onReceipt(receipt);
       case ConsensusMessage.AppendRejected rejection -> replicator.onRejected(rejection);
       case ConsensusMessage.ChangeProgress progress ->
           membershipChange.onProgress(senderId, envelope.senderNonce(), progress);
@@ -277,13 +277,12 @@ public final class Leader {
   /** Sends entries, the commit point and due heartbeats, and answers the read requests that are confirmed. */
   void sendMessages() {
     boolean startsRound = rounds.startRoundIfDue();
+    planner.startTurn();
     for (Replicator replicator : replicators.values()) {
       replicator.sendEntries();
       replicator.sendHeartbeat(rounds.getRound(), startsRound);
     }
-    if (relays.isEnabled()) {
-      relays.sendRuns();
-    }
+    planner.finishTurn();
     sendAnnouncements();
     rounds.confirmRound(Quorums.findReachedValue(log.getMembership(), this::getCountedRound));
     rounds.answerReadRequests(termStartIndex);
@@ -292,7 +291,7 @@ public final class Leader {
 
   void close() {
     replicators.values().forEach(Replicator::close);
-    relays.releaseUnsentRuns();
+    planner.close();
   }
 
   /**
@@ -326,7 +325,7 @@ public final class Leader {
       }
     }
     nodeIds.stream().filter(nodeId -> nodeId != config.nodeId())
-        .forEach(nodeId -> replicators.computeIfAbsent(nodeId, _ -> new Replicator(context, relays, nodeId, probing)));
+        .forEach(nodeId -> replicators.computeIfAbsent(nodeId, _ -> new Replicator(context, planner, nodeId, probing)));
   }
 
   /** Returns the durable position of a replica if it is active, and otherwise the start of the log. */

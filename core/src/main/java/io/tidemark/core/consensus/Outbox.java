@@ -53,7 +53,7 @@ final class Outbox {
     if (targetIds.isEmpty() || guard.isRevoked()) {
       send(relayId, body, payload);
     } else {
-      host.sendThroughRelay(relayId, targetIds, createEnvelope(body), payload);
+      host.sendMessage(relayId, new PeerMessage.Relay(targetIds, createEnvelope(body)), payload);
     }
   }
 

@@ -461,7 +461,7 @@ public final class RaftReplica {
       case ConsensusMessage.ReadIndexReply reply -> barriers.onReply(reply);
       case ConsensusMessage.Announcement announcement -> readReplicaStreams.onAnnouncement(leaderId, announcement);
       case ConsensusMessage.TimeoutNow _ -> election.startPreVote(true);
-      default -> follower.onReplicationMessage(message, entries);
+      default -> follower.onReplicationMessage(envelope, entries);
     }
   }
 

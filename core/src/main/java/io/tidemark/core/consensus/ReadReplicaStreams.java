@@ -12,7 +12,7 @@ import java.util.TreeMap;
 final class ReadReplicaStreams {
   private final ConsensusContext context;
   private final EntryReceiver receiver;
-  private final Map<Integer, EntrySender> senders = new TreeMap<>();
+  private final Map<Integer, ReadReplicaStream> streams = new TreeMap<>();
 
   ReadReplicaStreams(ConsensusContext context, Applier applier) {
     this.context = context;
@@ -43,14 +43,14 @@ final class ReadReplicaStreams {
     if (isReceiving(isLeader)) {
       receiver.sendRequest();
     }
-    if (!senders.isEmpty()) {
-      senders.values().removeIf(EntrySender::isExpired);
-      senders.values().forEach(EntrySender::sendEntries);
+    if (!streams.isEmpty()) {
+      streams.values().removeIf(ReadReplicaStream::closeIfExpired);
+      streams.values().forEach(stream -> stream.getSender().sendEntries());
     }
   }
 
   void close() {
-    senders.values().forEach(EntrySender::close);
+    streams.values().forEach(stream -> stream.getSender().close());
   }
 
   private boolean isReceiving(boolean isLeader) {
@@ -61,14 +61,14 @@ final class ReadReplicaStreams {
     if (context.log().getMembership().getRole(nodeId) != Membership.Role.READ_REPLICA) {
       return;
     }
-    EntrySender sender = senders.get(nodeId);
-    if (sender == null || sender.getStreamId() != request.streamId()) {
-      if (sender != null) {
-        sender.close();
+    ReadReplicaStream stream = streams.get(nodeId);
+    if (stream == null || stream.getStreamId() != request.streamId()) {
+      if (stream != null) {
+        stream.getSender().close();
       }
-      sender = new EntrySender(context, nodeId, request);
-      senders.put(nodeId, sender);
+      stream = new ReadReplicaStream(context, nodeId, request);
+      streams.put(nodeId, stream);
     }
-    sender.onRequest(request);
+    stream.onRequest(request);
   }
 }

@@ -19,9 +19,8 @@ final class ReorderBuffer {
   private final ConsensusContext context;
   private final Follower follower;
   private final NavigableMap<Long, EarlyMessage> messagesByPreviousIndex = new TreeMap<>();
-  private final Map<Integer, Long> sequencesByRelay = new TreeMap<>();
+  private Map<Integer, Long> sequencesByRelay = new TreeMap<>();
   private long sizeBytes;
-  private boolean isReceiptRequired;
 
   ReorderBuffer(ConsensusContext context, Follower follower) {
     this.context = context;
@@ -31,20 +30,23 @@ final class ReorderBuffer {
   /** An early message that does not fit is dropped, and the leader finds the gap as it finds any lost message. */
   void onRoutedEntries(ConsensusMessage.RoutedEntries message, List<Entry> entries) {
     sequencesByRelay.merge(message.relayId(), message.sequence(), Math::max);
-    isReceiptRequired = true;
+    if (entries.isEmpty()) {
+      return;
+    }
     ConsensusMessage.AppendEntries append = message.append();
     if (context.log().contains(append.previous())) {
       follower.onAppendEntries(append, entries);
       return;
     }
-    long messageBytes = entries.stream().mapToLong(Entry::getSize).sum();
+    long messageBytes = Entry.sumSizes(entries);
     EarlyMessage duplicate = messagesByPreviousIndex.get(append.previous().index());
     ReplicationMemory memory = context.host().getReplicationMemory();
-    if ((duplicate == null || duplicate.sizeBytes() < messageBytes) && sizeBytes < Replicator.MAX_UNRECEIVED_BYTES
+    if ((duplicate == null || duplicate.sizeBytes() < messageBytes) && sizeBytes < EntrySender.MAX_UNRECEIVED_BYTES
         && memory.getUnflushedBytes() + messageBytes < memory.getLimitBytes() / 2) {
       Optional.ofNullable(duplicate).ifPresent(this::releaseMessage);
+      entries.forEach(Entry::retain);
       messagesByPreviousIndex.put(append.previous().index(),
-          new EarlyMessage(append, entries.stream().map(Entry::retain).toList(), messageBytes));
+          new EarlyMessage(append, entries, messageBytes));
       addBytes(messageBytes);
     }
   }
@@ -59,11 +61,16 @@ final class ReorderBuffer {
     }
   }
 
-  /** Unlike a report, a receipt does not wait for the disk, so a stalled flush does not look like a slow route. */
-  void sendReceipt() {
-    if (isReceiptRequired) {
-      isReceiptRequired = false;
-      context.outbox().send(follower.getLeaderId(), new ConsensusMessage.RelayReceipt(new TreeMap<>(sequencesByRelay)));
+  /**
+   * Unlike a report, a receipt does not wait for the disk, so a stalled flush does not look like a slow route. It names
+   * the missing entries only if the follower {@code canStore} them.
+   */
+  void sendReceipt(long receivedIndex, boolean canStore) {
+    if (!sequencesByRelay.isEmpty()) {
+      long lastMissingIndex = canStore && !messagesByPreviousIndex.isEmpty() ? messagesByPreviousIndex.firstKey() : 0;
+      context.outbox().send(follower.getLeaderId(),
+          new ConsensusMessage.RelayReceipt(sequencesByRelay, receivedIndex, lastMissingIndex));
+      sequencesByRelay = new TreeMap<>();
     }
   }
 

@@ -25,13 +25,9 @@ public interface ReplicaHost {
   ReplicationMemory getReplicationMemory();
 
   /** Sends a message, or drops it. Takes over one reference to each payload buffer. */
-  void sendMessage(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload);
+  void sendMessage(int nodeId, PeerMessage message, List<ByteBuf> payload);
 
-  /** Returns whether a leader spreads its entries over its followers as relays. */
-  boolean rotatesRelays();
-
-  /** Like {@link #sendMessage}, and node {@code relayId} also forwards the message to {@code targetIds}. */
-  void sendThroughRelay(int relayId, List<Integer> targetIds, PeerMessage.Consensus message, List<ByteBuf> payload);
+  RelayMode getRelayMode();
 
   /** Asks for one call of {@code drain} after the events that are already queued, so that they share its work. */
   void requestDrain();

@@ -1,15 +1,12 @@
 package io.tidemark.core.consensus;
 
-import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.RaftSnapshot;
-import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.watermark.CommitPoint;
 import io.tidemark.core.watermark.DurablePoint;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.LogPosition;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -17,19 +14,17 @@ import java.util.Map;
  * Sends the leader's log to one run of one follower. It probes until the logs match at one entry, and then streams
  * without waiting for replies, within two windows: bytes not yet received, and bytes not yet flushed.
  */
-final class Replicator {
-  static final int MAX_MESSAGE_BYTES = 1 << 20;
-  static final int MAX_UNRECEIVED_BYTES = 8 << 20;
-
+final class Replicator implements EntrySender.Destination {
   private final ConsensusContext context;
   private final ReplicaLog log;
-  private final RelayPlanner relays;
+  private final RoutePlanner planner;
+  private final FollowerRoutes routes;
   private final int nodeId;
-  private final ByteWindow unreceived = new ByteWindow();
+  /** Paused while a probe is unanswered or after a failed read, until the next reply that is old enough. */
+  private final EntrySender sender;
   private final ByteWindow unflushed = new ByteWindow();
 
   private long nonce;
-  private boolean closed;
   private boolean active;
   private long lastReplyNanos;
   /** When the follower last replied, or its reply was last known to wait behind a large frame. */
@@ -41,26 +36,24 @@ final class Replicator {
   /** The first round whose answer shows that this run is still alive, if the leader has heard from another. */
   private long requiredRound;
 
-  private long nextIndex;
   private LogPosition lastSent;
   private long sentCommitIndex;
   private boolean commitNoticeOptional;
   private boolean probing;
-  /** Set while a probe is unanswered or after a failed read; the next reply that is old enough clears it. */
-  private boolean paused;
-  private boolean reading;
   private long lastAdvanceNanos;
   private long flushWaitNanos;
   private long lastProgressNanos;
 
-  Replicator(ConsensusContext context, RelayPlanner relays, int nodeId, boolean probing) {
+  Replicator(ConsensusContext context, RoutePlanner planner, int nodeId, boolean probing) {
     this.context = context;
-    this.relays = relays;
+    this.planner = planner;
     this.nodeId = nodeId;
     this.probing = probing;
     log = context.log();
     lastSent = log.getTail().position();
-    nextIndex = lastSent.index() + 1;
+    sender = new EntrySender(context, this, lastSent.index() + 1);
+    routes = new FollowerRoutes(context, nodeId, sender.getUnreceived());
+    planner.addFollower(routes);
     lastReplyNanos = context.getNanoTime();
     lastContactNanos = lastReplyNanos;
     lastAdvanceNanos = lastReplyNanos;
@@ -130,7 +123,8 @@ final class Replicator {
   }
 
   void close() {
-    closed = true;
+    sender.close();
+    planner.removeFollower(routes);
   }
 
   void markUnresponsive() {
@@ -152,6 +146,7 @@ final class Replicator {
     }
     commitNoticeOptional = progress.commitNoticeOptional();
     readRound = Math.max(readRound, progress.readRound());
+    routes.getDirectLink().recordAnsweredRound(readRound);
     boolean isWaitingForFlush = receivedIndex > durable.getIndex() && progress.durable().index() <= durable.getIndex();
     flushWaitNanos = isWaitingForFlush ? flushWaitNanos + lastReplyNanos - lastProgressNanos : 0;
     lastProgressNanos = lastReplyNanos;
@@ -159,24 +154,26 @@ final class Replicator {
       durable = new DurablePoint(progress.durable());
       unflushed.confirmUpTo(durable.getIndex());
     }
-    if (progress.receivedIndex() > receivedIndex) {
-      receivedIndex = progress.receivedIndex();
-      unreceived.confirmUpTo(receivedIndex);
-      lastAdvanceNanos = lastReplyNanos;
-    }
+    confirmReceived(progress.receivedIndex());
+    long nextIndex = sender.getNextIndex();
     if (receivedIndex >= nextIndex || (probing && receivedIndex == nextIndex - 1)) {
       restartAt(receivedIndex + 1, false);
     } else if (lastReplyNanos - lastAdvanceNanos >= context.config().timeouts().getRetryIntervalNanos()) {
       lastAdvanceNanos = lastReplyNanos;
-      paused = false;
-      if (!probing && receivedIndex < nextIndex - 1 && !relays.isInTransit(nodeId, receivedIndex + 1)) {
+      sender.setPaused(false);
+      if (!probing && receivedIndex < nextIndex - 1 && !routes.isInTransit(receivedIndex + 1)) {
         // The last messages may have been lost. If so, the follower rejects this one.
-        sendAppend(lastSent, List.of());
+        sendEmptyAppend(lastSent);
       }
     }
   }
 
+  void onReceipt(ConsensusMessage.RelayReceipt receipt) {
+    planner.onReceipt(routes, receipt);
+  }
+
   void onRejected(ConsensusMessage.AppendRejected rejection) {
+    long nextIndex = sender.getNextIndex();
     long rejectedIndex = rejection.rejectedIndex();
     if (rejectedIndex <= receivedIndex || rejectedIndex >= nextIndex || (probing && rejectedIndex != nextIndex - 1)) {
       return;
@@ -189,27 +186,62 @@ final class Replicator {
 
   /** Sends what the windows allow. */
   void sendEntries() {
-    while (!paused && !reading && unreceived.getSizeBytes() < MAX_UNRECEIVED_BYTES
-        && (probing || unflushed.getSizeBytes() < context.config().maxUnflushedBytes())) {
-      if (nextIndex > log.getTail().getIndex()) {
-        if (probing) {
-          sendProbe(log.getTail().position());
-        }
-        return;
-      }
-      if (!probing && !relays.hasCapacity(nodeId, nextIndex)) {
-        return;
-      }
-      if (log.isDeleted(nextIndex)) {
-        sendCheckpoint();
-      } else {
-        readAndSendEntries();
-      }
+    sender.sendEntries();
+    if (probing && sender.isReady() && sender.getNextIndex() > log.getTail().getIndex()) {
+      sendProbe(log.getTail().position());
+    }
+  }
+
+  @Override
+  public long getLastSendableIndex() {
+    return probing ? log.getTail().getIndex() : planner.getLastSendableIndex(routes);
+  }
+
+  /** A probe needs only the header of one entry. */
+  @Override
+  public int getNextRunBytes() {
+    if (probing) {
+      return 1;
+    }
+    return unflushed.getSizeBytes() < context.config().maxUnflushedBytes() ? planner.getNextRunBytes(routes) : 0;
+  }
+
+  @Override
+  public boolean offerEntries(List<Entry> entries) {
+    if (probing) {
+      sendProbe(entries.getFirst().header().getTailBefore().position());
+      return false;
+    }
+    if (receivedIndex == sender.getNextIndex() - 1) {
+      lastAdvanceNanos = context.getNanoTime();
+    }
+    if (!routes.mayReorder()) {
+      sentCommitIndex = log.getWatermarks().getCommit().getIndex();
+    }
+    planner.addEntries(routes, entries);
+    lastSent = entries.getLast().header().getPosition();
+    unflushed.addSpan(lastSent.index(), Entry.sumSizes(entries), context.getNanoTime());
+    return true;
+  }
+
+  @Override
+  public void sendCheckpoint(RaftSnapshot checkpoint) {
+    long baseIndex = checkpoint.tail().getIndex();
+    context.outbox().send(nodeId, new ConsensusMessage.InstallSnapshot(RaftSnapshot.CODEC.encode(checkpoint),
+        context.activations().getActivations()));
+    restartAt(baseIndex + 1, true);
+    sender.setPaused(true);
+    if (rejoinIndex <= baseIndex) {
+      // The follower will never see that entry.
+      rejoinIndex = 0;
     }
   }
 
   /** Sends a heartbeat, unless no reply is required and the follower needs no new commit point. */
   void sendHeartbeat(long round, boolean replyRequired) {
+    if (replyRequired) {
+      routes.getDirectLink().recordSentRound(round);
+    }
     CommitPoint commit = log.getWatermarks().getCommit();
     if (replyRequired || (!commitNoticeOptional && commit.getIndex() > sentCommitIndex && getStatus().responsive())) {
       sentCommitIndex = commit.getIndex();
@@ -223,104 +255,36 @@ final class Replicator {
     return position.index() >= log.getTerms().getLastTermStartIndex() && position.term() != log.getTerm();
   }
 
-  private void readAndSendEntries() {
-    long fromIndex = nextIndex;
-    boolean cached = log.isCached(fromIndex);
-    reading = true;
-    ReadTarget target = new ReadTarget(ReadTarget.Key.INDEX, fromIndex);
-    int maxBytes = relays.isEnabled() ? RelayPlanner.getReadBytes(cached) : MAX_MESSAGE_BYTES;
-    log.readEntries(target, log.getTail().getIndex(), probing ? 0 : maxBytes, entries -> {
-      if (cached) {
-        reading = false;
-      } else {
-        context.host().paceCatchUp(entries.stream().mapToLong(Entry::getSize).sum(), () -> {
-          reading = false;
-          context.host().requestDrain();
-        });
-      }
-      if (closed || fromIndex != nextIndex) {
-        return;
-      }
-      if (entries.isEmpty()) {
-        paused = true;
-      } else if (probing) {
-        sendProbe(entries.getFirst().header().getTailBefore().position());
-      } else {
-        streamEntries(entries);
-      }
-    });
-  }
-
-  private void streamEntries(List<Entry> entries) {
-    boolean isRelayed = relays.isEnabled();
-    List<ByteBuf> frames = new ArrayList<>(entries.size());
-    long sizeBytes = 0;
-    for (Entry entry : entries) {
-      if (!isRelayed) {
-        frames.add(entry.retainFrame());
-      }
-      sizeBytes += entry.getSize();
+  private void confirmReceived(long index) {
+    ByteWindow unreceived = sender.getUnreceived();
+    long previousBytes = unreceived.getSizeBytes();
+    if (index > receivedIndex) {
+      receivedIndex = index;
+      unreceived.confirmUpTo(index);
+      lastAdvanceNanos = lastReplyNanos;
     }
-    if (receivedIndex == nextIndex - 1) {
-      lastAdvanceNanos = context.getNanoTime();
-    }
-    if (isRelayed) {
-      relays.addEntries(nodeId, entries);
-    } else {
-      sendAppend(entries.getFirst().header().getTailBefore().position(), frames);
-    }
-    lastSent = entries.getLast().header().getPosition();
-    nextIndex = lastSent.index() + 1;
-    unreceived.addSpan(lastSent.index(), sizeBytes);
-    unflushed.addSpan(lastSent.index(), sizeBytes);
-  }
-
-  private void sendCheckpoint() {
-    if (!log.canOfferCheckpoint()) {
-      paused = true;
-      return;
-    }
-    reading = true;
-    long fromIndex = nextIndex;
-    log.getStorage().readCheckpoint(log.getSegments().getFirstStart().getIndex(), checkpoint -> {
-      reading = false;
-      if (closed || fromIndex != nextIndex) {
-        context.host().requestDrain();
-        return;
-      }
-      if (checkpoint.isPresent()) {
-        long baseIndex = checkpoint.get().tail().getIndex();
-        context.outbox().send(nodeId,
-            new ConsensusMessage.InstallSnapshot(RaftSnapshot.CODEC.encode(checkpoint.get()),
-                context.activations().getActivations()));
-        restartAt(baseIndex + 1, true);
-        if (rejoinIndex <= baseIndex) {
-          // The follower will never see that entry.
-          rejoinIndex = 0;
-        }
-      }
-      paused = true;
-    });
+    routes.recordReceivedIndex(index);
+    routes.getDirectLink().recordReport(unreceived, previousBytes - unreceived.getSizeBytes());
   }
 
   private void sendProbe(LogPosition previous) {
-    paused = true;
+    sender.setPaused(true);
     lastAdvanceNanos = context.getNanoTime();
-    sendAppend(previous, List.of());
+    sendEmptyAppend(previous);
   }
 
-  private void sendAppend(LogPosition previous, List<ByteBuf> frames) {
+  private void sendEmptyAppend(LogPosition previous) {
     CommitPoint commit = log.getWatermarks().getCommit();
     sentCommitIndex = commit.getIndex();
-    context.outbox().send(nodeId, new ConsensusMessage.AppendEntries(previous, commit.position()), frames);
+    context.outbox().send(nodeId, new ConsensusMessage.AppendEntries(previous, commit.position()));
   }
 
   private void restartAt(long index, boolean probe) {
-    nextIndex = index;
+    sender.restartAt(index);
+    sender.setPaused(false);
+    routes.restartAfter(index - 1);
     probing = probe;
-    paused = false;
     lastAdvanceNanos = context.getNanoTime();
-    unreceived.confirmUpTo(Long.MAX_VALUE);
     unflushed.truncateAfter(index - 1);
   }
 }

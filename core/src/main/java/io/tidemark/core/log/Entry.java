@@ -41,6 +41,24 @@ public record Entry(EntryHeader header, ByteBuf frame) {
     return entries;
   }
 
+  /** Applies {@link #retainFrame} to each entry. */
+  public static List<ByteBuf> retainFrames(List<Entry> entries) {
+    List<ByteBuf> frames = new ArrayList<>(entries.size());
+    for (Entry entry : entries) {
+      frames.add(entry.retainFrame());
+    }
+    return frames;
+  }
+
+  /** Returns the total size of the frames. */
+  public static long sumSizes(List<Entry> entries) {
+    long sizeBytes = 0;
+    for (Entry entry : entries) {
+      sizeBytes += entry.getSize();
+    }
+    return sizeBytes;
+  }
+
   public long getIndex() {
     return header.index();
   }

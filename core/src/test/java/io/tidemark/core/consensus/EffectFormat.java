@@ -33,7 +33,11 @@ final class EffectFormat {
       case ConsensusMessage.AppendEntries append ->
           "append previous=" + formatPosition(append.previous()) + " commit=" + append.commit().index();
       case ConsensusMessage.RoutedEntries routed -> "routed sequence=" + routed.sequence();
-      case ConsensusMessage.RelayReceipt receipt -> "receipt " + receipt.sequencesByRelay();
+      case ConsensusMessage.RelayReceipt receipt -> "receipt " + receipt.sequencesByRelay()
+          + (receipt.lastMissingIndex() == 0 ? ""
+              : " missing=" + (receipt.receivedIndex() + 1) + ".." + receipt.lastMissingIndex());
+      case ConsensusMessage.ForwardEntries request -> "forward " + (request.message().append().previous().index() + 1)
+          + ".." + request.lastIndex() + " to " + request.targetIds();
       case ConsensusMessage.Heartbeat heartbeat -> heartbeat.replyRequired()
           ? "heartbeat round=" + heartbeat.readRound() + " commit=" + heartbeat.commit().index()
           : "commit=" + heartbeat.commit().index();

@@ -122,11 +122,11 @@ class FollowerTest extends ReplicaFixture {
   void holdsRoutedEntriesAfterAGapWithoutRejectingOrReportingThem() {
     List<Entry> entries = createEntries(1, 1, 1, 1);
 
-    assertThat(receiveRoutedEntry(4, 2, entries.get(3))).containsExactly("to 2: term=1 receipt {4=2}");
+    assertThat(receiveRoutedEntry(4, 2, entries.get(3))).containsExactly("to 2: term=1 receipt {4=2} missing=3..3");
     assertThat(receiveMessage(2, 1, createHeartbeat(NO_COMMIT, 1)))
         .containsExactly("to 2: term=1 progress received=2 durable=2@1 round=1");
     assertThat(receiveRoutedEntry(3, 1, entries.get(2)))
-        .containsExactly("append 3@1 DATA", "append 4@1 DATA", "flush", "to 2: term=1 receipt {3=1, 4=2}");
+        .containsExactly("append 3@1 DATA", "append 4@1 DATA", "flush", "to 2: term=1 receipt {3=1}");
   }
 
   @Test

@@ -6,9 +6,7 @@ import io.tidemark.core.leadership.LeadershipReason;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.model.LogPosition;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The replica leads term 2. Its log has two entries of term 1, and the first entry of term 2. */
@@ -151,51 +149,6 @@ class LeaderTest extends ReplicaFixture {
 
     assertThat(drainReplica()).isEmpty();
     assertThat(reportDurable(2, 4)).containsExactly("to 2: term=2 TimeoutNow");
-  }
-
-  @Test
-  void sendsEachRunThroughTheRelayWithTheLeastBacklog() {
-    startRelaying();
-
-    assertThat(appendEntry(900)).endsWith("through 2 to [3, 4, 5]: term=2 routed sequence=5 entries=[5]");
-    assertThat(appendEntry(100)).endsWith("through 3 to [2, 4, 5]: term=2 routed sequence=6 entries=[6]");
-    assertThat(appendEntry(900)).endsWith("through 4 to [2, 3, 5]: term=2 routed sequence=7 entries=[7]");
-    assertThat(appendEntry(900)).endsWith("through 5 to [2, 3, 4]: term=2 routed sequence=8 entries=[8]");
-    assertThat(appendEntry(900)).endsWith("through 3 to [2, 4, 5]: term=2 routed sequence=9 entries=[9]");
-  }
-
-  @Test
-  void resendsAnOverdueRunOnceByAnotherRouteToTheFollowersThatLackIt() {
-    startRelaying();
-    appendEntry(0);
-    List.of(2, 3, 4).forEach(nodeId -> receiveMessage(nodeId, 2, new ConsensusMessage.RelayReceipt(Map.of(2, 5L))));
-
-    assertThat(advanceTime(Duration.ofMillis(7))).isEmpty();
-    assertThat(advanceTime(Duration.ofMillis(1)))
-        .containsExactly("through 3 to [5]: term=2 routed sequence=6 entries=[5]");
-    assertThat(advanceTime(Duration.ofMillis(1))).isEmpty();
-  }
-
-  @Test
-  void resendsDirectlyIfNoOtherFollowerCanRelay() {
-    commitTermStart();
-    host.enableRelays();
-    appendEntry(0);
-    receiveMessage(2, 2, new ConsensusMessage.RelayReceipt(Map.of(2, 1L)));
-    appendEntry(0);
-    appendEntry(0);
-
-    assertThat(advanceTime(Duration.ofMillis(8)))
-        .containsExactly("to 2: term=2 routed sequence=7 entries=[5]", "to 2: term=2 routed sequence=8 entries=[6]");
-  }
-
-  /** The first run goes directly, because no follower has confirmed a message yet. */
-  private void startRelaying() {
-    commitTermStart();
-    host.enableRelays();
-    assertThat(appendEntry(0)).endsWith("to 5: term=2 routed sequence=4 entries=[4]");
-    List.of(2, 3, 4, 5)
-        .forEach(nodeId -> receiveMessage(nodeId, 2, new ConsensusMessage.RelayReceipt(Map.of(nodeId, nodeId - 1L))));
   }
 
   private void commitTermStart() {

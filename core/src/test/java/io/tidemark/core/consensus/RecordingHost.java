@@ -40,7 +40,7 @@ final class RecordingHost implements ReplicaHost, CampaignPermit, DurabilityMark
   private boolean permitsCampaign = true;
   private long nanoTime;
   private boolean isDrainRequested;
-  private boolean rotatesRelays;
+  private RelayMode relayMode = RelayMode.AUTO;
   private boolean holdsSnapshots = true;
 
   void recordEffect(String effect) {
@@ -67,26 +67,25 @@ final class RecordingHost implements ReplicaHost, CampaignPermit, DurabilityMark
     holdsSnapshots = holds;
   }
 
-  void enableRelays() {
-    rotatesRelays = true;
+  void setRelayMode(RelayMode mode) {
+    relayMode = mode;
   }
 
   @Override
-  public boolean rotatesRelays() {
-    return rotatesRelays;
-  }
-
-  @Override
-  public void sendThroughRelay(int relayId, List<Integer> targetIds, PeerMessage.Consensus message,
-      List<ByteBuf> payload) {
-    effects.add("through " + relayId + " to " + targetIds + ": " + EffectFormat.formatMessage(message, payload));
-    payload.forEach(ByteBuf::release);
+  public RelayMode getRelayMode() {
+    return relayMode;
   }
 
   /** Equal messages to consecutive receivers form one effect, such as {@code to 2,3: term=1 commit=4}. */
   @Override
-  public void sendMessage(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload) {
-    String suffix = ": " + EffectFormat.formatMessage(message, payload);
+  public void sendMessage(int nodeId, PeerMessage message, List<ByteBuf> payload) {
+    String suffix = switch (message) {
+      case PeerMessage.Relay relay ->
+          " for " + relay.targetIds() + ": " + EffectFormat.formatMessage(relay.message(), payload);
+      case PeerMessage.Relayed relayed ->
+          " as " + relayed.originId() + ": " + EffectFormat.formatMessage(relayed.message(), payload);
+      default -> ": " + EffectFormat.formatMessage((PeerMessage.Consensus) message, payload);
+    };
     payload.forEach(ByteBuf::release);
     boolean isRepeated = !effects.isEmpty() && effects.getLast().endsWith(suffix);
     effects.add((isRepeated ? effects.removeLast().replace(suffix, ",") : "to ") + nodeId + suffix);

@@ -94,9 +94,22 @@ public sealed interface ConsensusMessage {
   @WireTag(160)
   record RoutedEntries(AppendEntries append, int relayId, long sequence) implements FromLeader {}
 
-  /** The highest {@link RoutedEntries#sequence} that has arrived through each relay. It only guides routing. */
+  /**
+   * Confirms {@link RoutedEntries} on arrival. It only guides routing.
+   *
+   * @param sequencesByRelay the highest sequence that has arrived through each relay since the last receipt
+   * @param lastMissingIndex the end of the gap between {@code receivedIndex} and the entries that came early, or 0
+   */
   @WireTag(161)
-  record RelayReceipt(Map<Integer, Long> sequencesByRelay) implements ToLeader {}
+  record RelayReceipt(Map<Integer, Long> sequencesByRelay, long receivedIndex,
+      long lastMissingIndex) implements ToLeader {}
+
+  /**
+   * Tells a follower to forward {@code message} to {@code targetIds}, with the entries up to {@code lastIndex} from its
+   * own log. Needs format 3.
+   */
+  @WireTag(162)
+  record ForwardEntries(RoutedEntries message, long lastIndex, List<Integer> targetIds) implements FromLeader {}
 
   /** Tells the follower to campaign now. */
   @WireTag(8)

@@ -55,6 +55,11 @@ public sealed interface PeerMessage extends Message {
     public Consensus(long logId, long senderNonce, boolean senderActive, long term, ConsensusMessage body) {
       this(logId, senderNonce, senderActive, term, body, Optional.empty(), Optional.empty());
     }
+
+    /** Returns a message of the same sender and term. */
+    public Consensus withBody(ConsensusMessage newBody) {
+      return new Consensus(logId, senderNonce, senderActive, term, newBody, senderActivation, trustDecision);
+    }
   }
 
   /** A message for the receiver's replica that the receiver also forwards, as {@link Relayed}, to {@code targetIds}. */

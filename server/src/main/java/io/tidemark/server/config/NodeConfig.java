@@ -1,5 +1,6 @@
 package io.tidemark.server.config;
 
+import io.tidemark.core.consensus.RelayMode;
 import io.tidemark.core.consensus.Timeouts;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
@@ -38,7 +39,7 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
     long tailCacheBytes, long maxUnflushedBytes, long catchUpBytesPerSecond,
     long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
-    WalOptions.Mode sharedFlush, RackRelayMode rackRelay, CoalescingMode coalescing,
+    WalOptions.Mode sharedFlush, RelayMode rackRelay, CoalescingMode coalescing,
     ControllerConfig controller, Optional<Duration> trustDisksAfter, Optional<Address> httpListenAddress,
     boolean insecure, SecurityConfig security) {
   private static final long MAX_WAL_BYTES = 256 << 20;

@@ -1,5 +1,6 @@
 package io.tidemark.server.config;
 
+import io.tidemark.core.consensus.RelayMode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.model.Address;
@@ -66,7 +67,7 @@ final class NodeConfigParser {
         parseValue(NodeSetting.DIRECT_IO, SettingValues::parseBoolean),
         parseValue(NodeSetting.REUSE_SEGMENTS, SettingValues::parseBoolean),
         parseValue(NodeSetting.SHARED_FLUSH, text -> SettingValues.parseMode(text, WalOptions.Mode.values())),
-        parseValue(NodeSetting.RACK_RELAY, text -> SettingValues.parseMode(text, RackRelayMode.values())),
+        parseValue(NodeSetting.RACK_RELAY, text -> SettingValues.parseMode(text, RelayMode.values())),
         parseValue(NodeSetting.COALESCING, text -> SettingValues.parseMode(text, CoalescingMode.values())),
         buildControllerConfig(),
         parseValue(NodeSetting.TRUST_DISKS_AFTER, SettingValues::parseOptionalDuration),

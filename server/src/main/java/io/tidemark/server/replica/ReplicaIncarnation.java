@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.core.consensus.CampaignPermit;
 import io.tidemark.core.consensus.ConsensusConfig;
 import io.tidemark.core.consensus.FailureDetector;
+import io.tidemark.core.consensus.RelayMode;
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.consensus.ReplicaHost;
 import io.tidemark.core.consensus.ReplicationMemory;
@@ -20,11 +21,9 @@ import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.config.RackRelayMode;
 import io.tidemark.server.leadership.ReplicaFailureDetector;
 import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.loop.NodeServices;
-import io.tidemark.server.peer.RackRelay;
 import io.tidemark.server.read.Subscription;
 import io.tidemark.server.repair.RepairService;
 import io.tidemark.server.runtime.CampaignLimiter;
@@ -59,7 +58,6 @@ final class ReplicaIncarnation implements ReplicaHost {
   private final Timeouts timeouts;
   private final Replica replica;
   private final ReplicaServices services;
-  private final RackRelay relay;
   private final ReplicaFailureDetector failureDetector;
   private final CampaignLimiter.Permit campaignPermit;
   private final SleepController sleep;
@@ -85,8 +83,6 @@ final class ReplicaIncarnation implements ReplicaHost {
     eventLoop = setup.loop().eventLoop();
     NodeConfig config = setup.config();
     timeouts = config.getTimeouts();
-    relay = new RackRelay(setup.loop().eventLoop(), setup.loop().peerLinks(), setup.services().nodeDirectory(),
-        config.rackRelay(), timeouts.getRelayReplyTimeoutNanos());
     LogDescriptor descriptor = setup.descriptor();
     ConsensusConfig consensusConfig = new ConsensusConfig(descriptor.logId(), config.nodeId(), descriptor.membership(),
         setup.loop().random().nextLong() | 1, timeouts, config.tailCacheBytes(), config.maxUnflushedBytes());
@@ -132,7 +128,6 @@ final class ReplicaIncarnation implements ReplicaHost {
   }
 
   void handlePeerMessage(int senderId, PeerMessage.Consensus envelope, List<Entry> entries) {
-    relay.onMessage(senderId, envelope.body());
     replica.getRaft().onMessage(senderId, envelope, entries);
   }
 
@@ -229,19 +224,13 @@ final class ReplicaIncarnation implements ReplicaHost {
   }
 
   @Override
-  public void sendMessage(int nodeId, PeerMessage.Consensus message, List<ByteBuf> payload) {
-    relay.send(nodeId, message, payload);
+  public void sendMessage(int nodeId, PeerMessage message, List<ByteBuf> payload) {
+    setup.loop().peerLinks().sendToPeer(nodeId, message, payload);
   }
 
   @Override
-  public boolean rotatesRelays() {
-    return setup.config().rackRelay() == RackRelayMode.ROTATE;
-  }
-
-  @Override
-  public void sendThroughRelay(int relayId, List<Integer> targetIds, PeerMessage.Consensus message,
-      List<ByteBuf> payload) {
-    setup.loop().peerLinks().sendToPeer(relayId, new PeerMessage.Relay(targetIds, message), payload);
+  public RelayMode getRelayMode() {
+    return setup.config().rackRelay();
   }
 
   @Override

@@ -7,6 +7,9 @@ import java.util.function.BooleanSupplier;
 
 /** One direction of a connection: packets arrive in order, and wait while the link or the receiver is blocked. */
 final class PacketStream {
+  /** Connections that share a limited link take turns with this many bytes. */
+  private static final int SEGMENT_BYTES = 16 << 10;
+
   private record Packet(long arrivalNanos, int sizeBytes, Runnable onArrival) {}
 
   private final SimulatedNetwork network;
@@ -14,6 +17,10 @@ final class PacketStream {
   private final int receiverId;
   private final BooleanSupplier receiverAcceptsData;
   private final Deque<Packet> packets = new ArrayDeque<>();
+  /** The packets that wait for bandwidth, and have no arrival time yet. They follow {@link #packets}. */
+  private final Deque<Packet> queuedPackets = new ArrayDeque<>();
+  private int transmittedBytes;
+  private boolean transmitting;
   private long undeliveredBytes;
   private boolean scheduled;
 
@@ -26,10 +33,9 @@ final class PacketStream {
 
   /** Sends a packet; one of size 0 opens or closes the connection, and needs no room at the receiver. */
   void sendPacket(int sizeBytes, Runnable onArrival) {
-    long latencyNanos = network.drawLatencyNanos() + network.getOutputDelayNanos(senderId);
-    packets.add(new Packet(network.getScheduler().getNowNanos() + latencyNanos, sizeBytes, onArrival));
+    queuedPackets.add(new Packet(0, sizeBytes, onArrival));
     undeliveredBytes += sizeBytes;
-    scheduleDelivery();
+    transmitSegment();
   }
 
   long getUndeliveredBytes() {
@@ -42,9 +48,50 @@ final class PacketStream {
   }
 
   void discardAfter(int keptPacketCount) {
+    queuedPackets.forEach(packet -> undeliveredBytes -= packet.sizeBytes());
+    queuedPackets.clear();
+    transmittedBytes = 0;
     while (packets.size() > keptPacketCount) {
       undeliveredBytes -= packets.removeLast().sizeBytes();
     }
+  }
+
+  /** Starts the latency of the packets that are completely transmitted, and then the next segment. */
+  private void transmitSegment() {
+    if (transmitting) {
+      return;
+    }
+    BandwidthLimits limits = network.getBandwidthLimits();
+    long nowNanos = network.getScheduler().getNowNanos();
+    while (!queuedPackets.isEmpty()
+        && (limits.isUnlimited() || queuedPackets.getFirst().sizeBytes() <= transmittedBytes)) {
+      Packet packet = queuedPackets.removeFirst();
+      transmittedBytes = Math.max(0, transmittedBytes - packet.sizeBytes());
+      long latencyNanos = network.drawLatencyNanos() + network.getOutputDelayNanos(senderId);
+      packets.add(new Packet(nowNanos + latencyNanos, packet.sizeBytes(), packet.onArrival()));
+      scheduleDelivery();
+    }
+    if (!queuedPackets.isEmpty()) {
+      int segmentBytes = computeSegmentBytes();
+      transmittedBytes += segmentBytes;
+      transmitting = true;
+      network.getScheduler().schedule(limits.reserveSegment(senderId, receiverId, segmentBytes, nowNanos) - nowNanos,
+          () -> {
+            transmitting = false;
+            transmitSegment();
+          });
+    }
+  }
+
+  private int computeSegmentBytes() {
+    int sizeBytes = -transmittedBytes;
+    for (Packet packet : queuedPackets) {
+      sizeBytes += packet.sizeBytes();
+      if (sizeBytes >= SEGMENT_BYTES) {
+        return SEGMENT_BYTES;
+      }
+    }
+    return sizeBytes;
   }
 
   private void scheduleDelivery() {

@@ -37,6 +37,7 @@ public final class SimulatedNetwork {
   private final List<Runnable> retransmissions = new ArrayList<>();
   private final List<MessageRule> rules = new ArrayList<>();
   private final List<Consumer<Envelope>> observers = new ArrayList<>();
+  private final BandwidthLimits bandwidthLimits = new BandwidthLimits();
   private NetworkConditions conditions;
   private long nextConnectionId;
 
@@ -81,6 +82,11 @@ public final class SimulatedNetwork {
     this.conditions = conditions;
   }
 
+  /** Returns the limits, which last until {@link #restoreAllLinks}. */
+  public BandwidthLimits getBandwidthLimits() {
+    return bandwidthLimits;
+  }
+
   /** Silently blocks what {@code senderId} sends to {@code receiverId}. */
   public void cutLink(int senderId, int receiverId) {
     cutLinks.add(new Link(senderId, receiverId));
@@ -98,6 +104,7 @@ public final class SimulatedNetwork {
 
   public void restoreAllLinks() {
     cutLinks.clear();
+    bandwidthLimits.removeLimits();
     delayNanosBySenderId.clear();
     retransmit();
   }

@@ -146,16 +146,7 @@ class RackRelayTest {
       assertThat(traceAppend()).containsExactlyInAnyOrder("3>1", "3>4", "3>2", "3>5");
     }
 
-    @Test
-    void relaysOnlyAfterLinksWereCongested() {
-      assertThat(traceAppend()).containsExactlyInAnyOrder("3>1", "3>4", "3>2", "3>5");
-
-      congestLinks(800);
-
-      assertThat(traceAppend()).containsExactlyInAnyOrder("3>1", "1>4", "3>2", "2>5");
-    }
-
-    /** Appends 40 MB/s over slow links, and then appends until no rejection suspends the relaying any more. */
+    /** Appends 40 MB/s over slow links, and then at a low rate over fast ones. */
     private void congestLinks(int durationMillis) {
       cluster.getNetwork().setConditions(new NetworkConditions(ofMillis(20).toNanos(), 1 << 16, 0, 0, 0, 0));
       for (int step = 0; step < durationMillis / 10; step++) {

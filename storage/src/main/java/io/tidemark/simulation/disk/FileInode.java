@@ -54,8 +54,16 @@ final class FileInode implements Inode {
 
   @Override
   public boolean containsDurably(long position, ByteBuffer content) {
-    return position + content.remaining() <= durableSize
-        && readDurable().slice((int) position, content.remaining()).equals(content);
+    if (position + content.remaining() > durableSize) {
+      return false;
+    }
+    ensureCapacity(durableSize);
+    int firstSector = (int) position / SECTOR_BYTES;
+    int endSector = Math.ceilDiv((int) position + content.remaining(), SECTOR_BYTES);
+    boolean isFlushed =
+        dirtySectors.subMap(firstSector, endSector).isEmpty() && lostSectors.subMap(firstSector, endSector).isEmpty();
+    return (isFlushed ? ByteBuffer.wrap(bytes) : readDurable()).slice((int) position, content.remaining())
+        .equals(content);
   }
 
   void write(ByteBuffer source, int position) {

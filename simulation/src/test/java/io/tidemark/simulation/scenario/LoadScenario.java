@@ -1,0 +1,130 @@
+package io.tidemark.simulation.scenario;
+
+import io.tidemark.client.ClientOptions;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.simulation.cluster.CheckedSession;
+import io.tidemark.simulation.cluster.SimulatedCluster;
+import io.tidemark.simulation.cluster.SimulatedNode;
+import io.tidemark.simulation.network.BandwidthLimits;
+import io.tidemark.simulation.network.NetworkConditions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** A scenario with links of limited bandwidth, and sessions whose appends arrive as a Poisson process. */
+abstract class LoadScenario extends Scenario {
+  private static final int SESSION_COUNT = 30;
+
+  /** The main workload and its machines. {@code scale} multiplies the append rate and every bandwidth. */
+  enum Environment {
+    SEPARATE_MACHINES(1, 45e6, 205e6, Duration.ofNanos(2_700_000)),
+    NETWORK_NAMESPACES(0.1, 60e6, 130e6, Duration.ofNanos(100_000));
+
+    final double scale;
+    final double minLinkBytesPerSecond;
+    final double maxLinkBytesPerSecond;
+    /** The mean round trip is 9/8 of this. */
+    final Duration maxLatency;
+
+    Environment(double scale, double minLinkBytesPerSecond, double maxLinkBytesPerSecond, Duration maxLatency) {
+      this.scale = scale;
+      this.minLinkBytesPerSecond = minLinkBytesPerSecond * scale;
+      this.maxLinkBytesPerSecond = maxLinkBytesPerSecond * scale;
+      this.maxLatency = maxLatency;
+    }
+  }
+
+  /** The sorted latencies of a period, and the entry bytes that each node sent per appended byte. */
+  record Measurement(List<Long> latenciesNanos, Map<Integer, Double> copiesBySenderId) {
+    Duration getLatency(double quantile) {
+      return Duration.ofNanos(latenciesNanos.get((int) (quantile * (latenciesNanos.size() - 1))));
+    }
+
+    double getCopies(SimulatedNode sender) {
+      return copiesBySenderId.getOrDefault(sender.getNodeId(), 0.0);
+    }
+
+    double sumCopies() {
+      return copiesBySenderId.values().stream().mapToDouble(Double::doubleValue).sum();
+    }
+  }
+
+  private final Environment environment;
+  private final Random random = new Random(Long.getLong("scenario.seed", 1) * 7919);
+  private final List<CheckedSession> sessions;
+  private final List<Long> latenciesNanos = new ArrayList<>();
+  private final Map<Integer, Double> sentBytesByNodeId = new TreeMap<>();
+  /** Records grow with the scale, so that their number, and the time to simulate them, does not. */
+  private final byte[] value;
+  private int appendCount;
+
+  LoadScenario(Environment environment) {
+    super(SimulatedCluster.builder().nodeSetting("disk-capacity", "16GiB").nodeSetting("shared-flush", "off")
+        .maxDiskLatency(Duration.ofMillis(environment.scale == 1 ? 3 : 1))
+        .networkConditions(new NetworkConditions(environment.maxLatency.toNanos(), 1 << 20, 0, 0, 0, 0)));
+    this.environment = environment;
+    value = new byte[(int) (10_000 * environment.scale)];
+    updateSettings(Map.of("max-bytes", "4GiB", "segment-bytes", "512KiB"));
+    sessions = Stream.generate(() -> cluster.createClient(ClientOptions.builder())).limit(SESSION_COUNT)
+        .map(sessionClient -> cluster.awaitResult(sessionClient.openSession(log, ""))).toList();
+    cluster.runFor(OBSERVATION_TIME);
+    limitBandwidth();
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.message() instanceof PeerMessage) {
+        sentBytesByNodeId.merge(frame.senderId(), (double) frame.payload().readableBytes(), Double::sum);
+      }
+    });
+  }
+
+  /** Appends {@code load} times the rate of the main workload, without waiting for acknowledgements. */
+  final void runLoad(double load, Duration duration) {
+    double meanIntervalNanos = 1e9 * value.length / (150e6 * environment.scale * load);
+    long endNanos = cluster.getScheduler().getNowNanos() + duration.toNanos();
+    while (cluster.getScheduler().getNowNanos() < endNanos) {
+      long startNanos = cluster.getScheduler().getNowNanos();
+      appendCount++;
+      var _ = sessions.get(random.nextInt(SESSION_COUNT)).append(LogRequest.NO_NUMBER, value)
+          .thenRun(() -> latenciesNanos.add(cluster.getScheduler().getNowNanos() - startNanos));
+      cluster.runFor(Duration.ofNanos((long) (random.nextExponential() * meanIntervalNanos)));
+    }
+  }
+
+  /** Waits for the acknowledgement of every append since the previous call, and returns their measurement. */
+  final Measurement finishMeasurement() {
+    runUntil("every acknowledgement", () -> latenciesNanos.size() == appendCount);
+    Map<Integer, Double> copies = new TreeMap<>(sentBytesByNodeId);
+    copies.replaceAll((_, sentBytes) -> sentBytes / appendCount / value.length);
+    Measurement measurement = new Measurement(latenciesNanos.stream().sorted().toList(), copies);
+    latenciesNanos.clear();
+    sentBytesByNodeId.clear();
+    appendCount = 0;
+    return measurement;
+  }
+
+  final Measurement measureLoad(double load, Duration duration) {
+    runLoad(load, duration);
+    return finishMeasurement();
+  }
+
+  /** Returns how many bytes the log of {@code node} is shorter than that of {@code nodeA}. */
+  final long getLagBytes(SimulatedNode node) {
+    return getRaft(nodeA).getTail().bytePosition() - getRaft(node).getTail().bytePosition();
+  }
+
+  private void limitBandwidth() {
+    BandwidthLimits limits = cluster.getNetwork().getBandwidthLimits();
+    for (int firstId = 1; firstId <= cluster.getNodes().size(); firstId++) {
+      limits.limitHost(firstId, 560e6 * environment.scale);
+      for (int secondId = 1; secondId < firstId; secondId++) {
+        double rate = random.nextDouble(environment.minLinkBytesPerSecond, environment.maxLinkBytesPerSecond);
+        limits.limitLink(firstId, secondId, rate);
+        limits.limitLink(secondId, firstId, rate);
+      }
+    }
+  }
+}
