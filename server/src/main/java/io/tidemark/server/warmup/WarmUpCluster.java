@@ -58,12 +58,20 @@ final class WarmUpCluster implements AutoCloseable {
     awaitResult(nodes.get(nodeId - 1).transferLeaderships());
   }
 
+  /** Stops the last node without a handover, so that its peers run the code that follows a crash. */
+  void stopLastNode() {
+    stopNode(nodes.removeLast());
+  }
+
+  private void stopNode(Node node) {
+    awaitResult(CompletableFuture.supplyAsync(node::stop, eventLoop).thenCompose(stopped -> stopped));
+  }
+
   /** Stops the nodes and the thread, and throws the first fatal error of a node, if there was one. */
   @Override
   public void close() {
     try {
-      nodes.forEach(node -> awaitResult(
-          CompletableFuture.supplyAsync(node::stop, eventLoop).thenCompose(stopped -> stopped)));
+      nodes.forEach(this::stopNode);
     } finally {
       threadOwner.close();
     }

@@ -62,6 +62,12 @@ final class WarmUpWorkload {
       client.getAdmin().explainRetention(LOG_NAME);
       cluster.transferLeaderships(leaderId);
     }
+    client.getAdmin().transferLeadership(LOG_NAME, WarmUpCluster.NODE_COUNT);
+    sessions.getFirst().append(KEY, KEY).join();
+    sessions.forEach(session -> session.append(KEY, KEY));
+    cluster.stopLastNode();
+    sessions.forEach(session -> session.append(KEY, KEY));
+    sessions.forEach(AppendSession::flush);
     return consumer.getNextOffset();
   }
 
