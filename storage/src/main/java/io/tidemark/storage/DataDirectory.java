@@ -253,6 +253,7 @@ public final class DataDirectory implements Closeable {
   public void deleteReplica(long logId) throws IOException {
     deleteDiscardedFiles(logId);
     getReplicaDirectory(logId).deleteFiles();
+    wal.getVoteTable().removeRow(logId);
     wal.releaseChunks(logId, Integer.MAX_VALUE);
   }
 
@@ -260,6 +261,7 @@ public final class DataDirectory implements Closeable {
   public void retireReplica(long logId, Membership removal) throws IOException {
     deleteDiscardedFiles(logId);
     tombstones.replaceReplica(getReplicaDirectory(logId).path(), logId, removal.index());
+    wal.getVoteTable().removeRow(logId);
     wal.releaseChunks(logId, Integer.MAX_VALUE);
   }
 

@@ -72,7 +72,7 @@ public final class ReplicaStore implements LogStorage {
     maintenance = new LogMaintenance(context.fileSystem(), scope, maintenanceQueue, spares);
     flushRouter = new FlushRouter(logId, directory, scope, new WriteQueue(scope, context.writeExecutor(),
         new LogWriter(context, scope, maintenance, spares, space, replica), wal), wal,
-        new ReplayReservation(space, recoveredLog.checkpoint().tail().bytePosition()));
+        new ReplayReservation(space, recoveredLog.checkpoint().tail().bytePosition()), recoveredLog.hardState());
     reader = new LogReader(context, scope, listener, indexCache, maintenance, flushRouter, replica);
     blobStore = new FileBlobStore(context, scope, maintenance::executeInOrder, directory.getBlobPath());
     space.setStartPosition(undeletedBytePosition);

@@ -16,4 +16,8 @@ import java.util.NavigableMap;
  *        {@linkplain EntryType#provesCommittedTerm proves a commit}, or 0
  */
 public record RecoveredLog(HardState hardState, List<LogTail> segmentStarts, RaftSnapshot checkpoint,
-    NavigableMap<Long, Long> termStarts, List<Membership> memberships, long committedTerm, LogTail tail) {}
+    NavigableMap<Long, Long> termStarts, List<Membership> memberships, long committedTerm, LogTail tail) {
+  public RecoveredLog withHardState(HardState newState) {
+    return new RecoveredLog(newState, segmentStarts, checkpoint, termStarts, memberships, committedTerm, tail);
+  }
+}

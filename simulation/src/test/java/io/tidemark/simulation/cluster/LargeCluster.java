@@ -1,6 +1,8 @@
 package io.tidemark.simulation.cluster;
 
 import io.tidemark.client.ClientOptions;
+import io.tidemark.client.internal.AsyncClient;
+import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
@@ -221,6 +223,26 @@ final class LargeCluster {
 
   Response.NodeList listNodes() {
     return (Response.NodeList) callAnyNode(new NodeRequest.ListNodes());
+  }
+
+  /** Waits until all nodes have joined, and returns one session for each of the new logs log-0, log-1 and so on. */
+  List<AsyncSession> createLogsWithSessions(int logCount) {
+    pollUntil("all nodes have joined",
+        () -> listNodes().nodes().stream().filter(node -> node.capacityBytes() > 0).count() == nodes.size());
+    AsyncClient asyncClient = client.getAsyncClient();
+    List<AsyncSession> sessions = new ArrayList<>();
+    for (int start = 0; start < logCount; start += 100) {
+      sessions.addAll(awaitAll(IntStream.range(start, Math.min(start + 100, logCount))
+          .mapToObj(index -> asyncClient.createLog("log-" + index, Map.of(), TIMEOUT)
+              .thenCompose(location -> asyncClient.openSession(location, "", TIMEOUT)))
+          .toList()));
+    }
+    return sessions;
+  }
+
+  <T> List<T> awaitAll(List<CompletableFuture<T>> futures) {
+    futures.forEach(future -> runUntil("an operation", future::isDone));
+    return futures.stream().map(CompletableFuture::join).toList();
   }
 
   void runFor(Duration duration) {

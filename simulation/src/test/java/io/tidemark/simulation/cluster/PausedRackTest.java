@@ -32,14 +32,7 @@ class PausedRackTest {
 
   @Test
   void acknowledgesEveryAppendSoonAfterThePause() {
-    cluster.pollUntil("all nodes have joined",
-        () -> cluster.listNodes().nodes().stream().filter(node -> node.capacityBytes() > 0).count() == NODE_COUNT);
-    AsyncClient client = cluster.client.getAsyncClient();
-    for (int start = 0; start < LOG_COUNT; start += 100) {
-      sessions.addAll(awaitAll(IntStream.range(start, Math.min(start + 100, LOG_COUNT))
-          .mapToObj(index -> openSession(client, client.createLog("log-" + index, Map.of(), LargeCluster.TIMEOUT)))
-          .toList()));
-    }
+    sessions.addAll(cluster.createLogsWithSessions(LOG_COUNT));
     appendFor(Duration.ofSeconds(2));
     int controllerId = cluster.listNodes().controllerId();
     String rack = cluster.getNode(controllerId).getInfo().rack();
@@ -52,8 +45,8 @@ class PausedRackTest {
         .toList();
     appendFor(PAUSE_DURATION);
 
-    long maxMillis = awaitAll(latencies).stream().max(Long::compare).orElseThrow();
-    long maxFirstMillis = awaitAll(firstAppends).stream().max(Long::compare).orElseThrow();
+    long maxMillis = cluster.awaitAll(latencies).stream().max(Long::compare).orElseThrow();
+    long maxFirstMillis = cluster.awaitAll(firstAppends).stream().max(Long::compare).orElseThrow();
     if (System.getProperty("scale.nodes") != null) {
       System.out.printf(Locale.ROOT, "slowest of %d appends: %d ms; of a new client: %d ms%n", latencies.size(),
           maxMillis, maxFirstMillis);
@@ -85,8 +78,4 @@ class PausedRackTest {
     return operation.thenApply(_ -> Duration.ofNanos(cluster.getNowNanos() - startNanos).toMillis());
   }
 
-  private <T> List<T> awaitAll(List<CompletableFuture<T>> futures) {
-    futures.forEach(future -> cluster.runUntil("an operation", future::isDone));
-    return futures.stream().map(CompletableFuture::join).toList();
-  }
 }

@@ -50,6 +50,7 @@ public final class SimulatedFileSystem implements FileSystem {
   private long crashOperationCount = NEVER;
   private boolean crashed;
   private boolean nextFlushFails;
+  private long flushCount;
   private int openHandleCount;
 
   public SimulatedFileSystem(long seed) {
@@ -95,6 +96,11 @@ public final class SimulatedFileSystem implements FileSystem {
 
   public int getOpenHandleCount() {
     return openHandleCount;
+  }
+
+  /** Returns the number of flushes of files and directories so far. */
+  public long getFlushCount() {
+    return flushCount;
   }
 
   /** Fails the next flush of a file or directory. A file loses some of its unflushed sectors; reads still show them. */
@@ -300,6 +306,7 @@ public final class SimulatedFileSystem implements FileSystem {
 
   private void startFlush(Path path, Runnable onFailure) throws IOException {
     countOperation();
+    flushCount++;
     if (nextFlushFails) {
       nextFlushFails = false;
       onFailure.run();

@@ -40,7 +40,7 @@ public final class WalReplay {
       wal.createUnusedEpoch(epoch).writeFile(directory);
     }
     wal.releaseChunks(descriptor.logId(), Integer.MAX_VALUE);
-    return replica;
+    return wal.getVoteTable().recoverVote(descriptor.logId(), replica);
   }
 
   private static int countContinuation(LogTail tail, List<Entry> entries) {

@@ -50,6 +50,7 @@ public final class WriteAheadLog implements Closeable {
   private final WalOptions.Mode mode;
   private final long fileBytes;
   private final WalWriter writer;
+  private final VoteTable voteTable;
   private final Map<Long, Deque<UnwrittenChunk>> unwrittenByLogId = new TreeMap<>();
   private final WriteBackScheduler writeBackScheduler = new WriteBackScheduler();
   private final Set<Long> loggedLogIds = new HashSet<>();
@@ -72,6 +73,7 @@ public final class WriteAheadLog implements Closeable {
     FileOperations.createDirectories(context.fileSystem(), directory);
     // A killed process may have left a file whose name is visible but not durable.
     context.fileSystem().flushDirectory(directory);
+    voteTable = new VoteTable(context, directory.resolve("votes"), mode != WalOptions.Mode.OFF, isStored);
     Map<Long, Path> pathsBySequence = new TreeMap<>();
     for (int slot = 0; slot < FILE_COUNT; slot++) {
       Path path = getFilePath(directory, slot);
@@ -125,6 +127,10 @@ public final class WriteAheadLog implements Closeable {
   /** Returns whether a further flush would compete with others. */
   public boolean isDiskBusy() {
     return writer.isWriting() || segmentFlushCount.get() >= MIN_CONCURRENT_FLUSHES;
+  }
+
+  public VoteTable getVoteTable() {
+    return voteTable;
   }
 
   public WriteBackScheduler getWriteBackScheduler() {

@@ -2,6 +2,7 @@ package io.tidemark.storage.write;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.HardState;
 import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.storage.io.TaskScope;
 import io.tidemark.storage.recovery.ReplicaDirectory;
@@ -45,6 +46,8 @@ public final class FlushRouter implements Closeable {
   private final Deque<Long> writeBackIndexes = new ArrayDeque<>();
   private final Deque<PendingFlush> pendingFlushes = new ArrayDeque<>();
   private WalEpoch epoch;
+  /** The hard state once the started flushes have finished. */
+  private HardState hardState;
   /** Whether the queued operations end in a segment that recovery can continue from the write-ahead log. */
   private boolean segmentOpen;
   /** Unfinished flushes that do more than extend that segment. No later entry may be durable before them. */
@@ -53,7 +56,8 @@ public final class FlushRouter implements Closeable {
   private boolean prefersSharing;
 
   public FlushRouter(long logId, ReplicaDirectory directory, TaskScope scope, WriteQueue writeQueue, WriteAheadLog wal,
-      ReplayReservation reservation) throws IOException {
+      ReplayReservation reservation, HardState hardState) throws IOException {
+    this.hardState = hardState;
     this.reservation = reservation;
     this.directory = directory;
     epoch = WalEpoch.readFile(directory);
@@ -88,6 +92,9 @@ public final class FlushRouter implements Closeable {
     }
     PendingFlush flush = new PendingFlush(onDurable);
     pendingFlushes.add(flush);
+    if (tryShareVote(flush)) {
+      return;
+    }
     boolean isBarrier = !segmentOpen;
     long sizeBytes = 0;
     for (WriteOperation operation : unflushed) {
@@ -145,6 +152,47 @@ public final class FlushRouter implements Closeable {
     } else {
       startSegmentWrite(List.of(), () -> writeBackScheduler.finishWriteBack(logId));
     }
+  }
+
+  /**
+   * Passes a flush that changes only the term and the vote to the node's {@link VoteTable}. No earlier flush may be
+   * unfinished, and later ones wait for it, so that a crash still leaves a prefix of the operations.
+   */
+  private boolean tryShareVote(PendingFlush flush) {
+    HardState previous = hardState;
+    int saveCount = 0;
+    for (WriteOperation operation : unflushed) {
+      if (operation instanceof WriteOperation.SaveHardState(HardState next)) {
+        hardState = next;
+        saveCount++;
+      }
+    }
+    if (saveCount == 0 || saveCount < unflushed.size() || pendingFlushes.size() > 1) {
+      return false;
+    }
+    scope.acquireReference();
+    if (!wal.getVoteTable().trySave(logId, previous, hardState, failure -> handleSharedVote(flush, failure))) {
+      scope.releaseReference();
+      return false;
+    }
+    unflushed.clear();
+    barrierCount++;
+    writeQueue.suspendWrites();
+    return true;
+  }
+
+  /** Runs on the thread of the vote table. */
+  private void handleSharedVote(PendingFlush flush, @Nullable IOException failure) {
+    if (failure == null) {
+      scope.postCallback(() -> {
+        barrierCount--;
+        writeQueue.resumeWrites();
+        completeFlush(flush);
+      });
+    } else {
+      scope.reportFailure(failure);
+    }
+    scope.releaseReference();
   }
 
   private boolean tryShareFlush(PendingFlush flush, long sizeBytes) {

@@ -18,6 +18,7 @@ public final class WriteQueue implements Closeable {
   /** Operations that no flush has started yet; used only on the event loop. */
   private final List<WriteOperation> unstarted = new ArrayList<>();
   private List<WriteOperation> started = new ArrayList<>();
+  private boolean suspended;
 
   public WriteQueue(TaskScope scope, Executor writeExecutor, LogWriter writer, WriteAheadLog wal) {
     this.wal = wal;
@@ -42,6 +43,23 @@ public final class WriteQueue implements Closeable {
       return;
     }
     unstarted.add(new WriteOperation.Flush(onDurable));
+    startOperations();
+  }
+
+  /** Keeps the operations of later flushes from starting until {@link #resumeWrites}. */
+  void suspendWrites() {
+    suspended = true;
+  }
+
+  void resumeWrites() {
+    suspended = false;
+    startOperations();
+  }
+
+  private void startOperations() {
+    if (suspended || unstarted.isEmpty()) {
+      return;
+    }
     boolean needsTask = addStarted(unstarted);
     unstarted.clear();
     if (needsTask) {

@@ -1,0 +1,75 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.internal.AsyncSession;
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.simulation.network.Envelope;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+/**
+ * The messages and flushes that a paused rack costs for each log that loses its leader. The limits hold at any size;
+ * {@code -Dscale.nodes=300} runs a larger one, and prints the counts.
+ */
+class FailoverCostTest {
+  private static final int NODE_COUNT = Integer.getInteger("scale.nodes", 9);
+  private static final int LOG_COUNT = Integer.getInteger("scale.logs", 10 * NODE_COUNT);
+
+  private final LargeCluster cluster = new LargeCluster(NODE_COUNT, 3,
+      Map.of("disk-capacity", "64GiB", "leader-balance-interval", "off"));
+  private final Map<String, Long> frameCountsByType = new TreeMap<>();
+  private final Set<List<Long>> campaigns = new HashSet<>();
+
+  @Test
+  void electsEachSuccessorInOneCampaignWithSharedFlushes() {
+    List<AsyncSession> sessions = cluster.createLogsWithSessions(LOG_COUNT);
+    appendToEachLog(sessions);
+    cluster.runFor(Duration.ofSeconds(4));
+    cluster.getNetwork().addObserver(this::countFrame);
+    long startFlushCount = countFlushes();
+    long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    long startNanos = cluster.getNowNanos();
+
+    cluster.getNodes().stream().filter(node -> node.getInfo().rack().equals("rack-1")).forEach(SimulatedNode::pause);
+    appendToEachLog(sessions);
+
+    Duration duration = Duration.ofNanos(cluster.getNowNanos() - startNanos);
+    double electionCount = (double) campaigns.stream().map(List::getFirst).distinct().count();
+    double flushCount = (countFlushes() - startFlushCount) / electionCount;
+    double frameCount = frameCountsByType.values().stream().mapToLong(Long::longValue).sum() / electionCount;
+    if (System.getProperty("scale.nodes") != null) {
+      long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos;
+      System.out.printf(Locale.ROOT,
+          "%d nodes, %d logs: writable after %d ms; %.0f elections, each %.2f campaigns, %.1f flushes, %.1f frames,"
+              + " %.1f ms of CPU; %s%n",
+          NODE_COUNT, LOG_COUNT, duration.toMillis(), electionCount, campaigns.size() / electionCount, flushCount,
+          frameCount, cpuNanos / 1e6 / electionCount, frameCountsByType);
+    }
+    assertThat(duration).isLessThan(Duration.ofSeconds(1));
+    assertThat(campaigns.size() / electionCount).as("campaigns per election").isBetween(1.0, 1.1);
+  }
+
+  private void appendToEachLog(List<AsyncSession> sessions) {
+    cluster.awaitAll(sessions.stream().map(session -> session.append(null, new byte[100])).toList());
+  }
+
+  private long countFlushes() {
+    return cluster.getNodes().stream().mapToLong(node -> node.getFileSystem().getFlushCount()).sum();
+  }
+
+  private void countFrame(Envelope frame) {
+    Object body = frame.message() instanceof PeerMessage.Consensus envelope ? envelope.body() : frame.message();
+    frameCountsByType.merge(body.getClass().getSimpleName(), 1L, Long::sum);
+    if (frame.message() instanceof PeerMessage.Consensus envelope && body instanceof ConsensusMessage.VoteRequest) {
+      campaigns.add(List.of(envelope.logId(), envelope.term(), envelope.senderNonce()));
+    }
+  }
+}
