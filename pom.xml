@@ -298,6 +298,8 @@
             <!-- javac exits before C2 compilation would pay off. -->
             <arg>-J-XX:TieredStopAtLevel=1</arg>
             <arg>-J-XX:+UseSerialGC</arg>
+            <!-- Linking a concatenation takes milliseconds, and a failover runs many for the first time. -->
+            <arg>-XDstringConcat=inline</arg>
           </compilerArgs>
         </configuration>
       </plugin>

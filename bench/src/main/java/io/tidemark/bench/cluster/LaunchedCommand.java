@@ -36,6 +36,7 @@ record LaunchedCommand(LocalNode node, Process process, long logPosition) {
       String options = Files.readAllLines(node.getJvmOptionsFile()).stream().map(String::strip)
           .filter(line -> !line.startsWith("#")).collect(Collectors.joining(" "));
       builder.environment().merge("TIDEMARK_JAVA_OPTIONS", options, (inherited, own) -> own + " " + inherited);
+      builder.environment().put("TIDEMARK_HUGE_PAGES", "false");
     }
     long logPosition = logFile.length();
     return new LaunchedCommand(node, builder.start(), logPosition);
