@@ -4,6 +4,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
 import java.time.Duration;
@@ -18,9 +19,14 @@ final class AnyNodeCall extends RetryingCall {
   /** Bounds the wait for a node that is alive but cut off from the majority, and lets a node time out first. */
   private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  private static final int PINGED_NODE_COUNT = 4;
+
   private final NodeRotation rotation;
   private @Nullable Address address;
   private long newestUnconfirmedVersion;
+  private @Nullable Exchange exchange;
+  private long sendNanos;
+  private boolean awaitsPing;
 
   AnyNodeCall(ClientContext context, String subject, Supplier<Message> requestFactory, Duration timeout,
       Supplier<List<Address>> ranking) {
@@ -61,7 +67,9 @@ final class AnyNodeCall extends RetryingCall {
     if (address == null) {
       finish(Failure.of(ErrorCode.UNREACHABLE, "the client knows no node; give it a bootstrap address"), false);
     } else {
-      sendTo(address).setSilenceLimit(NodeConnection.FAILOVER_SILENCE_NANOS).setTimeout(ATTEMPT_TIMEOUT_NANOS);
+      sendNanos = context.loop.getNanoTime();
+      exchange =
+          sendTo(address).setSilenceLimit(NodeConnection.FAILOVER_SILENCE_NANOS).setTimeout(ATTEMPT_TIMEOUT_NANOS);
     }
   }
 
@@ -75,7 +83,28 @@ final class AnyNodeCall extends RetryingCall {
     if (refusal != null) {
       abandonCall(refusal);
     } else {
+      if (Failures.isConnectionLoss(failure)
+          && context.loop.getNanoTime() - sendNanos >= NodeConnection.FAILOVER_SILENCE_NANOS) {
+        pingNextNodes();
+      }
       retryTimer.scheduleIfIdle(rotation.nextDelayNanos());
+    }
+  }
+
+  /** A whole rack may be silent. The first node that answers takes over an attempt that is still connecting. */
+  private void pingNextNodes() {
+    awaitsPing = true;
+    for (Address node : rotation.peekNodes(PINGED_NODE_COUNT)) {
+      context.connections.send(node, new NodeRequest.Ping(), List.of(), (response, unused) -> {
+        if (awaitsPing && response instanceof Response.Done) {
+          awaitsPing = false;
+          if (isAwaitingResponse() && !Objects.requireNonNull(exchange).isSent()
+              && rotation.trySwapNode(node, Objects.requireNonNull(address))) {
+            cancelAttempt();
+            sendAttempt();
+          }
+        }
+      });
     }
   }
 

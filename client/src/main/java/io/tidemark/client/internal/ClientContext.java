@@ -33,6 +33,7 @@ final class ClientContext {
   final ClientOptions options;
   final RandomGenerator random;
   final ConnectionPool connections;
+  final LeaderDiscovery leaderDiscovery;
   final ProxyLocator proxies;
 
   /** The nodes to ask about the cluster. The last one that answered is first, so a client reads its own writes. */
@@ -54,6 +55,7 @@ final class ClientContext {
     this.bootstrap = Set.copyOf(bootstrap);
     contacts = copyShuffled(bootstrap);
     connections = new ConnectionPool(network, loop, cluster, contacts);
+    leaderDiscovery = new LeaderDiscovery(loop, connections, routes);
     proxies = new ProxyLocator(this, loop);
   }
 
@@ -179,6 +181,7 @@ final class ClientContext {
     }
     aborted.forEach(Operation::abort);
     routes.values().forEach(LogRoute::stopProbing);
+    leaderDiscovery.close();
     connections.close();
     proxies.close();
   }

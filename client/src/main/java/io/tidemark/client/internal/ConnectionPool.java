@@ -108,6 +108,14 @@ final class ConnectionPool {
     return connection != null && connection.hasAcknowledgedAppendWithin(durationNanos);
   }
 
+  /** Suspects the node if its request connection has delivered nothing in the last {@code durationNanos}. */
+  void suspectIfSilent(Address address, long durationNanos) {
+    NodeConnection connection = requestConnections.get(address);
+    if (connection != null && connection.isSilentFor(durationNanos)) {
+      recordFailure(address);
+    }
+  }
+
   void recordFrame(Address address) {
     frameCount++;
     if (!failureNanos.isEmpty()) {

@@ -166,8 +166,11 @@ final class LogRoute {
     if (watchers.add(watcher) && !probeTimer.isScheduled()) {
       if (leader == null) {
         // Usually one replica's answer is enough, which saves the connections to the others.
-        findReplica(location.leaderId()).or(() -> context.copyShuffled(location.replicas()).stream().findFirst())
+        Stream.concat(findReplica(location.leaderId()).stream(), context.copyShuffled(location.replicas()).stream())
+            .min(Comparator.comparing(node -> context.connections.isSuspected(node.address())))
             .ifPresent(this::probeReplica);
+      } else if (isLeaderSuspected()) {
+        streamPossibleSuccessors().forEach(this::probeReplica);
       }
       probeTimer.scheduleIfIdle(PROBE_INTERVAL_NANOS);
     }
@@ -213,6 +216,18 @@ final class LogRoute {
       streamPossibleSuccessors()
           .forEach(node -> context.connections.send(node.address(), new NodeRequest.Ping(), List.of(),
               (response, unused) -> {}));
+    }
+  }
+
+  /** Returns whether the known leader has failed a request of any log recently, and has not answered since. */
+  boolean isLeaderSuspected() {
+    return leader != null && context.connections.isSuspected(leader.address());
+  }
+
+  /** Takes over the leader of a later term than the known one. */
+  void learnLeader(StatusResponse.KnownLeader known) {
+    if (known.term() > term) {
+      findReplica(known.leaderId()).ifPresent(node -> acceptLeader(known.term(), node));
     }
   }
 
@@ -280,6 +295,9 @@ final class LogRoute {
           if (isUnprovenDenial(node.address(), response)) {
             lastProblem = Failures.toFailure(response).message();
           } else if (response instanceof StatusResponse.ReplicaReport report) {
+            if (report.status().term() > term && report.status().leaderId() != 0) {
+              suspectReplacedLeader(report);
+            }
             handleReport(report.status());
             selectForwarder(node, request, report.status());
             if (leader == null && request.maxWaitMillis() == 0 && !watchers.isEmpty()) {
@@ -318,20 +336,35 @@ final class LogRoute {
           () -> Stream.concat(Stream.of(node.address()), context.shuffleContacts().stream()).toList()));
     }
     if (isCredible && reported.isPresent()) {
-      term = status.term();
-      lastLeaderId = status.leaderId();
-      lastProblem = "";
-      if (!reported.get().equals(leader)) {
-        changeLeader(reported.get());
-      }
+      acceptLeader(status.term(), reported.get());
     } else if (leader == null && status.leaderId() != status.nodeId()) {
       // A voter that is becoming a read replica may still lead.
       reported.filter(node -> !isVoterOrLearner(node)).ifPresent(this::probeReplica);
     }
   }
 
+  /** A leader that was replaced while it left this client's request unanswered has probably failed for all logs. */
+  private void suspectReplacedLeader(StatusResponse.ReplicaReport report) {
+    if (leader != null && isOverdue(leader, context.loop.getNanoTime())) {
+      context.connections.suspectIfSilent(leader.address(), SUSPICION_NANOS);
+    }
+    if (report.listsLeaders()
+        && findReplica(lastLeaderId).filter(last -> context.connections.isSuspected(last.address())).isPresent()) {
+      context.leaderDiscovery.onLeaderReplaced();
+    }
+  }
+
+  private void acceptLeader(long leaderTerm, NodeInfo node) {
+    term = leaderTerm;
+    lastLeaderId = node.nodeId();
+    lastProblem = "";
+    if (!node.equals(leader)) {
+      changeLeader(node);
+    }
+  }
+
   /** Returns the voters and learners other than the known leader. */
-  private Stream<NodeInfo> streamPossibleSuccessors() {
+  Stream<NodeInfo> streamPossibleSuccessors() {
     return location.replicas().stream().filter(node -> !node.equals(leader) && isVoterOrLearner(node));
   }
 

@@ -39,6 +39,7 @@ final class NodeConnection implements ConnectionListener {
   private long checkedRequestId;
   private long lastActivityNanos;
   private long lastAppendedNanos;
+  private long lastReceivedNanos;
   /** Counted in checks rather than read from the clock, so that a pause of this process is not blamed on the node. */
   private long silenceNanos;
   private long lastQueuedBytes;
@@ -55,6 +56,7 @@ final class NodeConnection implements ConnectionListener {
     this.address = address;
     silenceCheck = new Timer(loop, this::checkSilence);
     lastAppendedNanos = loop.getNanoTime() - DEFAULT_SILENCE_LIMIT_NANOS;
+    lastReceivedNanos = loop.getNanoTime();
     connection = network.connect(address, loop, this);
   }
 
@@ -72,6 +74,10 @@ final class NodeConnection implements ConnectionListener {
 
   boolean isClosed() {
     return closed;
+  }
+
+  boolean isSilentFor(long durationNanos) {
+    return loop.getNanoTime() - lastReceivedNanos >= durationNanos;
   }
 
   boolean hasAcknowledgedAppendWithin(long durationNanos) {
@@ -176,6 +182,7 @@ final class NodeConnection implements ConnectionListener {
 
   private void recordActivity() {
     lastActivityNanos = loop.getNanoTime();
+    lastReceivedNanos = lastActivityNanos;
     silenceNanos = 0;
   }
 

@@ -49,6 +49,21 @@ final class NodeRotation {
     return untriedNodes.poll();
   }
 
+  /** Returns the next nodes of the current round, without selecting them. */
+  List<Address> peekNodes(int maxCount) {
+    return untriedNodes.stream().limit(maxCount).toList();
+  }
+
+  /** Makes an untried node the next selection, and puts back {@code skipped}; false if it is not untried. */
+  boolean trySwapNode(Address next, Address skipped) {
+    boolean isUntried = untriedNodes.remove(next);
+    if (isUntried) {
+      untriedNodes.addFirst(next);
+      untriedNodes.addLast(skipped);
+    }
+    return isUntried;
+  }
+
   /** Makes the next selection start with the best node of a new ranking. */
   void restart() {
     untriedNodes.clear();

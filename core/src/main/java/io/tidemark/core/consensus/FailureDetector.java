@@ -18,6 +18,9 @@ public interface FailureDetector {
   /** Returns whether a watched peer has disconnected or left its probes unanswered. A new peer is not down yet. */
   boolean isDown(int nodeId);
 
+  /** Returns whether a peer's answer to a probe is overdue. If so, the host requests a drain once it arrives. */
+  boolean watchOverdueAnswer(int nodeId);
+
   /** Returns whether the catalog says that the node should lead no log. */
   boolean isDrained(int nodeId);
 

@@ -153,7 +153,8 @@ public final class SleepController {
     }
     List<FollowerStatus> awaited =
         leader.getFollowers().stream().filter(follower -> !isCurrentOrDown(follower)).toList();
-    if (!awaited.isEmpty()) {
+    // After the loss of a rack, rounds for its silent nodes would be most of the cluster's messages.
+    if (!awaited.stream().allMatch(follower -> detector.watchOverdueAnswer(follower.nodeId()))) {
       if (!followersProbed && !hasRecentEntry()) {
         followersProbed = true;
         awaited.forEach(follower -> detector.suspectPeer(follower.nodeId()));

@@ -27,6 +27,11 @@ final class FakeFailureDetector implements FailureDetector {
   }
 
   @Override
+  public boolean watchOverdueAnswer(int nodeId) {
+    return false;
+  }
+
+  @Override
   public boolean isDrained(int nodeId) {
     return drainedNodeIds.contains(nodeId);
   }

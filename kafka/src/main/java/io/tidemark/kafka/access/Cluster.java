@@ -169,7 +169,7 @@ public final class Cluster {
     CompletableFuture<Optional<ReplicaStatus>> result = new CompletableFuture<>();
     Futures.mapAll(listDialedNodes(candidates), candidate -> client
         .callNode(candidate, new ReplicaRequest.DescribeReplica(location.logId()), PROBE_TIMEOUT)
-        .thenApply(response -> response instanceof StatusResponse.ReplicaReport(ReplicaStatus status, _, _, _)
+        .thenApply(response -> response instanceof StatusResponse.ReplicaReport(ReplicaStatus status, _, _, _, _)
             && (status.state() == ReplicaStatus.State.ACTIVE || status.state() == ReplicaStatus.State.FAILED
                 || status.leaderId() == status.nodeId())
             && status.leaderId() != 0
@@ -262,7 +262,7 @@ public final class Cluster {
     Set<Integer> leaderlessIds = ConcurrentHashMap.newKeySet();
     Futures.mapAll(listDialedNodes(metadataReplicas), replica -> client
         .callNode(replica, new ReplicaRequest.DescribeReplica(LogDescriptor.METADATA_LOG_ID), PROBE_TIMEOUT)
-        .thenApply(response -> response instanceof StatusResponse.ReplicaReport(ReplicaStatus status, _, _, _)
+        .thenApply(response -> response instanceof StatusResponse.ReplicaReport(ReplicaStatus status, _, _, _, _)
             && (status.leaderId() == 0
                 ? leaderlessIds.add(replica.nodeId())
                 : result.complete(Isolation.Probe.WITH_LEADER))))

@@ -23,6 +23,10 @@ public sealed interface NodeRequest extends Message {
   @WireTag(166)
   record ProbeLinks(List<Integer> peerIds, int requiredCount) implements NodeRequest {}
 
+  /** Answered at once with {@link StatusResponse.LeaderList}, from what the node's own replicas know. */
+  @WireTag(169)
+  record ListLeaders(List<Long> logIds) implements NodeRequest {}
+
   /**
    * Answered with {@link Response.ClusterDescription}.
    *

@@ -5,6 +5,7 @@ import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
+import java.util.List;
 import java.util.Optional;
 
 /** Describes one node or one replica. */
@@ -15,13 +16,14 @@ public sealed interface StatusResponse extends Response {
    * @param nextIndex the index after the last entry that the replica has applied
    * @param budgetBytes the log's budget as of that entry
    * @param clockNanos the monotonic clock of the replica's process, for deadlines that it is to check
+   * @param listsLeaders whether every node of the cluster knows {@link NodeRequest.ListLeaders}
    */
   @WireTag(109)
   record ReplicaReport(ReplicaStatus status, long nextIndex, long budgetBytes,
-      long clockNanos) implements StatusResponse {
+      long clockNanos, boolean listsLeaders) implements StatusResponse {
     /** Reports no clock. */
     public ReplicaReport(ReplicaStatus status, long nextIndex, long budgetBytes) {
-      this(status, nextIndex, budgetBytes, 0);
+      this(status, nextIndex, budgetBytes, 0, false);
     }
 
     /** Reports only the status. */
@@ -58,6 +60,13 @@ public sealed interface StatusResponse extends Response {
   /** The round trip of the last required ping of {@link NodeRequest.ProbeLinks}, or its timeout. */
   @WireTag(167)
   record LinkProbe(long durationNanos) implements StatusResponse {}
+
+  /** The leaders that the node's replicas follow. It omits logs without one, and those that the user may not see. */
+  @WireTag(224)
+  record LeaderList(List<KnownLeader> leaders) implements StatusResponse {}
+
+  /** Node {@code leaderId} was elected in {@code term}. */
+  record KnownLeader(long logId, long term, int leaderId) {}
 
   @WireTag(170)
   record MembershipReport(MembershipStatus status) implements StatusResponse {}

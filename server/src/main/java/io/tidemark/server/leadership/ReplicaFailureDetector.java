@@ -53,6 +53,11 @@ public final class ReplicaFailureDetector implements FailureDetector {
   }
 
   @Override
+  public boolean watchOverdueAnswer(int nodeId) {
+    return health.watchOverdueAnswer(nodeId, sleepListener);
+  }
+
+  @Override
   public boolean isDrained(int nodeId) {
     return nodeDirectory.isDrained(nodeId);
   }

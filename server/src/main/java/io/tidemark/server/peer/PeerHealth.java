@@ -127,6 +127,16 @@ public final class PeerHealth {
     });
   }
 
+  /** Returns whether the peer's answer to a probe is overdue, and if so runs {@code onAnswer} once it arrives. */
+  public boolean watchOverdueAnswer(int nodeId, Runnable onAnswer) {
+    PeerState peer = peers.get(nodeId);
+    if (peer == null || !peer.isAnswerOverdue()) {
+      return false;
+    }
+    eventLoop.execute(() -> peer.addAnswerListener(onAnswer));
+    return true;
+  }
+
   /** Sets what runs, on the monitor's event loop, when a peer's announcement for the log changes. */
   public void addSleepListener(long logId, Runnable listener) {
     sleepListeners.put(logId, listener);

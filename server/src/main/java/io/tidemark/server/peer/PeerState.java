@@ -2,7 +2,9 @@ package io.tidemark.server.peer;
 
 import io.tidemark.protocol.message.PeerMessage;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -22,11 +24,13 @@ final class PeerState {
   private final Map<Long, Long> ownSleepTerms = new TreeMap<>();
   /** The changes of {@link #ownSleepTerms} that every heartbeat repeats until the peer acknowledges them. */
   private final Map<Long, Announcement> unacknowledged = new TreeMap<>();
+  private final Set<Runnable> answerListeners = new LinkedHashSet<>();
   private long nonce;
   private long sentSequence;
   private long receivedSequence;
   /** Probes are counted, not timed, so that a node that was paused itself does not report its peers as down. */
   private int probeCount;
+  private volatile boolean answerOverdue;
   private long probeDueNanos;
   /** Whether the peer is probed at {@link #probeDueNanos}. One that is down gets only the regular heartbeats. */
   private boolean probeScheduled;
@@ -110,7 +114,7 @@ final class PeerState {
 
   /** Forgets the unanswered probes, and sends the next at {@code dueNanos} unless a heartbeat arrives first. */
   void restartProbes(long dueNanos) {
-    probeCount = 0;
+    resetProbeCount();
     probeDueNanos = dueNanos;
     probeScheduled = true;
   }
@@ -125,10 +129,25 @@ final class PeerState {
     return probeCount > 0;
   }
 
+  /** Returns whether a probe has been repeated. May be called from any thread. */
+  boolean isAnswerOverdue() {
+    return answerOverdue;
+  }
+
+  /** Runs {@code listener} once no answer is overdue. */
+  void addAnswerListener(Runnable listener) {
+    if (answerOverdue) {
+      answerListeners.add(listener);
+    } else {
+      listener.run();
+    }
+  }
+
   /** Counts a probe that is due. Returns false, and ends the probes, if the peer has left too many unanswered. */
   boolean tryCountProbe(long nextDueNanos) {
     probeDueNanos = nextDueNanos;
     probeScheduled = ++probeCount <= MAX_PROBE_COUNT;
+    answerOverdue = probeCount > 1;
     return probeScheduled;
   }
 
@@ -146,7 +165,14 @@ final class PeerState {
     up = false;
     reportedDown = false;
     heard = false;
-    probeCount = 0;
+    resetProbeCount();
     probeScheduled = false;
+  }
+
+  private void resetProbeCount() {
+    probeCount = 0;
+    answerOverdue = false;
+    answerListeners.forEach(Runnable::run);
+    answerListeners.clear();
   }
 }

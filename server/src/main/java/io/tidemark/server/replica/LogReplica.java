@@ -53,6 +53,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogReplica.class);
+  private static final StatusResponse.KnownLeader NO_LEADER = new StatusResponse.KnownLeader(0, 0, 0);
   private static final long REOPEN_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long REMOVAL_CHECK_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -76,9 +77,9 @@ public final class LogReplica {
   private boolean stopping;
   private volatile boolean discardingFiles;
   private String failureReason = "";
-  private volatile int leaderId;
   /** A copy of the setting {@code key-conditions}, so that other threads than the log's hash the keys. */
   private volatile boolean hashesKeys;
+  private volatile StatusResponse.KnownLeader leader = NO_LEADER;
 
   LogReplica(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory, NodeServices services,
       EventLoopContext loop, LogDescriptor descriptor, NodeSpace.Account spaceAccount, BootNonce bootNonce,
@@ -106,7 +107,12 @@ public final class LogReplica {
 
   /** Returns the leader that the replica last knew, or 0. May be called from any thread. */
   public int getLeaderId() {
-    return leaderId;
+    return leader.leaderId();
+  }
+
+  /** Like {@link #getLeaderId}, with the term. */
+  public StatusResponse.KnownLeader getKnownLeader() {
+    return leader;
   }
 
   /** Returns the state machine while the replica runs. Only for use on the replica's event loop. */
@@ -250,8 +256,8 @@ public final class LogReplica {
     return spaceAccount;
   }
 
-  void setLeaderId(int nodeId) {
-    leaderId = nodeId;
+  void setKnownLeader(long term, int nodeId) {
+    leader = new StatusResponse.KnownLeader(descriptor.logId(), term, nodeId);
   }
 
   /** Only for use on the replica's event loop. */
@@ -399,7 +405,7 @@ public final class LogReplica {
 
   private void endRun(ReplicaIncarnation current) {
     run = null;
-    leaderId = 0;
+    leader = NO_LEADER;
     current.close(this::onFilesReleased);
   }
 

@@ -324,7 +324,7 @@ final class ReplicaIncarnation implements ReplicaHost {
     replica.drain();
     services.onDrained();
     if (owner.getLeaderId() != replica.getRaft().getLeaderId()) {
-      owner.setLeaderId(replica.getRaft().getLeaderId());
+      owner.setKnownLeader(replica.getRaft().getTerm(), replica.getRaft().getLeaderId());
     }
     sleep.updateState(isCheckDue);
     active |= !sleep.isAsleep() || !isCheckDue;

@@ -3,9 +3,11 @@ package io.tidemark.server.replica;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.replica.Replica;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.StatusResponse;
+import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.service.ReplicaContext;
@@ -27,11 +29,13 @@ final class StatusService implements ReplicaService {
 
   private final Replica replica;
   private final EventLoop eventLoop;
+  private final NodeDirectory nodeDirectory;
   private final List<Waiter> waiters = new ArrayList<>();
 
   StatusService(ReplicaContext context) {
     replica = context.replica();
     eventLoop = context.eventLoop();
+    nodeDirectory = context.nodeDirectory();
   }
 
   @Override
@@ -72,7 +76,7 @@ final class StatusService implements ReplicaService {
     if (isDue) {
       waiter.responder().respond(new StatusResponse.ReplicaReport(replica.getStatus(),
           raft.getWatermarks().getVisible().getIndex() + 1, replica.getRetention().getBudgetBytes(),
-          eventLoop.getNanoTime()));
+          eventLoop.getNanoTime(), nodeDirectory.getClusterFormat() >= FormatVersion.V3));
     }
     return isDue;
   }

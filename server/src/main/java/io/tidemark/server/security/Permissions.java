@@ -72,6 +72,7 @@ public final class Permissions {
       case NodeRequest.SetNodeState _ -> Permission.CLUSTER_ADMIN;
       case NodeRequest.ListMoves _ -> Permission.AUTHENTICATED;
       case NodeRequest.DescribeNode _ -> Permission.CLUSTER_ADMIN;
+      case NodeRequest.ListLeaders _ -> Permission.AUTHENTICATED;
       case NodeRequest.ListNodes _ -> Permission.AUTHENTICATED;
       case NodeRequest.Ping _ -> Permission.AUTHENTICATED;
       case NodeRequest.DescribeCluster _ -> Permission.AUTHENTICATED;

@@ -133,6 +133,7 @@ final class RequestGuard implements ConnectionListener {
             security.authorize(request.reader(), Permission.of(Right.READ, request.logName()))
                 .thenAccept(denial -> responder.respond(denial.isPresent() ? denial.get() : Response.DONE));
         case NodeRequest.ListLogs request -> listVisibleLogs(request, responder);
+        case NodeRequest.ListLeaders request -> listVisibleLeaders(request, responder);
         case NodeRequest.ListMoves request -> listVisibleMoves(request, responder);
         default -> {
           if (message instanceof LogRequest.Subscribe) {
@@ -213,6 +214,11 @@ final class RequestGuard implements ConnectionListener {
         ? new Response.LogList(list.logs().stream().filter(log -> isVisible(log.name())).toList(),
             list.nextLogId())
         : response));
+  }
+
+  private void listVisibleLeaders(NodeRequest.ListLeaders request, Responder responder) {
+    metadata.submitRequest(new NodeRequest.ListLeaders(request.logIds().stream().distinct()
+        .filter(logId -> metadata.findReplicaName(logId).filter(this::isVisible).isPresent()).toList()), responder);
   }
 
   /** The totals describe the nodes, which every user may list. The reason for a blockage may name any log. */

@@ -4,16 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.simulation.network.Envelope;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 /**
  * The messages and flushes that a paused rack costs for each log that loses its leader. The limits hold at any size;
@@ -34,11 +40,12 @@ class FailoverCostTest {
     appendToEachLog(sessions);
     cluster.runFor(Duration.ofSeconds(4));
     cluster.getNetwork().addObserver(this::countFrame);
-    long startFlushCount = countFlushes();
+    // Each replica outside the rack also flushes the appended record.
+    long startFlushCount = countFlushes() + LOG_COUNT * 5L * 2 / 3;
     long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     long startNanos = cluster.getNowNanos();
 
-    cluster.getNodes().stream().filter(node -> node.getInfo().rack().equals("rack-1")).forEach(SimulatedNode::pause);
+    pauseRack();
     appendToEachLog(sessions);
 
     Duration duration = Duration.ofNanos(cluster.getNowNanos() - startNanos);
@@ -55,6 +62,56 @@ class FailoverCostTest {
     }
     assertThat(duration).isLessThan(Duration.ofSeconds(1));
     assertThat(campaigns.size() / electionCount).as("campaigns per election").isBetween(1.0, 1.1);
+    assertThat(flushCount).as("flushes per election").isLessThan(8);
+  }
+
+  @Test
+  void clientLearnsOtherSuccessorsBeforeItNeedsThem() {
+    List<AsyncSession> sessions = cluster.createLogsWithSessions(LOG_COUNT);
+    Map<Integer, List<AsyncSession>> sessionsByLeaderId = new TreeMap<>();
+    AtomicInteger receiverId = new AtomicInteger();
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.message() instanceof LogRequest.Append && frame.senderId() > NODE_COUNT) {
+        receiverId.set(frame.receiverId());
+      }
+    });
+    for (AsyncSession session : sessions) {
+      appendToEachLog(List.of(session));
+      sessionsByLeaderId.computeIfAbsent(receiverId.get(), _ -> new ArrayList<>()).add(session);
+    }
+    List<AsyncSession> affected = sessionsByLeaderId.get(receiverId.get());
+    cluster.runFor(Duration.ofSeconds(2));
+
+    cluster.getNode(receiverId.get()).pause();
+    appendToEachLog(affected.subList(0, 1));
+    // The nodes that have no replica of that log miss the paused node only at its next heartbeat.
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.getNetwork().addObserver(this::countFrame);
+    long startNanos = cluster.getNowNanos();
+    appendToEachLog(affected);
+
+    assertThat(affected).hasSizeGreaterThan(3);
+    assertThat(Duration.ofNanos(cluster.getNowNanos() - startNanos)).isLessThan(Duration.ofMillis(30));
+    assertThat(frameCountsByType).doesNotContainKey("DescribeReplica");
+  }
+
+  @Test
+  void newClientWaitsForAtMostOnePausedBootstrapNode() {
+    cluster.createLogsWithSessions(1);
+    pauseRack();
+    cluster.runFor(Duration.ofSeconds(2));
+    List<SimulatedNode> bootstrap = Stream.of(1, 4, 7, 2).map(cluster::getNode).toList();
+    long startNanos = cluster.getNowNanos();
+
+    cluster.awaitAll(IntStream.rangeClosed(1, 20).mapToObj(number -> cluster.createClient(number, bootstrap)
+        .getAsyncClient().callAnyNode(new NodeRequest.Ping(), LargeCluster.TIMEOUT)).toList());
+
+    // The check that two bootstrap nodes belong to one cluster takes 250 ms for each of the three paused ones.
+    assertThat(Duration.ofNanos(cluster.getNowNanos() - startNanos)).isLessThan(Duration.ofMillis(800 + 3 * 250));
+  }
+
+  private void pauseRack() {
+    cluster.getNodes().stream().filter(node -> node.getInfo().rack().equals("rack-1")).forEach(SimulatedNode::pause);
   }
 
   private void appendToEachLog(List<AsyncSession> sessions) {

@@ -152,8 +152,13 @@ final class LargeCluster {
 
   /** Returns a client that knows one node at first. */
   SimulatedClient createClient(int nodeId) {
-    return new SimulatedClient(world, CLIENT_HOST_ID + nodeId, List.of(getNode(nodeId).getInfo().address()),
-        ClientOptions.DEFAULTS);
+    return createClient(nodeId, List.of(getNode(nodeId)));
+  }
+
+  /** Returns a client with these bootstrap nodes. Each client needs another positive {@code clientNumber}. */
+  SimulatedClient createClient(int clientNumber, List<SimulatedNode> bootstrap) {
+    return new SimulatedClient(world, CLIENT_HOST_ID + clientNumber,
+        bootstrap.stream().map(node -> node.getInfo().address()).toList(), ClientOptions.DEFAULTS);
   }
 
   private SimulatedNode createNode(int nodeId, String address) {

@@ -52,7 +52,7 @@ class PausedRackTest {
           maxMillis, maxFirstMillis);
     }
     assertThat(maxMillis).as("slowest append").isLessThan(2_000);
-    assertThat(maxFirstMillis).as("slowest lookup, opening and append of a new client").isLessThan(4_000);
+    assertThat(maxFirstMillis).as("slowest lookup, opening and append of a new client").isLessThan(3_000);
   }
 
   private static CompletableFuture<AsyncSession> openSession(AsyncClient client,

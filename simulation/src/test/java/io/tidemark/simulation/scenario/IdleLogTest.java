@@ -115,6 +115,22 @@ class IdleLogTest extends Scenario {
   }
 
   @Test
+  void sleepsWhileFollowerIsProbedAndUpdatesItOnceItAnswers() {
+    MessageRule lostEntries = filter.holdMessagesTo(nodeE, ConsensusMessage.FromLeader.class);
+    nodeE.pause();
+    long offset = producer.appendRecord();
+    cluster.runFor(ofMillis(200));
+    consensusMessageCount = 0;
+    cluster.runFor(ofMillis(200));
+    assertThat(consensusMessageCount).isZero();
+
+    lostEntries.remove();
+    nodeE.resume();
+
+    cluster.runUntil("the entry on node E", () -> getStatus(nodeE).visibleOffset() > offset, ofMillis(300));
+  }
+
+  @Test
   void sendsNoReceiptsForRegularHeartbeats() {
     List<Message> messages = new ArrayList<>();
     cluster.getNetwork().addObserver(frame -> {

@@ -108,6 +108,21 @@ class ReachableMajorityTest extends Scenario {
         .isEqualTo(Response.DONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {700, 1500})
+  void replacesLeaderWhoseDelayExceedsTheTransferTimeout(int delayMillis) {
+    // A sudden delay of this size would end the leadership through the election timeout.
+    for (int millis = 100; millis <= delayMillis; millis += 100) {
+      cluster.getNetwork().delayOutput(nodeA.getNodeId(), ofMillis(millis));
+      appendFor(ofMillis(200));
+    }
+    assertThat(isLeader(nodeA)).isTrue();
+
+    appendFor(ofSeconds(15));
+
+    assertThat(cluster.awaitLeader(logId)).isNotSameAs(nodeA);
+  }
+
   @Test
   void slowLeaderSkipsDrainedVoter() {
     cluster.awaitResult(cluster.getClient().getAsyncClient()
