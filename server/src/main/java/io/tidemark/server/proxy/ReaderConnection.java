@@ -37,7 +37,7 @@ final class ReaderConnection implements ConnectionListener {
     switch (message) {
       case LogRequest.Subscribe request -> subscriptions.openSubscription(
           subscription -> context.getEventLoop().execute(() -> admitSubscription(connection, request, subscription)),
-          connection, requestId, request, resources.getReadQuota(request.logId()));
+          connection, requestId, request, resources);
       case StreamControl control -> subscriptions.controlSubscription(requestId, control);
       case NodeRequest.Ping _ -> connection.send(requestId, Response.DONE);
       default -> connection.send(requestId, Failure.of(ErrorCode.INVALID_ARGUMENT, context.getServerName()

@@ -16,6 +16,7 @@ import io.tidemark.server.repair.TrustService;
 import io.tidemark.server.retention.RetentionService;
 import io.tidemark.server.runtime.CatchUpBudget;
 import io.tidemark.server.runtime.Deadlines;
+import io.tidemark.server.runtime.ReaderEgress;
 import io.tidemark.server.service.ReplicaContext;
 import io.tidemark.server.service.ReplicaService;
 import java.util.List;
@@ -33,6 +34,7 @@ final class ReplicaServices {
   private final LeaderSampler sampler;
   private final ReplicaRecordSource recordSource;
   private final FanOut fanOut;
+  private final ReaderEgress readerEgress;
   private final ReplicaRequests requests;
 
   ReplicaServices(LogReplica owner, ReplicaIncarnation.Setup setup, Replica replica, Executor guardedExecutor) {
@@ -49,6 +51,7 @@ final class ReplicaServices {
         new TrustService(context), new LeadershipService(context), new StatusService(context),
         new OutageReporter(context), new ReadStateService(context));
     sampler = new LeaderSampler(setup.descriptor().logId(), replica.getRaft(), retention, node.peerHealth());
+    readerEgress = node.resources().getReaderEgress();
     recordSource = new ReplicaRecordSource(replica);
     fanOut = new FanOut(recordSource,
         new ReadContext("node " + config.nodeId(), setup.descriptor().name(), loop.eventLoop(), guardedExecutor,
@@ -84,6 +87,8 @@ final class ReplicaServices {
     if (entry.header().type() == EntryType.DATA) {
       catchUpBudget.recordAppend(entry.getSize(), context.replica().getRaft().getUnflushedBytes(),
           context.eventLoop().getNanoTime());
+      readerEgress.recordAppliedEntry(entry.getSize(),
+          context.eventLoop().getTimeMillis() - entry.header().timeMillis());
       if (fanOut.hasSubscriptions()) {
         fanOut.addRecords(recordSource.retainChunk(entry), entry.getSize());
       }

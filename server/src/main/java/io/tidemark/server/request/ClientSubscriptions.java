@@ -1,12 +1,14 @@
 package io.tidemark.server.request;
 
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.StreamControl;
+import io.tidemark.server.read.PacedConnection;
 import io.tidemark.server.read.Subscription;
+import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.transport.Connection;
-import io.tidemark.transport.MemoryQuota;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,14 +28,19 @@ public final class ClientSubscriptions {
 
   /** Creates a subscription and passes it to {@code source}, unless the connection may not have it. */
   public void openSubscription(Consumer<Subscription> source, Connection connection, long requestId,
-      LogRequest.Subscribe request, MemoryQuota readQuota) {
+      LogRequest.Subscribe request, NodeResources resources) {
     if (subscriptions.size() >= MAX_SUBSCRIPTIONS || subscriptions.containsKey(requestId)) {
       connection.send(requestId, Failure.of(ErrorCode.LIMIT_EXCEEDED, "request id " + requestId
           + " is in use, or the connection has " + MAX_SUBSCRIPTIONS + " subscriptions; close some"));
       return;
     }
-    Subscription subscription = new Subscription(connection, requestId, request,
-        readQuota, () -> subscriptions.remove(requestId));
+    var paced = new PacedConnection(connection, resources.getReaderEgress());
+    // The nodes follow the metadata log through subscriptions, which must not wait behind those of readers.
+    Subscription subscription = new Subscription(request.logId() == LogDescriptor.METADATA_LOG_ID ? connection : paced,
+        requestId, request, resources.getReadQuota(request.logId()), () -> {
+          subscriptions.remove(requestId);
+          paced.discardFrames();
+        });
     subscriptions.put(requestId, subscription);
     source.accept(subscription);
   }

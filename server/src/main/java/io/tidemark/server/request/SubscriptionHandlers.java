@@ -21,7 +21,7 @@ record SubscriptionHandlers(ReplicaManager replicas, MetadataService metadata) {
     MemoryQuota quota = replicas.getResources().getReadQuota(request.logId());
     context.client().getRouter().routeRequest(request, context,
         replica -> subscriptions.openSubscription(replica::submitSubscription, context.connection(),
-            context.requestId(), request, quota),
+            context.requestId(), request, replicas.getResources()),
         location -> {
           var subscription = new ForwardedSubscription(replicas.getLoopContext(request.logId()), quota,
               context.connection(), request, context.responder());

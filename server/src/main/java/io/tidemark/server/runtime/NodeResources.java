@@ -26,6 +26,7 @@ public final class NodeResources {
   private final MemoryQuota httpRecordQuota;
   private final ResponseBudget responseBudget;
   private final OpenRequestLimit openRequestLimit;
+  private final ReaderEgress readerEgress;
   private final Map<EventLoop, DecompressionScheduler> schedulersByLoop = new ConcurrentHashMap<>();
 
   public NodeResources(ResourceLimits limits, EventLoop timerLoop) {
@@ -36,6 +37,7 @@ public final class NodeResources {
     catalogReadQuota = new MemoryQuota(Long.MAX_VALUE, timerLoop);
     httpReceiveQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop);
     httpRecordQuota = new MemoryQuota(limits.heapBytes() / 4, timerLoop);
+    readerEgress = new ReaderEgress(timerLoop);
     openRequestLimit = new OpenRequestLimit(limits.heapBytes() / 16 / OPEN_REQUEST_BYTES);
     responseBudget = new ResponseBudget(Math.max(limits.directBytes() / 16, Limits.MAX_FRAME_BYTES / 2),
         () -> readQuota.getUsedBytes() + catalogReadQuota.getUsedBytes());
@@ -62,6 +64,10 @@ public final class NodeResources {
 
   public DecompressionScheduler getDecompressionScheduler(EventLoop loop) {
     return schedulersByLoop.computeIfAbsent(loop, DecompressionScheduler::new);
+  }
+
+  public ReaderEgress getReaderEgress() {
+    return readerEgress;
   }
 
   public OpenRequestLimit getOpenRequestLimit() {

@@ -1,0 +1,106 @@
+package io.tidemark.server.read;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.util.NetUtil;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.server.runtime.ReaderEgress;
+import io.tidemark.transport.Connection;
+import io.tidemark.transport.EventLoop;
+import java.net.InetAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** One subscription's view of its connection, whose records wait for the node's {@link ReaderEgress}. */
+public final class PacedConnection implements Connection {
+  private record Frame(long requestId, Message message, List<ByteBuf> payload, long sizeBytes) {}
+
+  private final Connection connection;
+  private final ReaderEgress egress;
+  private final boolean usesNetwork;
+  /** The first has requested its turn. Used on the connection's event loop. */
+  private final Deque<Frame> frames = new ArrayDeque<>();
+  private long waitingBytes;
+
+  public PacedConnection(Connection connection, ReaderEgress egress) {
+    this.connection = connection;
+    this.egress = egress;
+    InetAddress peer = NetUtil.createInetAddressFromIpAddressString(connection.getPeerHost());
+    usesNetwork = peer != null && !peer.isLoopbackAddress();
+  }
+
+  @Override
+  public void send(long requestId, Message message, List<ByteBuf> payload) {
+    if (!usesNetwork) {
+      connection.send(requestId, message, payload);
+      return;
+    }
+    long sizeBytes = 0;
+    for (ByteBuf buffer : payload) {
+      sizeBytes += buffer.readableBytes();
+    }
+    frames.add(new Frame(requestId, message, payload, sizeBytes));
+    waitingBytes += sizeBytes;
+    if (message instanceof Failure || frames.size() == 1 && egress.findLimit().isEmpty()) {
+      // A failure ends the subscription, and describes the offset after all its records.
+      while (!frames.isEmpty()) {
+        sendFirstFrame();
+      }
+    } else if (frames.size() == 1) {
+      requestTurn();
+    }
+  }
+
+  /** Drops the waiting frames of a subscription that has ended. */
+  public void discardFrames() {
+    frames.forEach(frame -> frame.payload().forEach(ByteBuf::release));
+    frames.clear();
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return connection.getEventLoop();
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return connection.getQueuedBytes() + waitingBytes;
+  }
+
+  @Override
+  public long getSendProgress() {
+    return connection.getSendProgress();
+  }
+
+  @Override
+  public void setReading(boolean reading) {
+    connection.setReading(reading);
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+
+  private void requestTurn() {
+    while (!frames.isEmpty() && frames.getFirst().sizeBytes() == 0) {
+      sendFirstFrame();
+    }
+    if (!frames.isEmpty()) {
+      egress.requestTurn(frames.getFirst().sizeBytes(), () -> getEventLoop().execute(() -> {
+        if (!frames.isEmpty()) {
+          sendFirstFrame();
+          requestTurn();
+        }
+      }));
+    }
+  }
+
+  private void sendFirstFrame() {
+    Frame frame = frames.remove();
+    waitingBytes -= frame.sizeBytes();
+    egress.recordSentBytes(frame.sizeBytes());
+    connection.send(frame.requestId(), frame.message(), frame.payload());
+  }
+}

@@ -1,0 +1,106 @@
+package io.tidemark.server.runtime;
+
+import io.tidemark.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.OptionalDouble;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Gives replication priority over readers on a node's network. It feeds a {@link ReaderRateController}, and while that
+ * sets a limit, lets the readers' messages leave in turn at that rate. Thread-safe.
+ */
+public final class ReaderEgress {
+  private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** Outlasts an election, after which the appends need the network most. */
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** Unused rate accumulates for this long, which makes up for late timers. */
+  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private record Turn(long sizeBytes, Runnable send) {}
+
+  private final EventLoop timerLoop;
+  private final LongAdder sentBytes = new LongAdder();
+  private final Deque<Turn> turns = new ArrayDeque<>();
+  private final ReaderRateController controller = new ReaderRateController();
+  private volatile double limit = ReaderRateController.UNLIMITED;
+  /** When the turns granted so far will have been paid for. */
+  private long paidNanos;
+  private boolean sampling;
+  private long sampleStartNanos;
+  private long entryCount;
+  private long entryBytes;
+  private double ageSumMillis;
+
+  public ReaderEgress(EventLoop timerLoop) {
+    this.timerLoop = timerLoop;
+    paidNanos = timerLoop.getNanoTime();
+  }
+
+  /** Returns the limit in bytes per second, if there is one. */
+  public OptionalDouble findLimit() {
+    double current = limit;
+    return current == ReaderRateController.UNLIMITED ? OptionalDouble.empty() : OptionalDouble.of(current);
+  }
+
+  /** Notes that a replica has applied an entry {@code ageMillis} after the time that its leader gave it. */
+  public synchronized void recordAppliedEntry(long sizeBytes, long ageMillis) {
+    if (!sampling) {
+      sampling = true;
+      sampleStartNanos = timerLoop.getNanoTime();
+      sentBytes.reset();
+      timerLoop.schedule(SAMPLE_INTERVAL_NANOS, this::takeSample);
+    }
+    entryCount++;
+    entryBytes += sizeBytes;
+    ageSumMillis += (double) ageMillis;
+  }
+
+  /** Counts bytes that were passed to a reader's connection. */
+  public void recordSentBytes(long sizeBytes) {
+    sentBytes.add(sizeBytes);
+  }
+
+  /** Runs {@code send} in a later task, on any thread, once the limit allows {@code sizeBytes} more. */
+  public void requestTurn(long sizeBytes, Runnable send) {
+    timerLoop.execute(() -> {
+      turns.add(new Turn(sizeBytes, send));
+      if (turns.size() == 1) {
+        grantTurns();
+      }
+    });
+  }
+
+  private void grantTurns() {
+    long nowNanos = timerLoop.getNanoTime();
+    long debtNanos = Math.max(paidNanos - nowNanos, -BURST_NANOS);
+    while (!turns.isEmpty() && (debtNanos <= 0 || findLimit().isEmpty())) {
+      Turn turn = turns.remove();
+      debtNanos = Math.min(debtNanos, 0) + Math.round(turn.sizeBytes() * 1e9 / limit);
+      turn.send().run();
+    }
+    paidNanos = nowNanos + debtNanos;
+    if (!turns.isEmpty()) {
+      timerLoop.schedule(Math.min(debtNanos, SAMPLE_INTERVAL_NANOS), this::grantTurns);
+    }
+  }
+
+  private synchronized void takeSample() {
+    long elapsedNanos = timerLoop.getNanoTime() - sampleStartNanos;
+    if (entryCount > 0) {
+      limit = controller.addSample(ageSumMillis / entryCount, sentBytes.sumThenReset() * 1e9 / elapsedNanos,
+          entryBytes * 1e9 / elapsedNanos);
+      sampleStartNanos += elapsedNanos;
+      entryCount = 0;
+      entryBytes = 0;
+      ageSumMillis = 0;
+    } else if (elapsedNanos > IDLE_TIMEOUT_NANOS) {
+      controller.removeLimit();
+      limit = ReaderRateController.UNLIMITED;
+      sampling = false;
+      return;
+    }
+    timerLoop.schedule(SAMPLE_INTERVAL_NANOS, this::takeSample);
+  }
+}
