@@ -40,6 +40,11 @@
       <fileMode>0644</fileMode>
     </file>
     <file>
+      <source>deploy/tidemark-proxy.service</source>
+      <outputDirectory>deploy</outputDirectory>
+      <fileMode>0644</fileMode>
+    </file>
+    <file>
       <source>deploy/Dockerfile</source>
       <outputDirectory>deploy</outputDirectory>
       <fileMode>0644</fileMode>

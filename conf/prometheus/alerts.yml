@@ -157,3 +157,27 @@ groups:
         annotations:
           summary: The certificate of {{ $labels.instance }} expires within 14 days
           runbook: docs/monitoring.md#tidemarkcertificateexpiring
+
+      - alert: TidemarkProxyLagging
+        expr: min by (job, proxy) (tidemark_proxy_lag_records) > 10000
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The read proxy at {{ $labels.proxy }} is {{ $value }} records behind
+          runbook: docs/monitoring.md#tidemarkproxylagging
+
+      - alert: TidemarkProxyMissing
+        expr: max by (job, proxy) (tidemark_proxy_readers offset 15m) unless on (job, proxy) tidemark_proxy_readers
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: No node hears from the read proxy at {{ $labels.proxy }} any more
+          runbook: docs/monitoring.md#tidemarkproxymissing
+
+      - alert: TidemarkReadersLimited
+        expr: tidemark_reader_limit_bytes_per_second < +Inf
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Readers request more than {{ $labels.instance }} can send without delaying appends
+          runbook: docs/monitoring.md#tidemarkreaderslimited

@@ -37,6 +37,6 @@ public final class ClusterResults {
   public static JsonObject convertProxy(ProxyInfo proxy) {
     return new JsonObject().put("address", proxy.address().toString()).put("rack", proxy.rack())
         .put("reader_count", proxy.readerCount()).put("lag_records", proxy.lagRecords())
-        .put("staleness_ms", proxy.stalenessMillis());
+        .put("staleness_millis", proxy.stalenessMillis());
   }
 }

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
 class MonitoringTest {
   @RegisterExtension
   static final SharedNode NODE = new SharedNode();
@@ -55,13 +57,27 @@ class MonitoringTest {
   @Test
   void alertsAndDocumentationNameTheExportedMetrics() throws IOException {
     api.send("POST", "logs/" + NODE.createLog() + "/consumers", "{'name':'indexer','from':0}").assertSuccess();
-    String metrics = api.get("/metrics").text();
+    String metrics;
+    try (var _ = NODE.startProxy()) {
+      metrics = api.get("/metrics").text();
+    }
     String alerts = Files.readString(HOME.resolve("conf/prometheus/alerts.yml"));
     String manual = Files.readString(HOME.resolve("docs/monitoring.md"));
 
     assertThat(findAll("(tidemark_\\w+)", metrics)).containsAll(findAll("(tidemark_\\w+)", alerts));
     assertThat(findAll("`(tidemark_\\w+)`", manual)).isEqualTo(findAll("# TYPE (tidemark_\\w+)", metrics));
     assertThat(findAll("### (Tidemark\\w+)", manual)).isNotEmpty().isEqualTo(findAll("alert: (\\w+)", alerts));
+  }
+
+  @Test
+  void listsProxiesAndRefusesToReadThroughOtherAddress() throws IOException {
+    String path = "/api/v1/logs/" + NODE.createLog() + "/records?proxy=";
+    try (var _ = NODE.startProxy()) {
+      JsonNode proxies = api.get("/api/v1/proxies").assertSuccess().getJson();
+
+      assertThat(proxies.get(0).get("rack").asString()).isEqualTo("a");
+      assertThat(api.get(path + NODE.getHttpAddress()).status()).isEqualTo(400);
+    }
   }
 
   @Test

@@ -1,9 +1,13 @@
 package io.tidemark.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ProxyConfig;
 import io.tidemark.server.process.NodeProcess;
+import io.tidemark.server.process.ProxyProcess;
 import io.tidemark.server.runtime.NodeResources;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,6 +18,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** The only node of a cluster and its HTTP listener, in this process. */
 final class TestNode implements AutoCloseable {
@@ -62,6 +68,22 @@ final class TestNode implements AutoCloseable {
 
   TidemarkClient connectNativeClient() {
     return TidemarkClient.connect(config.listenAddress().toString());
+  }
+
+  /** Starts a read proxy, and returns once the node lists it. */
+  ProxyProcess startProxy() throws IOException {
+    Address address;
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address("127.0.0.1", socket.getLocalPort());
+    }
+    ProxyProcess proxy = ProxyProcess.start(ProxyConfig.parse(Map.of("bootstrap", config.listenAddress().toString(),
+        "address", address.toString(), "rack", "a", "tail-cache-bytes", "1MiB")));
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+    while (process.getNode().listProxies().stream().noneMatch(listed -> listed.address().equals(address))) {
+      assertThat(deadlineNanos - System.nanoTime()).as("the time left for the announcement").isPositive();
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+    }
+    return proxy;
   }
 
   /** Returns a connection that has sent {@code request}, whose lines end in line feeds. */

@@ -2,7 +2,9 @@ package io.tidemark.server;
 
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.protocol.model.ProxyInfo;
 import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.loop.NodeServices;
@@ -135,6 +137,11 @@ public final class Node {
 
   public FetchRanges getFetchRanges() {
     return services.fetchRanges();
+  }
+
+  /** Returns the read proxies that have announced themselves to this node. */
+  public List<ProxyInfo> listProxies() {
+    return services.proxies().findProxies(new NodeRequest.ProxySearch(false, ""), "").proxies();
   }
 
   public NodeDirectory getNodeDirectory() {

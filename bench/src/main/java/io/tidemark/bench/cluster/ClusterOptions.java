@@ -15,8 +15,10 @@ import java.util.stream.IntStream;
  * @param basePort the first port; each node takes {@link #PORTS_PER_NODE} consecutive ports
  * @param settings node settings that apply to every node
  * @param tls whether the cluster gets a certificate authority, and requires TLS and authentication
+ * @param readProxyCount the number of read proxies, each of which takes as many ports as a node
  */
-public record ClusterOptions(int nodeCount, int rackCount, int basePort, Map<String, String> settings, boolean tls) {
+public record ClusterOptions(int nodeCount, int rackCount, int basePort, Map<String, String> settings, boolean tls,
+    int readProxyCount) {
   /** The first port of a node is its address; the others are reserved for its Kafka and HTTP listeners. */
   public static final int PORTS_PER_NODE = 3;
 
@@ -35,7 +37,11 @@ public record ClusterOptions(int nodeCount, int rackCount, int basePort, Map<Str
     if (rackCount < 1) {
       throw new IllegalArgumentException("rack count " + rackCount + " must be at least 1");
     }
-    int maxBasePort = MAX_PORT + 1 - nodeCount * PORTS_PER_NODE;
+    if (readProxyCount < 0 || readProxyCount > MAX_NODE_COUNT) {
+      throw new IllegalArgumentException(
+          "read proxy count " + readProxyCount + " is outside [0, " + MAX_NODE_COUNT + "]");
+    }
+    int maxBasePort = MAX_PORT + 1 - (nodeCount + readProxyCount) * PORTS_PER_NODE;
     if (basePort < 1 || basePort > maxBasePort) {
       throw new IllegalArgumentException(
           "base port " + basePort + " is outside [1, " + maxBasePort + "], the range for " + nodeCount + " nodes");
@@ -49,6 +55,11 @@ public record ClusterOptions(int nodeCount, int rackCount, int basePort, Map<Str
     }
   }
 
+  /** Creates the options of a cluster without read proxies. */
+  public ClusterOptions(int nodeCount, int rackCount, int basePort, Map<String, String> settings, boolean tls) {
+    this(nodeCount, rackCount, basePort, settings, tls, 0);
+  }
+
   /** Creates the options of a cluster without TLS. */
   public ClusterOptions(int nodeCount, int rackCount, int basePort, Map<String, String> settings) {
     this(nodeCount, rackCount, basePort, settings, false);
@@ -56,12 +67,17 @@ public record ClusterOptions(int nodeCount, int rackCount, int basePort, Map<Str
 
   /** Returns these options with another base port. */
   public ClusterOptions withBasePort(int newBasePort) {
-    return new ClusterOptions(nodeCount, rackCount, newBasePort, settings, tls);
+    return new ClusterOptions(nodeCount, rackCount, newBasePort, settings, tls, readProxyCount);
   }
 
   /** Returns these options with other node settings. */
   public ClusterOptions withSettings(Map<String, String> newSettings) {
-    return new ClusterOptions(nodeCount, rackCount, basePort, newSettings, tls);
+    return new ClusterOptions(nodeCount, rackCount, basePort, newSettings, tls, readProxyCount);
+  }
+
+  /** Returns these options with another number of read proxies. */
+  public ClusterOptions withReadProxyCount(int count) {
+    return new ClusterOptions(nodeCount, rackCount, basePort, settings, tls, count);
   }
 
   /** Returns the nodes, assigned to the racks in turn. */

@@ -10,10 +10,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+
 /** The certificate authority of a local cluster that uses TLS, in the cluster's subdirectory {@code tls}. */
 public final class LocalCertificates {
   public static final String DIRECTORY_NAME = "tls";
   private static final String ADMIN_USER = "admin";
+  private static final List<String> HOSTS = List.of("localhost", "127.0.0.1");
 
   private LocalCertificates() {}
 
@@ -38,10 +40,21 @@ public final class LocalCertificates {
     issueNodeCertificate(CertificateAuthority.open(clusterDirectory.resolve(DIRECTORY_NAME)), nodeId, settings);
   }
 
+  /** Issues the certificate of a read proxy, and points its settings to it. */
+  static void addProxyCertificate(Path clusterDirectory, String name, Map<String, String> settings) throws IOException {
+    CertificateAuthority.open(clusterDirectory.resolve(DIRECTORY_NAME)).issueProxyCertificate(name, HOSTS,
+        CertificateAuthority.DEFAULT_VALIDITY);
+    addFileSettings(Identity.ofProxy(name), settings);
+  }
+
   private static void issueNodeCertificate(CertificateAuthority authority, int nodeId, Map<String, String> settings)
       throws IOException {
-    authority.issueNodeCertificate(nodeId, List.of("localhost", "127.0.0.1"), CertificateAuthority.DEFAULT_VALIDITY);
-    TlsFiles files = CertificateFiles.getFiles(Path.of("..", DIRECTORY_NAME), Identity.ofNode(nodeId));
+    authority.issueNodeCertificate(nodeId, HOSTS, CertificateAuthority.DEFAULT_VALIDITY);
+    addFileSettings(Identity.ofNode(nodeId), settings);
+  }
+
+  private static void addFileSettings(Identity identity, Map<String, String> settings) {
+    TlsFiles files = CertificateFiles.getFiles(Path.of("..", DIRECTORY_NAME), identity);
     settings.put(NodeSetting.TLS_CA_FILE.getKey(), files.caFile().toString());
     settings.put(NodeSetting.TLS_CERTIFICATE_FILE.getKey(), files.certificateFile().orElseThrow().toString());
     settings.put(NodeSetting.TLS_KEY_FILE.getKey(), files.keyFile().orElseThrow().toString());

@@ -84,6 +84,7 @@ public final class LocalCluster {
       NodeProcess.format(node.loadConfig());
     }
     Files.writeString(directory.resolve(CLUSTER_FILE), NODE_COUNT_KEY + "=" + options.nodeCount() + "\n");
+    cluster.setProxyCount(options.readProxyCount());
     return cluster;
   }
 
@@ -110,6 +111,23 @@ public final class LocalCluster {
   /** Returns the nodes in the order of their ids, which start at 1. */
   public List<LocalNode> getNodes() {
     return nodes;
+  }
+
+  /** Returns the read proxies, whether or not they run. */
+  public List<LocalProxy> getProxies() {
+    return LocalProxy.listProxies(directory);
+  }
+
+  /** Configures further read proxies for the next {@link #start}, or kills and removes the last ones. */
+  public void setProxyCount(int count) throws IOException {
+    while (getProxies().size() < count) {
+      LocalProxy.createNextProxy(this);
+    }
+    while (getProxies().size() > count) {
+      LocalProxy proxy = getProxies().getLast();
+      proxy.kill();
+      deleteRecursively(proxy.getConfigFile().resolveSibling(""));
+    }
   }
 
   /** Returns a node, or throws {@link IllegalArgumentException}. */
@@ -160,16 +178,19 @@ public final class LocalCluster {
    */
   public void start(Duration timeout) throws IOException {
     NodeStartup.startNodes(nodes, new NodeRequest.ListLogs(0, 1, 0), timeout);
+    LocalProxy.startProxies(getProxies(), timeout);
   }
 
-  /** Stops all nodes, and returns once they have exited. */
+  /** Stops all nodes and proxies, and returns once they have exited. */
   public void stop() throws IOException {
+    NodeShutdown.stopNodes(getProxies());
     NodeShutdown.stopNodes(nodes);
   }
 
   /** Kills all nodes and deletes their files, durability markers included. Other files in the directory remain. */
   public void destroy() throws IOException {
     boolean hasCertificates = findAdminFiles().isPresent();
+    setProxyCount(0);
     for (LocalNode node : nodes) {
       node.kill();
     }
@@ -186,6 +207,15 @@ public final class LocalCluster {
         Files.delete(directory);
       }
     }
+  }
+
+  /** Returns the first port after those of all nodes and proxies. */
+  int findNextPort() throws IOException {
+    int lastPort = nodes.getLast().loadConfig().getOwnNode().address().port();
+    for (LocalProxy proxy : getProxies()) {
+      lastPort = Math.max(lastPort, proxy.loadConfig().address().port());
+    }
+    return lastPort + ClusterOptions.PORTS_PER_NODE;
   }
 
   /** Writes the configuration of one more node, and counts it in the cluster's file. */

@@ -40,7 +40,7 @@ public final class NodeAddition {
       throw new IOException("no node of the cluster in " + cluster.getDirectory() + " runs; start it first");
     }
     int nodeId = members.size() + 1;
-    Map<String, String> settings = generateSettings(cluster.getNode(1), nodeId);
+    Map<String, String> settings = generateSettings(cluster.getNode(1), nodeId, cluster.findNextPort());
     settings.put(NodeSetting.RACK.getKey(), rack.orElseGet(() -> findSmallestRack(members)));
     settings.put(NodeSetting.SEEDS.getKey(), running.reversed().stream().limit(MAX_SEED_COUNT)
         .map(member -> member.address().toString()).collect(Collectors.joining(",")));
@@ -54,11 +54,12 @@ public final class NodeAddition {
     return node;
   }
 
-  private static Map<String, String> generateSettings(LocalNode template, int nodeId) throws IOException {
+  private static Map<String, String> generateSettings(LocalNode template, int nodeId, int firstPort)
+      throws IOException {
     Map<String, String> settings = new HashMap<>(ConfigFile.readSettings(template.getConfigFile()));
     NodeInfo first = template.loadConfig().getOwnNode();
     Function<Address, String> shiftPort = address -> new Address(address.host(),
-        address.port() + (nodeId - 1) * ClusterOptions.PORTS_PER_NODE).toString();
+        address.port() + firstPort - first.address().port()).toString();
     settings.remove(NodeSetting.NODES.getKey());
     settings.put(NodeSetting.NODE_ID.getKey(), Integer.toString(nodeId));
     settings.put(NodeSetting.ADDRESS.getKey(), shiftPort.apply(first.address()));

@@ -37,11 +37,11 @@ final class NodeProbe implements AutoCloseable {
    */
   static void requireFreePorts(NodeConfig config) throws IOException {
     for (Address address : config.listListenAddresses()) {
-      requireFreePort(config.nodeId(), address);
+      requireFreePort("node " + config.nodeId(), address);
     }
   }
 
-  private static void requireFreePort(int nodeId, Address address) throws IOException {
+  static void requireFreePort(String processName, Address address) throws IOException {
     long deadlineNanos = System.nanoTime() + PORT_RELEASE_TIMEOUT.toNanos();
     while (true) {
       try (var socket = new ServerSocket()) {
@@ -50,7 +50,7 @@ final class NodeProbe implements AutoCloseable {
         return;
       } catch (BindException e) {
         if (System.nanoTime() - deadlineNanos > 0) {
-          throw new IOException("node " + nodeId + " cannot listen on " + address + ": " + e.getMessage()
+          throw new IOException(processName + " cannot listen on " + address + ": " + e.getMessage()
               + "; stop the process that uses the port, or create the cluster with another --base-port", e);
         }
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 
-/** Sends signals to nodes and waits for them to exit. */
+/** Sends signals to nodes and read proxies, and waits for them to exit. */
 final class NodeShutdown {
   private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(25);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
@@ -21,9 +21,9 @@ final class NodeShutdown {
   private NodeShutdown() {}
 
   /** Sends SIGTERM to all nodes at once, and SIGKILL to those that have not exited in time. */
-  static void stopNodes(List<LocalNode> nodes) throws IOException {
-    Map<LocalNode, ProcessHandle> processes = new LinkedHashMap<>();
-    for (LocalNode node : nodes) {
+  static void stopNodes(List<? extends LocalProcess> nodes) throws IOException {
+    Map<LocalProcess, ProcessHandle> processes = new LinkedHashMap<>();
+    for (LocalProcess node : nodes) {
       Optional<ProcessHandle> process = node.findProcess();
       if (process.isPresent()) {
         processes.put(node, process.get());
@@ -33,18 +33,18 @@ final class NodeShutdown {
       }
     }
     long deadlineNanos = System.nanoTime() + TERMINATION_TIMEOUT.toNanos();
-    for (Map.Entry<LocalNode, ProcessHandle> entry : processes.entrySet()) {
+    for (Map.Entry<LocalProcess, ProcessHandle> entry : processes.entrySet()) {
       if (!waitForExit(entry.getKey(), entry.getValue(), deadlineNanos)) {
         killNode(entry.getKey());
       }
     }
   }
 
-  static void killNode(LocalNode node) throws IOException {
+  static void killNode(LocalProcess node) throws IOException {
     Optional<ProcessHandle> process = node.findProcess();
     process.ifPresent(ProcessHandle::destroyForcibly);
     if (process.isPresent() && !waitForExit(node, process.get(), System.nanoTime() + KILL_TIMEOUT.toNanos())) {
-      throw new IOException("node " + node.getNodeId() + " still runs " + Units.formatDuration(KILL_TIMEOUT)
+      throw new IOException(node.getName() + " still runs " + Units.formatDuration(KILL_TIMEOUT)
           + " after SIGKILL; it may be blocked on a stalled disk");
     }
   }
@@ -58,7 +58,7 @@ final class NodeShutdown {
     }
   }
 
-  private static boolean waitForExit(LocalNode node, ProcessHandle process, long deadlineNanos) throws IOException {
+  private static boolean waitForExit(LocalProcess node, ProcessHandle process, long deadlineNanos) throws IOException {
     while (node.findProcess().isPresent() || holdsFiles(process)) {
       if (System.nanoTime() - deadlineNanos > 0) {
         return false;

@@ -58,6 +58,9 @@ public final class BenchCommand extends TemporaryClusterCommand {
       description = "Read replicas of each log, on nodes without a voter. Default: 0.")
   private int readReplicaCount;
 
+  @Option(names = "--read-proxies", paramLabel = "COUNT", description = "The number of local read proxies. Default: 0.")
+  private int readProxyCount;
+
   @Option(names = "--name", paramLabel = "RUN",
       description = "Run as one of several processes on an existing cluster. They meet in the log bench-RUN.")
   private @Nullable String runName;
@@ -134,9 +137,10 @@ public final class BenchCommand extends TemporaryClusterCommand {
 
   private ObjectNode runOnExistingCluster(Benchmark benchmark, String bootstrap, Optional<ProcessId> process)
       throws IOException, InterruptedException {
-    if (hasClusterOptions() || nodeCount != null || tls || !nodeAssignments.isEmpty()) {
-      throw createUsageError("--directory, --base-port, --keep, --nodes, --tls and --set apply to a new local "
-          + "cluster, but an option, TIDEMARK_CLUSTER or TIDEMARK_BOOTSTRAP selects the existing cluster " + bootstrap);
+    if (hasClusterOptions() || nodeCount != null || readProxyCount != 0 || tls || !nodeAssignments.isEmpty()) {
+      throw createUsageError("--directory, --base-port, --keep, --nodes, --read-proxies, --tls and --set apply to "
+          + "a new local cluster, but an option, TIDEMARK_CLUSTER or TIDEMARK_BOOTSTRAP selects the existing cluster "
+          + bootstrap);
     }
     Optional<Path> directory = findClusterDirectory().filter(LocalCluster::exists);
     boolean isLocal = directory.isPresent() && LocalCluster.open(directory.get()).getBootstrap().equals(bootstrap);
@@ -157,8 +161,8 @@ public final class BenchCommand extends TemporaryClusterCommand {
   private ObjectNode runOnNewCluster(Benchmark benchmark) throws IOException, InterruptedException {
     ClusterOptions defaults = ClusterOptions.DEFAULTS;
     ClusterOptions options = new ClusterOptions(Objects.requireNonNullElse(nodeCount, defaults.nodeCount()),
-        defaults.rackCount(), defaults.basePort(), parseAssignments(nodeAssignments), tls);
-    return runWithCluster(options.nodeCount(),
+        defaults.rackCount(), defaults.basePort(), parseAssignments(nodeAssignments), tls, readProxyCount);
+    return runWithCluster(options.nodeCount() + readProxyCount,
         (cluster, firstPort) -> benchmark.runOnTemporaryCluster(cluster, options.withBasePort(firstPort)));
   }
 

@@ -3,14 +3,17 @@ package io.tidemark.cli.cluster;
 import io.tidemark.api.JsonObject;
 import io.tidemark.bench.cluster.LocalCluster;
 import io.tidemark.bench.cluster.LocalNode;
+import io.tidemark.bench.cluster.LocalProxy;
 import io.tidemark.bench.cluster.NodeAddition;
 import io.tidemark.bench.cluster.NodeStatus;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.command.Converters;
 import io.tidemark.cli.command.Table;
+import io.tidemark.server.config.ProxyConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +57,32 @@ public final class ClusterCommands {
 
   @Command(name = "status", description = "Show each node's process, address and data directory.")
   static final class Status extends DirectoryCommand {
+    @Option(names = "--proxies", description = "Show the read proxies instead.")
+    private boolean showsProxies;
+
+    private record ProxyStatus(ProxyConfig config, @Nullable Long pid, Path logFile) {}
+
     @Override
     protected void run() throws IOException {
-      printStatus(openCluster().getStatus());
+      if (showsProxies) {
+        printProxies();
+      } else {
+        printStatus(openCluster().getStatus());
+      }
+    }
+
+    private void printProxies() throws IOException {
+      List<ProxyStatus> proxies = new ArrayList<>();
+      for (LocalProxy proxy : openCluster().getProxies()) {
+        proxies.add(new ProxyStatus(proxy.loadConfig(), proxy.findProcess().map(ProcessHandle::pid).orElse(null),
+            proxy.getLogFile()));
+      }
+      getOutput().printList(proxies,
+          proxy -> new JsonObject().put("address", proxy.config().address().toString())
+              .put("rack", proxy.config().rack())
+              .put("pid", proxy.pid()).put("running", proxy.pid() != null).put("log_file", proxy.logFile()),
+          new Table("ADDRESS", "RACK", "STATE", "PID"), (table, proxy) -> table.addRow(proxy.config().address(),
+              proxy.config().rack(), proxy.pid() == null ? "stopped" : "running", proxy.pid()));
     }
   }
 

@@ -26,6 +26,10 @@ final class ClusterStartCommand extends ClusterCommands.DirectoryCommand {
   @Option(names = "--racks", paramLabel = "COUNT", description = "The number of racks. Default: 3.")
   private @Nullable Integer rackCount;
 
+  @Option(names = "--read-proxies", paramLabel = "COUNT",
+      description = "The number of read proxies, on the ports after the nodes'. Default: as before, or 0.")
+  private @Nullable Integer readProxyCount;
+
   @Option(names = "--base-port", paramLabel = "PORT",
       description = "The first port; each node takes three. Default: 7400.")
   private @Nullable Integer basePort;
@@ -74,16 +78,17 @@ final class ClusterStartCommand extends ClusterCommands.DirectoryCommand {
     return new ClusterOptions(Objects.requireNonNullElse(nodeCount, defaults.nodeCount()),
         Objects.requireNonNullElse(rackCount, defaults.rackCount()),
         Objects.requireNonNullElse(basePort, defaults.basePort()), parseAssignments(allAssignments),
-        tls || defaults.tls());
+        tls || defaults.tls(), Objects.requireNonNullElse(readProxyCount, defaults.readProxyCount()));
   }
 
   /** Applies the settings to an existing cluster, and refuses any option that could not take effect. */
   private LocalCluster reconfigureCluster(LocalCluster cluster) throws IOException {
     List<NodeInfo> members = cluster.getNode(1).loadConfig().nodes();
     var current = new ClusterOptions(members.size(), (int) members.stream().map(NodeInfo::rack).distinct().count(),
-        members.getFirst().address().port(), Map.of(), cluster.findAdminFiles().isPresent());
+        members.getFirst().address().port(), Map.of(), cluster.findAdminFiles().isPresent(),
+        cluster.getProxies().size());
     ClusterOptions requested = buildOptions(current);
-    if (!requested.withSettings(Map.of()).equals(current)) {
+    if (!requested.withSettings(Map.of()).withReadProxyCount(current.readProxyCount()).equals(current)) {
       throw createUsageError("the cluster in " + cluster.getDirectory() + " was created with --nodes "
           + current.nodeCount() + " --racks " + current.rackCount() + " --base-port " + current.basePort()
           + (current.tls() ? " --tls" : " and without --tls") + "; omit these options or choose another directory");
@@ -105,6 +110,7 @@ final class ClusterStartCommand extends ClusterCommands.DirectoryCommand {
     for (LocalNode node : changedNodes) {
       node.updateSettings(requested.settings());
     }
+    cluster.setProxyCount(requested.readProxyCount());
     return cluster;
   }
 }

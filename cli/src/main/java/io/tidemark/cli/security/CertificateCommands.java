@@ -20,13 +20,32 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** {@code tidemark certificate}. */
 @Command(name = "certificate", description = "Create a certificate authority and the certificates of nodes and users.",
     subcommands = {CertificateCommands.Init.class, CertificateCommands.Issue.class})
 public final class CertificateCommands {
   private CertificateCommands() {}
+
+  private static List<String> parseHosts(String text) {
+    return Arrays.stream(text.split(",", -1)).map(String::strip).map(CertificateAuthority::requireValidHost).toList();
+  }
+
+  record ProxyEntry(String name, List<String> hosts) {}
+
+  static final class ProxyEntryConverter implements ITypeConverter<ProxyEntry> {
+    @Override
+    public ProxyEntry convert(String text) {
+      String[] nameAndHosts = text.split("@", 2);
+      if (nameAndHosts.length < 2) {
+        throw new TypeConversionException(Names.quote(text) + " is not of the form NAME@HOST,...");
+      }
+      return new ProxyEntry(Names.requireValidName("proxy name", nameAndHosts[0].strip()), parseHosts(nameAndHosts[1]));
+    }
+  }
 
   /** A command that issues certificates. It works on files only. */
   abstract static class IssuingCommand extends BaseCommand {
@@ -39,6 +58,10 @@ public final class CertificateCommands {
     @Option(names = "--node", paramLabel = "ID@HOST,...",
         description = "A node, with every name or address by which it is reached. Repeatable.")
     List<String> nodeEntries = new ArrayList<>();
+
+    @Option(names = "--proxy", paramLabel = "NAME@HOST,...", converter = ProxyEntryConverter.class,
+        description = "A read proxy, with every name or address by which it is reached. Repeatable.")
+    List<ProxyEntry> proxyEntries = new ArrayList<>();
 
     @Option(names = "--user", paramLabel = "NAME", converter = Converters.NameConverter.class,
         description = "A user. Repeatable.")
@@ -55,8 +78,7 @@ public final class CertificateCommands {
         if (!matcher.matches()) {
           throw createUsageError("--node " + Names.quote(entry) + " is not of the form ID@HOST,...");
         }
-        List<String> hosts = Arrays.stream(matcher.group(2).split(",", -1)).map(String::strip)
-            .map(CertificateAuthority::requireValidHost).toList();
+        List<String> hosts = parseHosts(matcher.group(2));
         if (hostsByNode.put(Integer.valueOf(matcher.group(1)), hosts) != null) {
           throw createUsageError("node " + matcher.group(1) + " is given twice; separate its hosts with commas");
         }
@@ -70,6 +92,10 @@ public final class CertificateCommands {
       for (Map.Entry<Integer, List<String>> node : hostsByNode.entrySet()) {
         issued.add(IssuedCertificate.of(Identity.ofNode(node.getKey()),
             authority.issueNodeCertificate(node.getKey(), node.getValue(), validity)));
+      }
+      for (ProxyEntry proxy : proxyEntries) {
+        issued.add(IssuedCertificate.of(Identity.ofProxy(proxy.name()),
+            authority.issueProxyCertificate(proxy.name(), proxy.hosts(), validity)));
       }
       for (String user : userNames) {
         issued.add(IssuedCertificate.of(Identity.ofUser(user), authority.issueUserCertificate(user, validity)));
@@ -120,8 +146,8 @@ public final class CertificateCommands {
   static final class Issue extends IssuingCommand {
     @Override
     protected void run() throws IOException {
-      if (nodeEntries.isEmpty() && users.isEmpty()) {
-        throw createUsageError("give at least one --node or --user");
+      if (nodeEntries.isEmpty() && users.isEmpty() && proxyEntries.isEmpty()) {
+        throw createUsageError("give at least one --node or --user or --proxy");
       }
       issueCertificates(CertificateAuthority.open(directory), parseNodes(), users);
     }

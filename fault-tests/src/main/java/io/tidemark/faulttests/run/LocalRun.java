@@ -64,7 +64,8 @@ record LocalRun(Path outputDirectory, ClusterOptions options, int logCount, long
     FaultActions actions = new FaultActions(cluster.getCluster(), cluster.getFaults(), recording, progress);
     recording.startLoad(workload, extraWorkers, true);
     Thread.sleep(WARM_UP);
-    try (ClusterMonitor monitor = new ClusterMonitor(workload, recording.getLogNames(), options.nodeCount())) {
+    try (ClusterMonitor monitor = new ClusterMonitor(workload, recording.getLogNames(), options.nodeCount());
+        ProxyFaults _ = new ProxyFaults(cluster.getCluster().getProxies(), actions, seed)) {
       new RandomFaults(cluster, actions, disks, monitor).injectFaults(kinds, seed, duration);
     } catch (IOException e) {
       actions.recordDefect("the fault schedule stopped: " + e.getMessage());

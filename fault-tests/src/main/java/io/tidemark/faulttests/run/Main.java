@@ -121,6 +121,9 @@ public final class Main {
           + "voters move, read replicas come and go, and nodes are decommissioned.") int nodeCount,
       @Option(names = "--set", paramLabel = "KEY=VALUE",
           description = "A setting of every node. Repeatable.") @Nullable Map<String, String> settings,
+      @Option(names = "--read-proxies", defaultValue = "0",
+          description = "The number of read proxies, which all readers use. "
+              + "They are killed and paused independently of the other faults.") int readProxyCount,
       @Option(names = "--tls", description = "Requires TLS and authentication.") boolean tls,
       @Option(names = "--power-loss", description = "Adds power loss on loop devices. Needs root.") boolean powerLoss,
       @Option(names = "--faults", split = ",", paramLabel = "KIND",
@@ -141,8 +144,8 @@ public final class Main {
           "--nodes=" + nodeCount + " is outside [" + MIN_NODE_COUNT + ", " + MAX_NODE_COUNT + "]");
     }
     ClusterOptions options = new ClusterOptions(nodeCount, ClusterOptions.DEFAULTS.rackCount(),
-        basePort != null ? basePort : TemporaryCluster.findFreeBasePort(nodeCount),
-        settings != null ? settings : Map.of(), tls);
+        basePort != null ? basePort : TemporaryCluster.findFreeBasePort(nodeCount + readProxyCount),
+        settings != null ? settings : Map.of(), tls, readProxyCount);
     LocalRun run = new LocalRun(directory != null
         ? directory
         : Files.createTempDirectory(TemporaryCluster.getDefaultParentDirectory(), "tidemark-faults-"), options,

@@ -41,6 +41,14 @@ class ProcessFaultsIT {
   }
 
   @Test
+  void keepsEveryPromiseThroughReadProxiesThatFail(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+      throws Exception {
+    checkRun(directory,
+        ClusterOptions.DEFAULTS.withReadProxyCount(2).withBasePort(TemporaryCluster.findFreeBasePort(7)), 1,
+        List.of(FaultKind.KILL_ALL, FaultKind.PAUSE_LEADER, FaultKind.PARTITION_MINORITY));
+  }
+
+  @Test
   @EnabledIfSystemProperty(named = "tidemark.loopMounts", matches = "true")
   void keepsEveryPromiseThroughPowerLosses(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     checkRun(directory, ClusterOptions.DEFAULTS.withBasePort(TemporaryCluster.findFreeBasePort(5)), 1,

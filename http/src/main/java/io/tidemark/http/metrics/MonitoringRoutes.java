@@ -35,7 +35,7 @@ public final class MonitoringRoutes {
     Meters meters = node.getSampler().sumMeters();
     List<ReplicaSample> samples = node.getSampler().sampleReplicas();
     NodeMetrics.writeMetrics(call.getExchange().startResponse(HttpResponseStatus.OK, NodeMetrics.CONTENT_TYPE), config,
-        meters, node.getSecurity(), samples);
+        meters, node, samples);
   }
 
   /** It names no log, because it is served without authentication. */

@@ -18,6 +18,8 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tidemark.api.JsonObject;
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.model.ProxyInfo;
+import io.tidemark.server.Node;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metrics.KafkaRefusal;
 import io.tidemark.server.metrics.LatencyHistogram;
@@ -50,13 +52,14 @@ final class NodeMetrics {
 
   private NodeMetrics() {}
 
-  static void writeMetrics(OutputStream output, NodeConfig config, Meters meters, NodeSecurity security,
+  static void writeMetrics(OutputStream output, NodeConfig config, Meters meters, Node node,
       List<ReplicaSample> samples) throws IOException {
     List<MetricSnapshot> metrics = new ArrayList<>();
     PROCESS_REGISTRY.scrape().forEach(metrics::add);
     collectNode(config, metrics::add);
     collectMeters(meters, metrics::add);
-    collectSecurity(security, metrics::add);
+    collectSecurity(node.getSecurity(), metrics::add);
+    collectReadTier(node, metrics::add);
     ReplicaMetrics.collectGauges(samples, metrics::add);
     PrometheusTextFormatWriter.create().write(output, new MetricSnapshots(metrics));
   }
@@ -84,6 +87,21 @@ final class NodeMetrics {
             ConnectionLimiter::getClientCount)
         .addGauge("tidemark_certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
             _ -> expirySeconds);
+  }
+
+  private static void collectReadTier(Node node, Consumer<MetricSnapshot> sink) {
+    new GaugeFamilies<>(List.of(node.getResources().getReaderEgress()), _ -> Labels.EMPTY, sink)
+        .addGauge("tidemark_reader_limit_bytes_per_second",
+            "What the node sends to readers at most, to protect appends.",
+            egress -> egress.findLimit().orElse(Double.POSITIVE_INFINITY));
+    new GaugeFamilies<>(node.listProxies(),
+        proxy -> Labels.of("proxy", proxy.address().toString(), "proxy_rack", proxy.rack()), sink)
+        .addGauge("tidemark_proxy_readers", "The open subscriptions of a read proxy.", ProxyInfo::readerCount)
+        .addGauge("tidemark_proxy_lag_records", "The most committed records of any log that a read proxy lacks.",
+            proxy -> (double) proxy.lagRecords())
+        .addGauge("tidemark_proxy_staleness_seconds",
+            "The longest time for which a read proxy has heard nothing of a log.",
+            proxy -> proxy.stalenessMillis() / 1e3);
   }
 
   private static void collectMeters(Meters meters, Consumer<MetricSnapshot> sink) {

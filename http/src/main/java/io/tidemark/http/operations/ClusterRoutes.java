@@ -15,12 +15,17 @@ public final class ClusterRoutes {
   public static List<Route> listRoutes() {
     return List.of(Route.of("GET /api/v1/cluster", ClusterRoutes::describeCluster),
         Route.of("GET /api/v1/nodes", ClusterRoutes::listNodes),
+        Route.of("GET /api/v1/proxies", ClusterRoutes::listProxies),
         Route.of("GET /api/v1/moves", ClusterRoutes::listMoves));
   }
 
   private static void listNodes(Call call) {
     Response.NodeList list = call.getClient().getClusterAdmin().listNodes();
     call.sendArray(list.nodes(), node -> ClusterResults.convertNode(node, list.controllerId()));
+  }
+
+  private static void listProxies(Call call) {
+    call.sendArray(call.getClient().getClusterAdmin().listProxies(), ClusterResults::convertProxy);
   }
 
   private static void listMoves(Call call) {

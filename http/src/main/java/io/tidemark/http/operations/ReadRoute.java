@@ -11,6 +11,8 @@ import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.JsonResponse;
 import io.tidemark.http.routing.Route;
+import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.Identity;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,7 +40,7 @@ public final class ReadRoute {
 
   public Route getRoute() {
     return Route.of("GET /api/v1/logs/{log}/records", this::streamRecords).withQuery("from", "from_time", "consumer",
-        "follow", "limit", "node", "local", "base64", "position_token", "force");
+        "follow", "limit", "node", "proxy", "local", "base64", "position_token", "force");
   }
 
   private void streamRecords(Call call) throws IOException {
@@ -48,6 +50,8 @@ public final class ReadRoute {
     long remainingCount = arguments.findNumber("limit").orElse(Long.MAX_VALUE);
     ReadOptions options = selectStart(arguments).follow(follow).local(arguments.isSet("local"))
         .node(arguments.findValue("node", TextArguments::parseNodeId).orElse(0));
+    options = arguments.findValue("proxy", Address::parse).map(proxy -> requireListedProxy(call, proxy))
+        .map(options::proxy).orElse(options);
     options = TextArguments
         .selectToken(arguments.findValue(ExpectedState.TOKEN, PositionToken::parse), arguments.isSet("force"))
         .map(options::positionToken).orElse(options);
@@ -86,6 +90,18 @@ public final class ReadRoute {
       lines.writeLine(generator -> RecordJson.writeRecord(generator, records.next(), positionToken, base64));
     }
     return recordCount;
+  }
+
+  /** A caller must not make the node connect to an address of its choice. */
+  private static String requireListedProxy(Call call, Address proxy) {
+    if (!call.getIdentity().equals(Identity.UNRESTRICTED)) {
+      throw new IllegalArgumentException(
+          "proxy=" + proxy + " is refused under TLS, where a node connects only to nodes");
+    }
+    if (call.getClient().getClusterAdmin().listProxies().stream().noneMatch(listed -> listed.address().equals(proxy))) {
+      throw new IllegalArgumentException("proxy=" + proxy + " is not a running read proxy; see /api/v1/proxies");
+    }
+    return proxy.toString();
   }
 
   private static ReadOptions selectStart(Arguments arguments) {

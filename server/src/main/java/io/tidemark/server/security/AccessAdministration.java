@@ -131,6 +131,7 @@ final class AccessAdministration {
   }
 
   private boolean isVisible(Identity identity, String owner, Permission toManage) {
-    return owner.equals(identity.name()) || security.checkAccess(identity, toManage).isEmpty();
+    return identity.kind() == Identity.Kind.USER && owner.equals(identity.name())
+        || security.checkAccess(identity, toManage).isEmpty();
   }
 }

@@ -1,0 +1,135 @@
+package io.tidemark.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.AccessAdmin;
+import io.tidemark.client.AppendSession;
+import io.tidemark.client.LogReader;
+import io.tidemark.client.ReadOptions;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.ProxyRequest;
+import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.Grant;
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.ProxyInfo;
+import io.tidemark.protocol.model.Right;
+import io.tidemark.server.config.ProxyConfig;
+import io.tidemark.server.process.ProxyProcess;
+import io.tidemark.transport.tls.TlsFiles;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ProxyAccessTest {
+  private static final String LOG = "orders";
+
+  private static SecureCluster cluster;
+  private static ProxyProcess proxy;
+  private static String proxyAddress;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new SecureCluster(directory, 1, Map.of());
+    cluster.admin.getAdmin().createLog(LOG);
+    try (AppendSession session = cluster.admin.openSession(LOG);
+        ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      session.append(null, new byte[]{1}).join();
+      proxyAddress = "127.0.0.1:" + socket.getLocalPort();
+    }
+    proxy = startProxy(cluster.authority.issueProxyCertificate("edge", List.of("127.0.0.1"), SecureCluster.VALIDITY));
+    SecureCluster.waitUntil("the proxy is listed", () -> !cluster.admin.getClusterAdmin().listProxies().isEmpty());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    proxy.close();
+    cluster.close();
+  }
+
+  @Test
+  void servesCertificateOnlyWhileItsUserHasRight() throws IOException {
+    TidemarkClient client = cluster.connectUser("auditor");
+    cluster.admin.getAccess().addGrant(new Grant("auditor", Right.APPEND, LOG, ""));
+    assertFailure(ErrorCode.ACCESS_DENIED, () -> followThroughProxy(client));
+    var grant = new Grant("auditor", Right.READ, LOG, "");
+    cluster.admin.getAccess().addGrant(grant);
+    LogReader reader = followThroughProxy(client);
+
+    cluster.admin.getAccess().removeGrant(grant);
+
+    assertFailure(ErrorCode.ACCESS_DENIED, () -> reader.poll(SecureCluster.TIMEOUT));
+  }
+
+  @Test
+  void servesTokenUntilItIsRevoked() throws IOException {
+    cluster.admin.getAccess().addGrant(new Grant("indexer", Right.READ, LOG, ""));
+    AccessAdmin.NewToken token = cluster.admin.getAccess().createToken("indexer", Optional.empty());
+    LogReader reader = followThroughProxy(cluster.connectClient(cluster.createTokenCredentials(token.token())));
+
+    cluster.admin.getAccess().revokeToken(token.tokenId());
+
+    assertFailure(ErrorCode.UNAUTHENTICATED, () -> reader.poll(SecureCluster.TIMEOUT));
+  }
+
+  @Test
+  void acceptsNoProxyRequestFromUser() throws IOException {
+    var claimed = new ProxyInfo(Address.parse(proxyAddress), "rack-9", 0, 0, 0, List.of());
+    try (RawConnection connection = cluster.openConnection(1, cluster.createUserCredentials("admin"))) {
+      for (Message request : List.of(new ProxyRequest.AnnounceProxy(claimed, 1_000),
+          new ProxyRequest.AuthenticateReader("token"),
+          new ProxyRequest.AuthorizeReader(Identity.ofUser("admin"), LOG))) {
+        assertThat(connection.sendRequest(request)).isInstanceOfSatisfying(Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.ACCESS_DENIED));
+      }
+    }
+  }
+
+  @Test
+  void letsProxyChangeNothingAndNotReadMetadataLog() throws IOException {
+    TidemarkClient client = cluster.connectClient(
+        SecureCluster.loadCredentials(CertificateFiles.getFiles(cluster.tlsDirectory, Identity.ofProxy("edge")), ""));
+
+    assertFailure(ErrorCode.ACCESS_DENIED, () -> client.openSession(LOG));
+    assertFailure(ErrorCode.ACCESS_DENIED, () -> client.getAdmin().createLog("other"));
+    assertFailure(ErrorCode.ACCESS_DENIED, () -> client.openReader("tidemark.metadata", ReadOptions.fromFloor()));
+  }
+
+  @Test
+  void refusesToStartWithCertificateOfNode() {
+    assertThatThrownBy(() -> startProxy(CertificateFiles.getFiles(cluster.tlsDirectory, Identity.ofNode(1))))
+        .hasMessageContaining("not for a read proxy");
+  }
+
+  private static ProxyProcess startProxy(TlsFiles files) throws IOException {
+    return ProxyProcess.start(ProxyConfig.parse(Map.of("cluster-id", SecureCluster.CLUSTER_ID, "bootstrap",
+        cluster.getConfig(1).listenAddress().toString(), "address", proxyAddress, "rack", "rack-1", "tail-cache-bytes",
+        "1MiB", "tls-ca-file", files.caFile().toString(), "tls-certificate-file",
+        files.certificateFile().orElseThrow().toString(), "tls-key-file", files.keyFile().orElseThrow().toString())));
+  }
+
+  /** Returns a reader that has received the log's record. */
+  private static LogReader followThroughProxy(TidemarkClient client) {
+    LogReader reader = client.openReader(LOG, ReadOptions.fromFloor().follow(true).proxy(proxyAddress));
+    assertThat(reader.poll(SecureCluster.TIMEOUT).size()).isOne();
+    return reader;
+  }
+
+  private static void assertFailure(ErrorCode expectedCode, ThrowingCallable call) {
+    assertThatThrownBy(call).isInstanceOfSatisfying(TidemarkException.class,
+        failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+  }
+}
