@@ -130,6 +130,11 @@ public final class NativeChannel implements Connection, Executor, ForwardingPoli
   }
 
   @Override
+  public String getPeerHost() {
+    return socket.getPeerHost();
+  }
+
+  @Override
   public long getQueuedBytes() {
     return socket.getQueuedBytes();
   }

@@ -23,6 +23,7 @@ final class BacklogReader {
 
   private final RecordSource source;
   private final ReadContext context;
+  private final RecentReads recentReads;
   private final DiskReadQueue<Subscription> queue = new DiskReadQueue<>();
   /** The policies that have a read in progress, or wait for the budget after one. */
   private final Set<Policy> busyPolicies = EnumSet.noneOf(Policy.class);
@@ -31,6 +32,7 @@ final class BacklogReader {
   BacklogReader(RecordSource source, ReadContext context) {
     this.source = source;
     this.context = context;
+    recentReads = new RecentReads(context);
   }
 
   /** Ends in one call of {@link Subscription#onReadCompleted} or {@link Subscription#fail}. */
@@ -41,6 +43,12 @@ final class BacklogReader {
     var request = new Request<>(subscription, offset, Math.clamp(creditBytes, MIN_READ_BYTES, MAX_READ_BYTES));
     if (source.isCached(offset)) {
       source.readRecords(offset, request.maxBytes(), result -> deliverRecords(request, result.chunks()));
+      return;
+    }
+    List<RecordChunk> recentChunks = RecordChunk.retainPrefix(recentReads.findChunks(offset), request.maxBytes());
+    if (!recentChunks.isEmpty()) {
+      deliverRecords(request, recentChunks);
+      RecordChunk.releaseAll(recentChunks);
     } else {
       queue.addRequest(request);
       for (Policy policy : Policy.values()) {
@@ -55,6 +63,10 @@ final class BacklogReader {
     Optional<Failure> failure = source.checkRead(offset, consumerName);
     failure.ifPresent(refusal -> source.explainRefusal(offset, consumerName, refusal, subscription::fail));
     return failure.isEmpty();
+  }
+
+  void close() {
+    recentReads.clear();
   }
 
   void cancelRead(Subscription subscription) {
@@ -85,7 +97,13 @@ final class BacklogReader {
     queue.startRead(policy).ifPresent(request -> {
       busyPolicies.add(policy);
       readStartNanos.put(policy, context.eventLoop().getNanoTime());
-      source.readRecords(request.offset(), request.maxBytes(), result -> completeDiskRead(policy, result));
+      source.readRecords(request.offset(), request.maxBytes(), result -> {
+        // A reader that reaches the end of the log continues with pushed records.
+        if (!result.chunks().isEmpty() && result.chunks().getLast().endOffset() < source.getVisibleOffset()) {
+          recentReads.addRead(result, request.reader().getQuota());
+        }
+        completeDiskRead(policy, result);
+      });
     });
   }
 

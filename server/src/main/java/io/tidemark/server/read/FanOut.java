@@ -166,6 +166,7 @@ public final class FanOut {
     forwardedStripes.releaseBelow(Long.MAX_VALUE);
     RecordChunk.releaseAll(unpublished);
     unpublished.clear();
+    backlog.close();
   }
 
   /** Reads for a subscriber that is behind. May be called from any thread. */

@@ -100,7 +100,7 @@ public final class PacedConnection implements Connection {
   private void sendFirstFrame() {
     Frame frame = frames.remove();
     waitingBytes -= frame.sizeBytes();
-    egress.recordSentBytes(frame.sizeBytes());
+    egress.recordSentBytes(frame.sizeBytes(), connection.getQueuedBytes());
     connection.send(frame.requestId(), frame.message(), frame.payload());
   }
 }

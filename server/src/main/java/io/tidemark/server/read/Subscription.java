@@ -122,6 +122,10 @@ public final class Subscription {
     return request;
   }
 
+  MemoryQuota getQuota() {
+    return quota;
+  }
+
   EventLoop getEventLoop() {
     return connection.getEventLoop();
   }

@@ -17,6 +17,7 @@ public final class ReaderEgress {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   /** Unused rate accumulates for this long, which makes up for late timers. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final int MIN_BACKLOG_BYTES = 256 << 10;
 
   private record Turn(long sizeBytes, Runnable send) {}
 
@@ -27,6 +28,7 @@ public final class ReaderEgress {
   private volatile double limit = ReaderRateController.UNLIMITED;
   /** When the turns granted so far will have been paid for. */
   private long paidNanos;
+  private volatile boolean hasBacklog;
   private boolean sampling;
   private long sampleStartNanos;
   private long entryCount;
@@ -57,8 +59,11 @@ public final class ReaderEgress {
     ageSumMillis += (double) ageMillis;
   }
 
-  /** Counts bytes that were passed to a reader's connection. */
-  public void recordSentBytes(long sizeBytes) {
+  /** Counts bytes that were passed to a reader's connection, on which {@code queuedBytes} were still waiting. */
+  public void recordSentBytes(long sizeBytes, long queuedBytes) {
+    if (queuedBytes > MIN_BACKLOG_BYTES) {
+      hasBacklog = true;
+    }
     sentBytes.add(sizeBytes);
   }
 
@@ -90,7 +95,8 @@ public final class ReaderEgress {
     long elapsedNanos = timerLoop.getNanoTime() - sampleStartNanos;
     if (entryCount > 0) {
       limit = controller.addSample(ageSumMillis / entryCount, sentBytes.sumThenReset() * 1e9 / elapsedNanos,
-          entryBytes * 1e9 / elapsedNanos);
+          entryBytes * 1e9 / elapsedNanos, hasBacklog);
+      hasBacklog = false;
       sampleStartNanos += elapsedNanos;
       entryCount = 0;
       entryBytes = 0;

@@ -14,12 +14,16 @@ final class ReaderRateController {
   static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
   private static final double TOLERANCE_MILLIS = 1;
+  /** While every reader gets all that it requests, a small delay has probably another cause. */
+  private static final double UNCONGESTED_TOLERANCE_MILLIS = 50;
   /** Lets the baseline follow the drift between the leader's clock and this node's. */
   private static final double BASELINE_DRIFT_MILLIS = 0.01;
   /** The baseline is the highest delay of this many samples in a row, so that it includes the usual jitter. */
   private static final int WINDOW_SAMPLE_COUNT = 10;
   /** A stalled flush or an election delays fewer samples in a row. */
   private static final int ONSET_SAMPLE_COUNT = 4;
+  /** How long the readers' socket buffers may keep the link busy at the lowest limit. */
+  private static final int DRAIN_SAMPLE_COUNT = 25;
   private static final int FIRST_PROBE_SAMPLE_COUNT = 20;
   private static final int PROBE_INTERVAL_SAMPLE_COUNT = 100;
   private static final double DECREASE_FACTOR = 0.7;
@@ -27,15 +31,13 @@ final class ReaderRateController {
   private static final double INCREASE_STEP = 0.002;
   /** At the lowest limit, one reader of every log still catches up. */
   private static final double MIN_APPEND_RATE_MULTIPLE = 1.2;
-  private static final double MIN_ONSET_RATE_FRACTION = 0.25;
   /** Readers that take less do not congest even a link of 1 Gbit/s. */
   private static final double MIN_BYTES_PER_SECOND = 8 << 20;
 
   private final Deque<Double> recentDelays = new ArrayDeque<>();
   private double baselineMillis = Double.NaN;
   private double limit = UNLIMITED;
-  /** The readers' rate when the limit was imposed. */
-  private double onsetRate;
+  private double meanReaderRate;
   private double meanAppendRate;
   private int delayedCount;
   private int undelayedCount;
@@ -47,20 +49,21 @@ final class ReaderRateController {
    * Takes the sample of an interval of about 100 ms, and returns the limit. All rates are in bytes per second.
    *
    * @param delayMillis the mean age of the applied entries, which includes the offset of the leaders' clocks
+   * @param hasBacklog whether any records waited for a full socket
    */
-  double addSample(double delayMillis, double readerRate, double appendRate) {
+  double addSample(double delayMillis, double readerRate, double appendRate, boolean hasBacklog) {
     meanAppendRate += (appendRate - meanAppendRate) / (recentDelays.size() + 1);
-    double minLimit = Math.max(MIN_BYTES_PER_SECOND,
-        Math.max(MIN_APPEND_RATE_MULTIPLE * meanAppendRate, MIN_ONSET_RATE_FRACTION * onsetRate));
+    meanReaderRate += (readerRate - meanReaderRate) / (recentDelays.size() + 1);
+    double minLimit = Math.max(MIN_BYTES_PER_SECOND, MIN_APPEND_RATE_MULTIPLE * meanAppendRate);
     lowRateCount = Math.min(limit, readerRate) <= minLimit / DECREASE_FACTOR ? lowRateCount + 1 : 0;
     updateBaseline(delayMillis);
-    boolean isDelayed = delayMillis > baselineMillis + TOLERANCE_MILLIS;
+    boolean isDelayed = delayMillis > baselineMillis
+        + (hasBacklog || limit != UNLIMITED ? TOLERANCE_MILLIS : UNCONGESTED_TOLERANCE_MILLIS);
     delayedCount = isDelayed ? delayedCount + 1 : 0;
     undelayedCount = isDelayed || remainingHoldCount > 0 ? 0 : undelayedCount + 1;
     if (limit != UNLIMITED) {
-      adjustLimit(isDelayed, readerRate, minLimit);
+      adjustLimit(isDelayed, minLimit);
     } else if (delayedCount >= ONSET_SAMPLE_COUNT && readerRate > minLimit) {
-      onsetRate = readerRate;
       limit = Math.max(minLimit, DECREASE_FACTOR * readerRate);
       countUntilProbe = FIRST_PROBE_SAMPLE_COUNT;
     }
@@ -70,7 +73,6 @@ final class ReaderRateController {
   /** Ends the limit, as when there are no appends to protect. */
   void removeLimit() {
     limit = UNLIMITED;
-    onsetRate = 0;
     remainingHoldCount = 0;
   }
 
@@ -80,8 +82,7 @@ final class ReaderRateController {
       recentDelays.remove();
     }
     double recentMaxMillis = Collections.max(recentDelays);
-    boolean hasOtherCause = Math.min(lowRateCount, delayedCount) >= WINDOW_SAMPLE_COUNT
-        || lowRateCount >= 4 * WINDOW_SAMPLE_COUNT;
+    boolean hasOtherCause = lowRateCount >= DRAIN_SAMPLE_COUNT;
     if (Double.isNaN(baselineMillis) || hasOtherCause && !isDraining()) {
       baselineMillis = recentMaxMillis;
       lowRateCount = 0;
@@ -90,7 +91,7 @@ final class ReaderRateController {
     }
   }
 
-  private void adjustLimit(boolean isDelayed, double readerRate, double minLimit) {
+  private void adjustLimit(boolean isDelayed, double minLimit) {
     countUntilProbe--;
     if (isDelayed && countUntilProbe <= 0) {
       // The baseline may include a queue that the readers have caused. That queue drains at the lowest limit.
@@ -102,7 +103,7 @@ final class ReaderRateController {
       limit = minLimit;
     } else if (isDelayed) {
       limit = Math.max(minLimit, DECREASE_FACTOR * limit);
-    } else if (limit > 2 * Math.max(readerRate, onsetRate)) {
+    } else if (limit > 2 * meanReaderRate && undelayedCount >= WINDOW_SAMPLE_COUNT) {
       removeLimit();
     } else if (!isDraining()) {
       limit = Math.max(minLimit, limit * (1 + INCREASE_STEP * undelayedCount));

@@ -189,6 +189,24 @@ class FanOutTest {
   }
 
   @Test
+  void servesSmallCreditsAndLaterSubscribersFromOneUncachedRead() {
+    source.chunksPerRead = 2;
+    appendUncachedRecords(1);
+    appendUncachedRecords(1);
+    appendUncachedRecords(1);
+    Subscriber small = openSubscription(new LogRequest.Subscribe(1, 0, true, "", 1));
+    completeRead();
+    assertThat(small.offsets).containsExactly(0L);
+
+    small.subscription.addCredit(source.chunks.getFirst().batches().readableBytes());
+
+    assertThat(subscribeFrom(1).offsets).containsExactly(1L);
+    assertThat(small.offsets).containsExactly(0L, 1L);
+    source.floor = new Floor(1);
+    assertFailedWithoutRecords(subscribeFrom(0), ErrorCode.BELOW_FLOOR);
+  }
+
+  @Test
   void failsASubscriptionWhoseRecordsTheSourceCannotSupply() {
     appendRecords(1);
     source.corrupt = true;

@@ -27,6 +27,7 @@ final class InMemoryRecordSource implements RecordSource {
   long firstCachedOffset;
   long stalenessNanos;
   boolean serving = true;
+  int chunksPerRead = 1;
   boolean corrupt;
 
   /** Commits a chunk of {@code batchCount} batches with one record each. */
@@ -98,8 +99,10 @@ final class InMemoryRecordSource implements RecordSource {
 
   @Override
   public void readRecords(long offset, int maxBytes, Consumer<ReadResult> onRead) {
-    RecordChunk chunk = chunks.stream().filter(stored -> stored.endOffset() > offset).findFirst().orElseThrow();
-    var result = new ReadResult(corrupt ? List.of() : List.of(chunk), chunk.batches().readableBytes());
+    List<RecordChunk> read =
+        chunks.stream().filter(stored -> stored.endOffset() > offset).limit(chunksPerRead).toList();
+    var result = new ReadResult(corrupt ? List.of() : read,
+        read.stream().mapToLong(chunk -> chunk.batches().readableBytes()).sum());
     if (isCached(offset)) {
       onRead.accept(result);
     } else {

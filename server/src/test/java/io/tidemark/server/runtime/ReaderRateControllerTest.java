@@ -48,10 +48,10 @@ class ReaderRateControllerTest {
   @Test
   void removesLimitThatDoesNotReduceDelay() {
     runFor(10, 4 * APPEND_RATE, 0);
-    runFor(1, 4 * APPEND_RATE, 20);
+    runFor(1, 4 * APPEND_RATE, 80);
     assertThat(limit).isFinite();
 
-    runFor(9, 4 * APPEND_RATE, 20);
+    runFor(9, 4 * APPEND_RATE, 80);
 
     assertThat(limit).isInfinite();
   }
@@ -72,7 +72,7 @@ class ReaderRateControllerTest {
       double readerRate = Math.min(Math.min(demandedRate, limit), LINK_RATE - APPEND_RATE / 2);
       queueMillis = Math.max(0, queueMillis + 100 * (readerRate + APPEND_RATE - LINK_RATE) / APPEND_RATE);
       limit = controller.addSample(CLOCK_OFFSET_MILLIS + random.nextDouble(2) + queueMillis + otherDelayMillis,
-          readerRate, APPEND_RATE);
+          readerRate, APPEND_RATE, readerRate < Math.min(demandedRate, limit));
       readerRates.add(readerRate);
       queueDelays.add(queueMillis);
     }

@@ -1,0 +1,87 @@
+package io.tidemark.server.read;
+
+import io.tidemark.transport.MemoryQuota;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The results of one source's latest disk reads. A reader with little credit takes a read in many parts, and readers at
+ * nearby offsets ask for it one after another. Used on the source's event loop.
+ */
+final class RecentReads {
+  private static final long MAX_BYTES = 16 << 20;
+  private static final long IDLE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final class Read {
+    private final List<RecordChunk> chunks;
+    private final MemoryQuota.Reservation reservation;
+    private boolean usedSinceCheck = true;
+
+    Read(List<RecordChunk> chunks, MemoryQuota.Reservation reservation) {
+      this.chunks = chunks;
+      this.reservation = reservation;
+    }
+  }
+
+  private final ReadContext context;
+  /** The least recently used first. */
+  private final SequencedSet<Read> reads = new LinkedHashSet<>();
+  private long usedBytes;
+  private boolean checkScheduled;
+
+  RecentReads(ReadContext context) {
+    this.context = context;
+  }
+
+  /** Keeps {@code result} if {@code quota} has memory to spare; otherwise returns the memory of all kept reads. */
+  void addRead(RecordSource.ReadResult result, MemoryQuota quota) {
+    if (result.readBytes() == 0) {
+      return;
+    }
+    result.chunks().forEach(chunk -> chunk.batches().retain());
+    reads.addLast(new Read(result.chunks(), quota.reserve(result.readBytes())));
+    usedBytes += result.readBytes();
+    long maxBytes = quota.isUnderPressure() ? 0 : MAX_BYTES;
+    while (usedBytes > maxBytes) {
+      removeRead(reads.getFirst());
+    }
+    scheduleIdleCheck();
+  }
+
+  /** Returns unretained consecutive chunks, the first of which holds {@code offset}, or none. */
+  List<RecordChunk> findChunks(long offset) {
+    for (Read read : reads) {
+      if (read.chunks.getFirst().firstOffset() <= offset && offset < read.chunks.getLast().endOffset()) {
+        read.usedSinceCheck = true;
+        reads.addLast(read);
+        return read.chunks.stream().dropWhile(chunk -> chunk.endOffset() <= offset).toList();
+      }
+    }
+    return List.of();
+  }
+
+  void clear() {
+    List.copyOf(reads).forEach(this::removeRead);
+  }
+
+  private void scheduleIdleCheck() {
+    if (!checkScheduled && !reads.isEmpty()) {
+      checkScheduled = true;
+      context.eventLoop().schedule(IDLE_CHECK_INTERVAL_NANOS, () -> context.guardedExecutor().execute(() -> {
+        checkScheduled = false;
+        reads.stream().filter(read -> !read.usedSinceCheck).toList().forEach(this::removeRead);
+        reads.forEach(read -> read.usedSinceCheck = false);
+        scheduleIdleCheck();
+      }));
+    }
+  }
+
+  private void removeRead(Read read) {
+    reads.remove(read);
+    usedBytes -= read.reservation.getSizeBytes();
+    RecordChunk.releaseAll(read.chunks);
+    read.reservation.close();
+  }
+}
