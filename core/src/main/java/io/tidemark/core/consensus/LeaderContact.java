@@ -1,5 +1,6 @@
 package io.tidemark.core.consensus;
 
+import io.tidemark.protocol.message.ConsensusMessage;
 import org.jspecify.annotations.Nullable;
 /** The leader that a replica follows, and when the replica last heard from it. */
 final class LeaderContact {
@@ -38,12 +39,17 @@ final class LeaderContact {
     connected = false;
   }
 
-  /** Records a message from the leader of the current term, and returns the follower role of that term. */
-  Follower recordMessage(int leaderId) {
+  /**
+   * Records a message from the leader of the current term, and returns the follower role of that term. Routed entries
+   * restore no lost contact, because a relay can deliver them after the leader's death.
+   */
+  Follower recordMessage(int leaderId, ConsensusMessage.FromLeader message) {
     if (follower == null || follower.getTerm() != log.getTerm()) {
       close();
       follower = new Follower(context, applier, leaderId);
       context.host().reportEvent(ReplicaEvent.FOLLOWING, "node " + leaderId + " leads term " + log.getTerm());
+    } else if (!connected && message instanceof ConsensusMessage.RoutedEntries) {
+      return follower;
     }
     connected = true;
     resetSilence();

@@ -450,10 +450,12 @@ public final class RaftReplica {
 
   private void followLeader(int leaderId, PeerMessage.Consensus envelope, ConsensusMessage.FromLeader message,
       List<Entry> entries) {
-    Follower follower = contact.recordMessage(leaderId);
+    Follower follower = contact.recordMessage(leaderId, message);
     Invariants.checkInvariant(leader == null && follower.getLeaderId() == leaderId,
         "node %s is a second leader of term %s", leaderId, log.getTerm());
-    election.onLeaderMessage(leaderId);
+    if (contact.getLeaderId() != 0) {
+      election.onLeaderMessage(leaderId);
+    }
     if (follower.detectUnverifiableDisk(envelope, message) || follower.detectAbandonedHistory(message)) {
       return;
     }

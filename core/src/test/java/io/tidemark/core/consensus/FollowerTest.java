@@ -119,6 +119,14 @@ class FollowerTest extends ReplicaFixture {
   }
 
   @Test
+  void campaignsAlthoughARelayDeliversEntriesOfTheDeadLeader() {
+    raft.onPeerDisconnected(2);
+
+    assertThat(receiveRoutedEntry(3, 1, createEntries(1, 1, 1).getLast()))
+        .contains("append 3@1 DATA", "to 2,3,4,5: term=1 pre-vote? last=3@1");
+  }
+
+  @Test
   void holdsRoutedEntriesAfterAGapWithoutRejectingOrReportingThem() {
     List<Entry> entries = createEntries(1, 1, 1, 1);
 

@@ -62,7 +62,8 @@ class FailoverCostTest {
     }
     assertThat(duration).isLessThan(Duration.ofSeconds(1));
     assertThat(campaigns.size() / electionCount).as("campaigns per election").isBetween(1.0, 1.1);
-    assertThat(flushCount).as("flushes per election").isLessThan(8);
+    // Without sharing, each of at least three voters flushes its vote twice and the first entry once.
+    assertThat(flushCount).as("flushes per election").isLessThan(9);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tidemark.simulation.scenario;
 
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.simulation.network.MessageRule;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,5 +54,19 @@ class SharedFlushTest extends Scenario {
 
     assertThat(getStatus(nodeA).state()).isEqualTo(ReplicaStatus.State.ACTIVE);
     producer.appendRecord();
+  }
+
+  @Test
+  void restartedVoterKeepsVoteThatOnlyTheSharedTableHolds() {
+    long term = getStatus(nodeA).term();
+    filter.allowCampaignsOnlyBy(nodeB);
+    MessageRule votes = filter.holdMessagesTo(nodeB, ConsensusMessage.Vote.class);
+    nodeA.kill();
+    runUntil("the three votes", () -> votes.getMatchCount() == 3);
+
+    restartNode(nodeC);
+
+    assertThat(getStatus(nodeC).term()).isEqualTo(term + 1);
+    assertThat(getStatus(nodeC).state()).isEqualTo(ReplicaStatus.State.ACTIVE);
   }
 }
