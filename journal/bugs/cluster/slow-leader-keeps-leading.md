@@ -13,10 +13,11 @@ On five real nodes the median append took 263 ms, and 10 ms after the handover, 
 **Cost.** While commits are slow, up to two pings per second for each peer and event loop. A log that saturates its leader's link can
 cause a few needless handovers, at growing intervals.
 
+[One leadership policy](../../decisions/125-one-leadership-policy.md) has since replaced this fix, and also covers little bandwidth and
+delays above 600 ms.
+
 **Still open.**
 
-- Little bandwidth need not delay a ping, and above about 600 ms a handover of a busy log can time out.
-- If only some producers cannot reach the leader, another leader may be unreachable for the others. Only forwarding of appends would serve both.
 - A Kafka client that cannot reach the leader only repeats its Metadata request. So do tools that poll, which must not move leaders.
 
 **Test.** `ReachableMajorityTest.replacesLeaderWhoseOutputIsDelayedAndDoesNotBalanceBackToIt`, which delays all of the node's output where the

@@ -32,6 +32,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.message.SnapshotRequest;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.LogPosition;
@@ -107,6 +108,22 @@ class AccessControlTest {
     assertFailure(ErrorCode.ACCESS_DENIED, () -> unprivileged.getLogStatus("does-not-exist"));
     addGrant("unprivileged", Right.APPEND, "ord*");
     assertThat(unprivileged.listLogs()).extracting(Response.LogLocation::name).containsExactly(LOG);
+  }
+
+  @Test
+  void namesOnlyTheLeadersOfVisibleLogs() throws Exception {
+    var request = new NodeRequest.ListLeaders(List.of(logId, logId, Long.MAX_VALUE));
+    addGrant("leader-lister", Right.READ, LOG);
+    cluster.admin.getAdmin().transferLeadership(LOG, 1);
+    try (RawConnection stranger = cluster.openConnection(1, cluster.createUserCredentials("stranger"));
+        RawConnection reader = cluster.openConnection(1, cluster.createUserCredentials("leader-lister"))) {
+      // This makes node 1 apply the grant.
+      reader.sendRequest(new NodeRequest.ResolveLog(LOG));
+
+      assertThat(stranger.sendRequest(request)).isEqualTo(new StatusResponse.LeaderList(List.of()));
+      assertThat(((StatusResponse.LeaderList) reader.sendRequest(request)).leaders())
+          .extracting(StatusResponse.KnownLeader::logId).containsExactly(logId);
+    }
   }
 
   @Test

@@ -1,11 +1,14 @@
 package io.tidemark.simulation.scenario;
 
-import java.time.Duration;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 /** A leader transfers its leadership if its own links limit the log, but not if the load would saturate any voter's. */
+@Tag("long")
 class LimitedBandwidthLeaderTest extends Scenario {
   private static final int VALUE_BYTES = 12_000;
   private static final Duration APPEND_INTERVAL = Duration.ofMillis(25);
@@ -28,6 +31,7 @@ class LimitedBandwidthLeaderTest extends Scenario {
 
     appendFor(Duration.ofSeconds(25));
 
+    cluster.getNetwork().getBandwidthLimits().removeLimits();
     assertThat(producer.awaitAcknowledgements()).isGreaterThan(Duration.ofSeconds(1));
     assertThat(getStatus(nodeA).term()).isEqualTo(term);
   }

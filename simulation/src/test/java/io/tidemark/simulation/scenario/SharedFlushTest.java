@@ -1,13 +1,13 @@
 package io.tidemark.simulation.scenario;
 
-import io.tidemark.protocol.message.ConsensusMessage;
-import io.tidemark.simulation.network.MessageRule;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
+import io.tidemark.simulation.network.MessageRule;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

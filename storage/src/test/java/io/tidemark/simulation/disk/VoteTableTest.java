@@ -1,13 +1,14 @@
 package io.tidemark.simulation.disk;
 
-import io.tidemark.core.log.HardState;
-import java.io.IOException;
-import io.tidemark.protocol.model.LogPosition;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.log.HardState;
+import io.tidemark.protocol.model.LogPosition;
+import java.io.IOException;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 class VoteTableTest {
   private static final HardState VOTED = new HardState(9, true, false);
 
