@@ -1,6 +1,7 @@
 package io.tidemark.api;
 
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.protocol.model.NodeSummary;
 import io.tidemark.protocol.model.ProxyInfo;
@@ -37,6 +38,7 @@ public final class ClusterResults {
   public static JsonObject convertProxy(ProxyInfo proxy) {
     return new JsonObject().put("address", proxy.address().toString()).put("rack", proxy.rack())
         .put("reader_count", proxy.readerCount()).put("lag_records", proxy.lagRecords())
-        .put("staleness_millis", proxy.stalenessMillis());
+        .put("staleness_millis", proxy.stalenessMillis())
+        .put("http_address", proxy.httpAddress().map(Address::toString).orElse(null));
   }
 }

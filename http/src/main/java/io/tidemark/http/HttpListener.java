@@ -36,10 +36,10 @@ import org.slf4j.LoggerFactory;
 public final class HttpListener implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpListener.class);
   /** Above the node's limit of unauthenticated connections, so that those cannot take every slot. */
-  private static final int MAX_CONNECTION_COUNT = 2048;
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(75);
+  static final int MAX_CONNECTION_COUNT = 2048;
+  static final Duration IDLE_TIMEOUT = Duration.ofSeconds(75);
   /** Below the timeouts of common HTTP clients and proxies, so that the caller learns the outcome. */
-  private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeConfig config;
   private final Node node;

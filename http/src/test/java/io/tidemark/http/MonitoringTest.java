@@ -58,7 +58,7 @@ class MonitoringTest {
   void alertsAndDocumentationNameTheExportedMetrics() throws IOException {
     api.send("POST", "logs/" + NODE.createLog() + "/consumers", "{'name':'indexer','from':0}").assertSuccess();
     String metrics;
-    try (var _ = NODE.getNode().startProxy()) {
+    try (var _ = NODE.getNode().startProxy(NODE.getNode().createProxyConfig(Map.of()))) {
       metrics = api.get("/metrics").text();
     }
     String alerts = Files.readString(HOME.resolve("conf/prometheus/alerts.yml"));
@@ -72,7 +72,7 @@ class MonitoringTest {
   @Test
   void listsProxiesAndRefusesToReadThroughOtherAddress() throws IOException {
     String path = "/api/v1/logs/" + NODE.createLog() + "/records?proxy=";
-    try (var _ = NODE.getNode().startProxy()) {
+    try (var _ = NODE.getNode().startProxy(NODE.getNode().createProxyConfig(Map.of()))) {
       JsonNode proxies = api.get("/api/v1/proxies").assertSuccess().getJson();
 
       assertThat(proxies.get(0).get("rack").asString()).isEqualTo("a");

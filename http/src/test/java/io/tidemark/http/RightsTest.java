@@ -10,6 +10,8 @@ import io.tidemark.http.routing.Route;
 import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Right;
+import io.tidemark.server.config.ProxyConfig;
+import io.tidemark.server.process.ProxyProcess;
 import io.tidemark.server.security.CertificateAuthority;
 import io.tidemark.transport.tls.PemFile;
 import io.tidemark.transport.tls.TlsContext;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
+
 /** A node with TLS. The user "only-R" has just the right R on every log, and "except-R" has all the others. */
 @Tag("long")
 class RightsTest {
@@ -154,6 +157,24 @@ class RightsTest {
 
     assertThat(admin.get("logs/audited/decisions").getLines())
         .extracting(decision -> decision.get("actor").asString().split(" ")[0]).containsExactly("only-admin", "admin");
+  }
+
+  @Test
+  void readsThroughProxyOnlyWithCallersOwnRight() throws IOException {
+    admin.createLog("proxied");
+    admin.send("POST", "logs/proxied/records", "{}").assertSuccess();
+    TlsFiles files = CertificateAuthority.open(directory.resolve("tls")).issueProxyCertificate("edge",
+        List.of("127.0.0.1"), Duration.ofDays(1));
+    ProxyConfig config = node.createProxyConfig(Map.of("tls-key-file", files.keyFile().orElseThrow().toString(),
+        "tls-certificate-file", files.certificateFile().orElseThrow().toString(), "tls-ca-file",
+        files.caFile().toString()));
+    try (ProxyProcess proxy = node.startProxy(config); var _ = ProxyHttpListener.start(config, proxy).orElseThrow()) {
+      var api = new ApiClient(anonymous.http(), "https://" + config.httpAddress().orElseThrow(), "");
+
+      api.get("logs/proxied/records").assertFailure(401, "UNAUTHENTICATED");
+      api.withToken(signIn("except-read").token()).get("logs/proxied/records").assertFailure(403, "ACCESS_DENIED");
+      assertThat(api.withToken(signIn("only-read").token()).get("logs/proxied/records").getLines()).hasSize(1);
+    }
   }
 
   @Test

@@ -70,14 +70,22 @@ final class TestNode implements AutoCloseable {
     return TidemarkClient.connect(config.listenAddress().toString());
   }
 
-  /** Starts a read proxy, and returns once the node lists it. */
-  ProxyProcess startProxy() throws IOException {
-    Address address;
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = new Address("127.0.0.1", socket.getLocalPort());
+  /** Returns the configuration of a read proxy of this node, on free ports. */
+  ProxyConfig createProxyConfig(Map<String, String> extraSettings) throws IOException {
+    Map<String, String> settings = new HashMap<>(extraSettings);
+    try (var nativeSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var httpSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      settings.putAll(Map.of("cluster-id", "test", "bootstrap", config.listenAddress().toString(), "rack", "a",
+          "address", "127.0.0.1:" + nativeSocket.getLocalPort(), "http-address",
+          "127.0.0.1:" + httpSocket.getLocalPort(), "tail-cache-bytes", "1MiB"));
     }
-    ProxyProcess proxy = ProxyProcess.start(ProxyConfig.parse(Map.of("bootstrap", config.listenAddress().toString(),
-        "address", address.toString(), "rack", "a", "tail-cache-bytes", "1MiB")));
+    return ProxyConfig.parse(settings);
+  }
+
+  /** Starts a read proxy, and returns once the node lists it. */
+  ProxyProcess startProxy(ProxyConfig proxyConfig) throws IOException {
+    Address address = proxyConfig.address();
+    ProxyProcess proxy = ProxyProcess.start(proxyConfig);
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
     while (process.getNode().listProxies().stream().noneMatch(listed -> listed.address().equals(address))) {
       assertThat(deadlineNanos - System.nanoTime()).as("the time left for the announcement").isPositive();

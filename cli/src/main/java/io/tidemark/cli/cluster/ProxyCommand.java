@@ -7,6 +7,7 @@ import io.tidemark.cli.command.ClientCommand;
 import io.tidemark.cli.command.CommandFailure;
 import io.tidemark.cli.command.Table;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.http.ProxyHttpListener;
 import io.tidemark.server.config.ProxyConfig;
 import io.tidemark.server.process.ProxyProcess;
 import java.io.IOException;
@@ -38,7 +39,8 @@ public final class ProxyCommand extends BaseCommand {
   @Override
   protected void run() throws IOException, InterruptedException {
     ProxyConfig config = loadConfig();
-    try (ProxyProcess _ = ProxyProcess.start(config)) {
+    try (ProxyProcess process = ProxyProcess.start(config);
+        ProxyHttpListener _ = ProxyHttpListener.start(config, process).orElse(null)) {
       if (getOutput().isJson()) {
         getOutput().printJson(new JsonObject().put("address", config.address().toString()).put("rack", config.rack()));
         getOutput().flush();

@@ -10,10 +10,9 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.http.exchange.Exchange;
 import io.tidemark.http.exchange.HttpFailure;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.server.security.ConnectionGate;
 import io.tidemark.server.security.ConnectionLimiter;
-import io.tidemark.server.security.NodeSecurity;
 import io.tidemark.server.security.Permission;
-import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.tls.TlsContext;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
@@ -31,19 +30,18 @@ public final class Authenticator {
 
   private static final AttributeKey<ConnectionLimiter.Slot> SLOT = AttributeKey.valueOf(Authenticator.class, "slot");
 
-  private final NodeSecurity security;
+  private final ConnectionGate security;
   private final IdlePool<Identity, TidemarkClient> clients;
 
-  public Authenticator(NodeSecurity security, Function<Identity, TidemarkClient> connectClient) {
+  public Authenticator(ConnectionGate security, Function<Identity, TidemarkClient> connectClient) {
     this.security = security;
     clients = new IdlePool<>(connectClient, Authenticator::closeClient, CLIENT_IDLE_TIMEOUT);
   }
 
   /** Adds TLS to an accepted channel, and subjects it to the node's connection limit and authentication timeout. */
-  public static void prepareChannel(NodeSecurity security, Channel channel) {
+  public static void prepareChannel(ConnectionGate security, Channel channel) {
     security.getTls().ifPresent(tls -> channel.pipeline().addLast(tls.createServerHandler(channel.alloc())));
-    EventLoop timerLoop = security.getNetwork(Identity.UNRESTRICTED).getEventLoops().getFirst();
-    ConnectionLimiter.Slot slot = security.getConnectionLimiter().openSlot(timerLoop, channel::close);
+    ConnectionLimiter.Slot slot = security.getConnectionLimiter().openSlot(security.getTimerLoop(), channel::close);
     channel.attr(SLOT).set(slot);
     channel.closeFuture().addListener(_ -> slot.release());
   }

@@ -44,6 +44,10 @@ public record Route(String method, String path, Set<String> queryParameters, Set
     return new Route(method, path, queryParameters, bodyFields, Set.of(types), isPublic, handler);
   }
 
+  public Route withHandler(Handler newHandler) {
+    return new Route(method, path, queryParameters, bodyFields, mediaTypes, isPublic, newHandler);
+  }
+
   public Route withoutAuthentication() {
     return new Route(method, path, queryParameters, bodyFields, mediaTypes, true, handler);
   }

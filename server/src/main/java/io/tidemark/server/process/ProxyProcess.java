@@ -31,6 +31,15 @@ public final class ProxyProcess implements AutoCloseable {
     }
   }
 
+  public ReadProxy getProxy() {
+    return proxy;
+  }
+
+  /** Returns the network, whose connections carry the proxy's own identity. */
+  public Network getNetwork() {
+    return network;
+  }
+
   /** Releases the cache and the port. Call it once. */
   @Override
   public void close() {

@@ -72,6 +72,14 @@ public final class ReadProxy {
     return proxy;
   }
 
+  public ProxySecurity getSecurity() {
+    return security;
+  }
+
+  public NodeResources getResources() {
+    return resources;
+  }
+
   /** Sends the readers elsewhere and releases the cache. The caller closes the network afterwards. */
   public CompletableFuture<Void> stop() {
     return CompletableFuture.runAsync(() -> {

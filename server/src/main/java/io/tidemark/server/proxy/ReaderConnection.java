@@ -48,7 +48,7 @@ final class ReaderConnection implements ConnectionListener {
   @Override
   public void onClosed(Connection connection, String reason) {
     subscriptions.close();
-    context.getEventLoop().execute(rights::close);
+    rights.close();
   }
 
   private void admitSubscription(Connection connection, LogRequest.Subscribe request, Subscription subscription) {

@@ -31,8 +31,8 @@ public final class ReaderEgress {
   private volatile boolean hasBacklog;
   private boolean sampling;
   private long sampleStartNanos;
-  private long entryCount;
   private long entryBytes;
+  /** Weighted by size, so that quiet logs, whose leaders have other clocks, add no noise. */
   private double ageSumMillis;
 
   public ReaderEgress(EventLoop timerLoop) {
@@ -54,9 +54,8 @@ public final class ReaderEgress {
       sentBytes.reset();
       timerLoop.schedule(SAMPLE_INTERVAL_NANOS, this::takeSample);
     }
-    entryCount++;
     entryBytes += sizeBytes;
-    ageSumMillis += (double) ageMillis;
+    ageSumMillis += (double) ageMillis * sizeBytes;
   }
 
   /** Counts bytes that were passed to a reader's connection, on which {@code queuedBytes} were still waiting. */
@@ -93,12 +92,11 @@ public final class ReaderEgress {
 
   private synchronized void takeSample() {
     long elapsedNanos = timerLoop.getNanoTime() - sampleStartNanos;
-    if (entryCount > 0) {
-      limit = controller.addSample(ageSumMillis / entryCount, sentBytes.sumThenReset() * 1e9 / elapsedNanos,
+    if (entryBytes > 0) {
+      limit = controller.addSample(ageSumMillis / entryBytes, sentBytes.sumThenReset() * 1e9 / elapsedNanos,
           entryBytes * 1e9 / elapsedNanos, hasBacklog);
       hasBacklog = false;
       sampleStartNanos += elapsedNanos;
-      entryCount = 0;
       entryBytes = 0;
       ageSumMillis = 0;
     } else if (elapsedNanos > IDLE_TIMEOUT_NANOS) {

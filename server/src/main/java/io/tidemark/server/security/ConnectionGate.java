@@ -2,17 +2,24 @@ package io.tidemark.server.security;
 
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.tls.TlsContext;
 import java.security.cert.X509Certificate;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** What a {@link HandshakeListener} needs from its process, which is a node or a read proxy. */
-interface ConnectionGate {
+/** Admits the clients of every listener of a process, which is a node or a read proxy. Thread-safe. */
+public interface ConnectionGate {
   /** Returns the context that every listener must use; empty without TLS. */
   Optional<TlsContext> getTls();
 
   ConnectionLimiter getConnectionLimiter();
+
+  /** Returns the event loop for authentication timeouts. */
+  EventLoop getTimerLoop();
+
+  /** Completes with the denial, if any. */
+  CompletableFuture<Optional<Failure>> authorize(Identity identity, Permission permission);
 
   /** Identifies a client by its token, or by its certificate if {@code token} is empty. */
   CompletableFuture<Identity> authenticate(Optional<X509Certificate> certificate, String token);

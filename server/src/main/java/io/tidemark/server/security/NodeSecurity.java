@@ -108,6 +108,11 @@ public final class NodeSecurity implements ConnectionGate {
     return limiter;
   }
 
+  @Override
+  public EventLoop getTimerLoop() {
+    return clock;
+  }
+
   /**
    * Returns the node's event loops, with connections that act for {@code identity}: each receiving node checks that
    * identity's rights and records it as the actor. Give it to a client, and never close it.
@@ -142,6 +147,7 @@ public final class NodeSecurity implements ConnectionGate {
    * grant holds on every node. It also does so before it allows what needs the right {@code admin}; otherwise the
    * future is already complete if access is allowed.
    */
+  @Override
   public CompletableFuture<Optional<Failure>> authorize(Identity identity, Permission permission) {
     return authorize(identity, permission, false);
   }

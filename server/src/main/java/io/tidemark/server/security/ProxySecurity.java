@@ -3,25 +3,28 @@ package io.tidemark.server.security;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.Failures;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.ProxyRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.Right;
 import io.tidemark.server.config.ProxyConfig;
 import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
+import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.MemoryQuota;
 import io.tidemark.transport.ResponseBudget;
 import io.tidemark.transport.tls.TlsContext;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -73,7 +76,7 @@ public final class ProxySecurity implements ConnectionGate {
   public ConnectionListener guardConnection(Connection connection,
       Function<ReaderRights, ConnectionListener> createListener, IntFunction<Handshake.Accepted> acceptance) {
     return new HandshakeListener(this, connection, new UnadmittedListener(resources),
-        reader -> createListener.apply(new ReaderRights(reader)), acceptance);
+        reader -> createListener.apply(openRights(reader)), acceptance);
   }
 
   @Override
@@ -84,6 +87,28 @@ public final class ProxySecurity implements ConnectionGate {
   @Override
   public ConnectionLimiter getConnectionLimiter() {
     return limiter;
+  }
+
+  @Override
+  public EventLoop getTimerLoop() {
+    return client.getEventLoop();
+  }
+
+  @Override
+  public CompletableFuture<Optional<Failure>> authorize(Identity identity, Permission permission) {
+    if (!(permission instanceof Permission.LogRight needed && needed.right() == Right.READ)) {
+      return CompletableFuture
+          .completedFuture(Optional.of(Failure.of(ErrorCode.ACCESS_DENIED, "a read proxy only serves reads")));
+    }
+    return tls.isEmpty() || identity.kind() != Identity.Kind.USER
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : client.callAnyNode(new ProxyRequest.AuthorizeReader(identity, needed.logName()), REQUEST_TIMEOUT)
+            .handle((_, error) -> Optional.ofNullable(error).map(Failures::unwrapFailure));
+  }
+
+  /** Returns the rights of one connection of {@code reader}. The caller closes them. */
+  public ReaderRights openRights(Identity reader) {
+    return new ReaderRights(reader);
   }
 
   @Override
@@ -103,11 +128,11 @@ public final class ProxySecurity implements ConnectionGate {
     refusals.recordRefusal(source, failure);
   }
 
-  /** The rights of one connection. Used on the event loop of the proxy's client. */
-  public final class ReaderRights {
+  /** The rights of one connection. Thread-safe. */
+  public final class ReaderRights implements AutoCloseable {
     private final Identity reader;
-    private final Set<String> watchedLogNames = new HashSet<>();
-    private boolean closed;
+    private final Set<String> watchedLogNames = ConcurrentHashMap.newKeySet();
+    private volatile boolean closed;
 
     private ReaderRights(Identity reader) {
       this.reader = reader;
@@ -118,10 +143,7 @@ public final class ProxySecurity implements ConnectionGate {
      * every second, and {@code onRevoked} runs once no node confirms it.
      */
     public CompletableFuture<Optional<Failure>> authorizeRead(String logName, Runnable onRevoked) {
-      if (tls.isEmpty() || reader.kind() != Identity.Kind.USER) {
-        return CompletableFuture.completedFuture(Optional.empty());
-      }
-      return requestDecision(logName).thenApply(denial -> {
+      return authorize(reader, Permission.of(Right.READ, logName)).thenApply(denial -> {
         if (denial.isEmpty() && watchedLogNames.add(logName)) {
           scheduleRecheck(logName, onRevoked);
         }
@@ -130,6 +152,7 @@ public final class ProxySecurity implements ConnectionGate {
     }
 
     /** Ends the repeated checks. */
+    @Override
     public void close() {
       closed = true;
     }
@@ -137,15 +160,10 @@ public final class ProxySecurity implements ConnectionGate {
     private void scheduleRecheck(String logName, Runnable onRevoked) {
       client.getEventLoop().schedule(RECHECK_INTERVAL_NANOS, () -> {
         if (!closed) {
-          requestDecision(logName).thenAccept(
+          authorize(reader, Permission.of(Right.READ, logName)).thenAccept(
               denial -> denial.ifPresentOrElse(_ -> onRevoked.run(), () -> scheduleRecheck(logName, onRevoked)));
         }
       });
-    }
-
-    private CompletableFuture<Optional<Failure>> requestDecision(String logName) {
-      return client.callAnyNode(new ProxyRequest.AuthorizeReader(reader, logName), REQUEST_TIMEOUT)
-          .handle((_, error) -> Optional.ofNullable(error).map(Failures::unwrapFailure));
     }
   }
 }
