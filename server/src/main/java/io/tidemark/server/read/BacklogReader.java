@@ -98,10 +98,7 @@ final class BacklogReader {
       busyPolicies.add(policy);
       readStartNanos.put(policy, context.eventLoop().getNanoTime());
       source.readRecords(request.offset(), request.maxBytes(), result -> {
-        // A reader that reaches the end of the log continues with pushed records.
-        if (!result.chunks().isEmpty() && result.chunks().getLast().endOffset() < source.getVisibleOffset()) {
-          recentReads.addRead(result, request.reader().getQuota());
-        }
+        recentReads.addRead(result, request.reader().getQuota());
         completeDiskRead(policy, result);
       });
     });

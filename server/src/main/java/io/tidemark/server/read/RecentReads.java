@@ -12,6 +12,8 @@ import java.util.concurrent.TimeUnit;
  */
 final class RecentReads {
   private static final long MAX_BYTES = 16 << 20;
+  /** A smaller read is cheap to repeat. */
+  private static final long MIN_READ_BYTES = 32 << 10;
   private static final long IDLE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final class Read {
@@ -37,7 +39,7 @@ final class RecentReads {
 
   /** Keeps {@code result} if {@code quota} has memory to spare; otherwise returns the memory of all kept reads. */
   void addRead(RecordSource.ReadResult result, MemoryQuota quota) {
-    if (result.readBytes() == 0) {
+    if (result.chunks().isEmpty() || result.readBytes() < MIN_READ_BYTES) {
       return;
     }
     result.chunks().forEach(chunk -> chunk.batches().retain());

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 
 /** A source without a replica. The test completes its barriers and its uncached reads. */
 final class InMemoryRecordSource implements RecordSource {
+  private static final int STORED_CHUNK_BYTES = 16 << 10;
   static final long LEADER_EPOCH_ID = 7;
 
   final List<RecordChunk> chunks = new ArrayList<>();
@@ -102,7 +103,7 @@ final class InMemoryRecordSource implements RecordSource {
     List<RecordChunk> read =
         chunks.stream().filter(stored -> stored.endOffset() > offset).limit(chunksPerRead).toList();
     var result = new ReadResult(corrupt ? List.of() : read,
-        read.stream().mapToLong(chunk -> chunk.batches().readableBytes()).sum());
+        read.stream().mapToLong(_ -> STORED_CHUNK_BYTES).sum());
     if (isCached(offset)) {
       onRead.accept(result);
     } else {
