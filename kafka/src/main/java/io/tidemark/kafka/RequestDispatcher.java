@@ -8,6 +8,7 @@ import io.tidemark.kafka.group.LateCommitGuard;
 import io.tidemark.kafka.group.MembershipHandler;
 import io.tidemark.kafka.group.ObservedEpochs;
 import io.tidemark.kafka.group.OffsetHandler;
+import io.tidemark.kafka.group.TopicRegistrations;
 import io.tidemark.kafka.topic.CreateTopicsHandler;
 import io.tidemark.kafka.topic.DescribeConfigsHandler;
 import io.tidemark.kafka.topic.ListOffsetsHandler;
@@ -40,7 +41,7 @@ final class RequestDispatcher {
     membership = new MembershipHandler(listener.cluster(), listener.coordinator(), caller);
     ObservedEpochs observedEpochs = new ObservedEpochs();
     var guard = new LateCommitGuard(software == ClientSoftware.JAVA, caller.getChannel()::isClosed);
-    offsets = new OffsetHandler(listener.coordinator(), caller, listener.refusals(), observedEpochs, guard);
+    offsets = new OffsetHandler(listener.coordinator(), caller, listener.refusals(), observedEpochs, guard, new TopicRegistrations(caller));
     groupLists = new GroupListHandler(listener.cluster(), listener.coordinator(), caller, observedEpochs);
   }
 
@@ -56,6 +57,7 @@ final class RequestDispatcher {
       case LIST_OFFSETS -> listOffsets.handleListOffsets(request);
       case METADATA -> new MetadataHandler(listener.cluster(), caller).handleMetadata(request);
       case CREATE_TOPICS -> new CreateTopicsHandler(listener.cluster(), caller).handleCreateTopics(request);
+      case CREATE_PARTITIONS -> CompletableFuture.completedFuture(CreateTopicsHandler.refuseCreatePartitions(request));
       case DESCRIBE_CONFIGS -> new DescribeConfigsHandler(caller).handleDescribeConfigs(request);
       case FIND_COORDINATOR -> membership.handleFindCoordinator(request);
       case JOIN_GROUP -> membership.handleJoinGroup(request);

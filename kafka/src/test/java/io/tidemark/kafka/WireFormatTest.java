@@ -176,8 +176,8 @@ class WireFormatTest {
       assertThat(response.results().getFirst().configs()).extracting(it -> it.value()).containsExactly("2097152");
     }
     assertThat(createTopic("created-2", 1, "max-bytes", 4)).isEqualTo(Errors.TOPIC_ALREADY_EXISTS);
-    assertThat(createTopic("refused", 2, "max-bytes", 4)).isEqualTo(Errors.INVALID_PARTITIONS);
-    assertThat(createTopic("refused", 1, "retention.ms", 4)).isEqualTo(Errors.INVALID_CONFIG);
+    assertThat(createTopic("refused", 4097, "max-bytes", 4)).isEqualTo(Errors.INVALID_PARTITIONS);
+    assertThat(createTopic("refused", 1, "cleanup.policy", 4)).isEqualTo(Errors.INVALID_CONFIG);
   }
 
   @Test

@@ -29,6 +29,10 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     LogSettings settings = validateInput(() -> previous.withChanges(command.changes(), data.formatVersion));
     settings.snapshotKinds().stream().filter(kind -> !previous.snapshotKinds().contains(kind))
         .forEach(SnapshotCommands::validateKind);
+    if (settings.snapshotPolicy() == LogSettings.SnapshotPolicy.NONE
+        && !(data.snapshots.listSnapshots().isEmpty() && data.snapshots.listUploads().isEmpty())) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "log '" + data.getLogName() + "' has a snapshot, which snapshot-policy=none excludes");
+    }
     if (!settings.equals(previous)) {
       Map<String, String> previousValues = previous.toMap();
       String changes = settings.toMap().entrySet().stream()

@@ -1,11 +1,13 @@
 package io.tidemark.kafka.access;
 
+import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.kafka.wire.Partition;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -30,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The client of one connection, and the logs that it has named. Thread-safe; its futures give failures as values. */
@@ -43,6 +46,7 @@ public final class Caller {
   private final ClientSoftware software;
   private final NativeChannel channel;
   private final Map<String, Response.LogLocation> locations = new ConcurrentHashMap<>();
+  private final Map<Long, Response.LogLocation> locationsById = new ConcurrentHashMap<>();
 
   public Caller(Cluster cluster, Connection socket, Identity identity, ClientSoftware software) {
     this.software = software;
@@ -84,35 +88,60 @@ public final class Caller {
 
   /** Returns the log of a partition if this connection has resolved it before. */
   public Response.@Nullable LogLocation findKnownLog(Partition<?> partition) {
-    return partition.index() == 0 ? locations.get(partition.topic()) : null;
+    return Partitions.findIndex(partition.topic()).isEmpty() ? locations.get(partition.formatKey()) : null;
   }
 
   /** Completes with the partition's {@link Response.LogLocation}; only the first call for a log asks the cluster. */
   public CompletableFuture<Response> resolvePartition(Partition<?> partition) {
-    if (partition.index() != 0) {
-      return CompletableFuture.completedFuture(
-          Failure.of(ErrorCode.UNKNOWN_LOG, "a log has only partition 0, not " + partition.index()));
-    }
     Response known = findKnownLog(partition);
-    return known != null ? CompletableFuture.completedFuture(known) : resolveTopic(partition.topic());
+    return known != null ? CompletableFuture.completedFuture(known) : lookUpPartition(partition);
   }
 
-  /** Completes with the current {@link Response.LogLocation}. */
+  /** Completes with the current {@link Response.LogLocation} of partition 0. */
   public CompletableFuture<Response> resolveTopic(String topic) {
+    return lookUpPartition(new Partition<>(topic, 0, topic));
+  }
+
+  /** Completes with the current location, or the failure, of each partition; or with the one failure of the topic. */
+  public CompletableFuture<List<Response>> resolvePartitions(String topic) {
+    return resolveTopic(topic).thenCompose(first -> ConcurrentCalls.callEach(
+        IntStream.range(0, first instanceof Response.LogLocation log ? Math.max(1, log.partitionCount()) : 1).boxed().toList(),
+        index -> index == 0 ? CompletableFuture.completedFuture(first) : lookUpPartition(new Partition<>(topic, index, topic))));
+  }
+
+  /** Completes with the partition's current {@link Response.LogLocation}. */
+  public CompletableFuture<Response> lookUpPartition(Partition<?> partition) {
+    String topic = partition.topic();
+    if (!VALID_TOPIC.matcher(topic).matches()) {
+      return CompletableFuture.completedFuture(Failure.of(ErrorCode.INVALID_ARGUMENT, "topic " + Names.quote(topic) + " is invalid"));
+    }
+    if (partition.index() < 0 || partition.index() >= Partitions.MAX_COUNT) {
+      return CompletableFuture.completedFuture(Failure.of(ErrorCode.UNKNOWN_LOG, "no log has partition " + partition.index()));
+    }
     if (topic.equals(Cluster.METADATA_LOG_NAME)) {
       return CompletableFuture.completedFuture(Failure.of(ErrorCode.UNKNOWN_LOG, "the metadata log is not a topic"));
     }
     // A client gives up its whole subscription on an invalid topic, and waits for an unknown one.
-    if (!Names.isValidLogName(topic) && VALID_TOPIC.matcher(topic).matches()) {
+    if (!Names.isValidLogName(topic) ) {
       return CompletableFuture
           .completedFuture(Failure.of(ErrorCode.UNKNOWN_LOG, "no log can have the name " + Names.quote(topic)));
     }
-    return channel.submitRequest(new NodeRequest.ResolveLog(topic)).thenApply(response -> {
-      if (response instanceof Response.LogLocation location) {
-        locations.put(topic, location);
-      }
-      return checkLocation(topic, response);
-    });
+    String key = partition.formatKey();
+    // The node refuses a valid name only if it is that of a partitioned log.
+    return channel.submitRequest(new NodeRequest.ResolveLog(key))
+        .thenCompose(response -> response instanceof Failure failure && failure.code() == ErrorCode.INVALID_ARGUMENT
+            ? channel.submitRequest(new NodeRequest.ResolveLog(Partitions.formatName(topic, partition.index())))
+            : CompletableFuture.completedFuture(response))
+        .thenApply(response -> {
+          if (response instanceof Response.LogLocation location) {
+            locationsById.put(location.logId(), location);
+            Response.LogLocation previous = locations.put(key, location);
+            if (previous != null && previous.logId() != location.logId()) {
+              locationsById.remove(previous.logId());
+            }
+          }
+          return checkLocation(key, response);
+        });
   }
 
   /** Completes with a {@link Response.LogList} of all logs on which the client has a right. */
@@ -130,16 +159,16 @@ public final class Caller {
     return Futures.chainResponse(resolvePartition(partition), Response.LogLocation.class, operation)
         .thenCompose(response -> hasCachedLocation && response instanceof Failure failure
             && failure.code() == ErrorCode.UNKNOWN_LOG
-                ? Futures.chainResponse(resolveTopic(partition.topic()), Response.LogLocation.class, operation)
+                ? Futures.chainResponse(lookUpPartition(partition), Response.LogLocation.class, operation)
                 : CompletableFuture.completedFuture(response))
-        .thenApply(response -> checkLocation(partition.topic(), response));
+        .thenApply(response -> checkLocation(partition.formatKey(), response));
   }
 
-  /** Returns {@code response}, and forgets the topic's location if the response suggests that it is out of date. */
-  public Response checkLocation(String topic, Response response) {
+  /** Returns {@code response}, and forgets the location of a {@link Partition#formatKey} if it may be outdated. */
+  public Response checkLocation(String key, Response response) {
     if (response instanceof Failure failure && (failure.code() == ErrorCode.UNKNOWN_LOG
         || failure.code() == ErrorCode.NO_QUORUM || failure.code() == ErrorCode.UNREACHABLE)) {
-      locations.remove(topic);
+      Optional.ofNullable(locations.remove(key)).ifPresent(location -> locationsById.remove(location.logId()));
     }
     return response;
   }
@@ -153,7 +182,7 @@ public final class Caller {
         && (software == ClientSoftware.UNNAMED || produce.assignedSequence().isPresent()
             || cluster.hasLeaderWithoutListener(request.logId()));
     return isForwarded && cluster.getClusterFormat() >= FormatVersion.V2
-        ? locations.values().stream().filter(location -> location.logId() == request.logId()).findAny()
+        ? Optional.ofNullable(locationsById.get(request.logId()))
         : Optional.empty();
   }
 

@@ -124,11 +124,11 @@ public final class FetchHandler {
   private CompletableFuture<Response> verifyPosition(Request header, Partition<FetchRequest.Range> partition,
       Response resolved) {
     long offset = partition.value().offset();
-    Failure failure = partition.index() == 0 ? positions.checkOffset(partition.topic(), offset, resolved) : null;
+    Failure failure = positions.checkOffset(partition.formatKey(), offset, resolved);
     if (failure == null || !(resolved instanceof Response.LogLocation location)) {
       return CompletableFuture.completedFuture(failure == null ? resolved : failure);
     }
-    CompletableFuture<List<FetchRange>> fetched = positions.hasMoved(partition.topic())
+    CompletableFuture<List<FetchRange>> fetched = positions.hasMoved(partition.formatKey())
         ? caller.listFetchRanges(location, header.getClientId())
         : CompletableFuture.completedFuture(List.of());
     return caller.queryLog(location, new Query.ListConsumers()).thenCombineAsync(fetched, (response, ranges) -> {
@@ -136,9 +136,9 @@ public final class FetchHandler {
           ranges.stream().anyMatch(range -> range.isContinuedAt(offset))
               && FetchRange.isReachedFrom(ranges, location.firstOffset(), offset);
       if (hasStartedOver
-          || caller.checkLocation(partition.topic(), response) instanceof ConsumerResponse.ConsumerList list
+          || caller.checkLocation(partition.formatKey(), response) instanceof ConsumerResponse.ConsumerList list
               && list.consumers().stream().anyMatch(consumer -> consumer.checkpointOffset() == offset)) {
-        positions.forgetPosition(partition.topic());
+        positions.forgetPosition(partition.formatKey());
         return location;
       }
       return failure;
@@ -212,8 +212,8 @@ public final class FetchHandler {
         results.add(partition.withValue(result));
         continue;
       }
-      KafkaError error = repeatedRefusals.recordOutcome(partition.topic(), partition.value().offset(), result.error());
-      repeatsRefusal |= repeatedRefusals.isRepeated(partition.topic());
+      KafkaError error = repeatedRefusals.recordOutcome(partition.formatKey(), partition.value().offset(), result.error());
+      repeatsRefusal |= repeatedRefusals.isRepeated(partition.formatKey());
       results.add(partition.withValue(result.withError(error)));
     }
     finishFetch(fetch, repeatsRefusal && totalBytes == 0, output -> writeResults(output, results));
@@ -266,7 +266,7 @@ public final class FetchHandler {
         if (router.hasReplica(source.logId())) {
           return new Result(KafkaError.NONE, -1, router.takeReplica(source.logId()), List.of());
         }
-        router.searchSubstitute(source.partition().topic(), source.logId());
+        router.searchSubstitute(source.partition(), source.logId());
       }
       return new Result(error, -1, RackRouter.NO_REPLICA, List.of());
     }
@@ -278,7 +278,7 @@ public final class FetchHandler {
     List<ByteBuf> batches =
         buffer.takeBatches(Math.min(remainingBytes, source.partition().value().maxBytes()), mustProgress);
     if (buffer.getVisibleOffset() >= 0) {
-      positions.recordPosition(source.partition().topic(), source.logId(), buffer.getNextOffset());
+      positions.recordPosition(source.partition().formatKey(), source.logId(), buffer.getNextOffset());
       rangeRecorder.recordFetch(request.header(), source.logId(), fetchOffset, buffer.getNextOffset());
     }
     return new Result(KafkaError.NONE, buffer.getVisibleOffset(), replicaId, batches);
@@ -286,20 +286,18 @@ public final class FetchHandler {
 
   /** POLICY_VIOLATION reaches the application in most clients, and leaves its position where it is. */
   private KafkaError translateFailure(FetchRequest request, Partition<FetchRequest.Range> partition, Failure failure) {
-    String topic = partition.topic();
-    caller.checkLocation(topic, failure);
-    if (partition.index() == 0) {
-      positions.recordFailure(topic, partition.value().offset(), failure);
-      // After an error the client would look for the new log's leader, which does not know the position.
-      if (failure.code() != ErrorCode.OFFSET_OUT_OF_RANGE && positions.isInGracePeriod(topic)) {
-        return KafkaError.NONE;
-      }
+    String key = partition.formatKey();
+    caller.checkLocation(key, failure);
+    positions.recordFailure(key, partition.value().offset(), failure);
+    // After an error the client would look for the new log's leader, which does not know the position.
+    if (failure.code() != ErrorCode.OFFSET_OUT_OF_RANGE && positions.isInGracePeriod(key)) {
+      return KafkaError.NONE;
     }
     KafkaError error = failure.code() == ErrorCode.OFFSET_OUT_OF_RANGE
         ? KafkaError.OFFSET_NOT_AVAILABLE
         : KafkaError.fromResponse(failure, KafkaError.NOT_LEADER_OR_FOLLOWER, KafkaError.POLICY_VIOLATION);
     if (error == KafkaError.POLICY_VIOLATION || error == KafkaError.OFFSET_NOT_AVAILABLE) {
-      refusals.recordRefusal(KafkaRefusal.FETCH, request.header(), topic, failure.message());
+      refusals.recordRefusal(KafkaRefusal.FETCH, request.header(), key, failure.message());
     }
     return error;
   }

@@ -90,7 +90,7 @@ public final class ProduceHandler {
           : submitWhenResolved(batch, location -> acks == 0
               ? acksZeroProducer.submitBatch(location, bytes, header.recordCount())
               : submitBatch(location, bytes, header));
-      return result.thenApply(response -> translateResponse(request, batch.topic(), acks, header, response));
+      return result.thenApply(response -> translateResponse(request, batch.formatKey(), acks, header, response));
     }).thenApply(outcomes -> acks == 0 ? Reply.NONE : createReply(outcomes));
   }
 

@@ -5,6 +5,7 @@ import io.tidemark.kafka.access.Cluster;
 import io.tidemark.kafka.access.Futures;
 import io.tidemark.kafka.access.Isolation;
 import io.tidemark.kafka.access.NativeChannel;
+import io.tidemark.kafka.wire.Partition;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
@@ -71,11 +72,11 @@ final class RackRouter {
    * Finds another node for a consumer that this one cannot serve. librdkafka 2.0 and kafkajs stay with a preferred
    * replica through its errors for five minutes, unless it names another.
    */
-  void searchSubstitute(String topic, long logId) {
+  void searchSubstitute(Partition<?> partition, long logId) {
     if (!searchedLogIds.add(logId)) {
       return;
     }
-    caller.resolveTopic(topic).thenCompose(response -> response instanceof Response.LogLocation location
+    caller.lookUpPartition(partition).thenCompose(response -> response instanceof Response.LogLocation location
         ? findSubstitute(location)
         : CompletableFuture.completedFuture(Optional.<NodeInfo>empty())).thenAcceptAsync(substitute -> {
           searchedLogIds.remove(logId);

@@ -4,7 +4,6 @@ import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.transport.EventLoop;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +48,7 @@ final class Group {
   record Subscriber(Caller caller, List<String> topics) {}
 
   /** By log id. */
-  final Map<Long, ConsumerLease> leases = new HashMap<>();
+  final LeaseTable leases = new LeaseTable();
   /** The JoinGroup requests that wait for their leases; they keep an empty group alive. */
   final List<Subscriber> openJoins = new ArrayList<>();
   /** Tells a JoinGroup request whether the leases for which it waited were dropped meanwhile. */
@@ -86,7 +85,7 @@ final class Group {
   /** Drops the leases of the logs to which nobody subscribes, so that members need no right on those. */
   void dropUnsubscribedLeases() {
     Set<String> topics = listSubscribers().flatMap(it -> it.topics().stream()).collect(Collectors.toSet());
-    leases.values().removeIf(lease -> !lease.isBusy() && !topics.contains(lease.getLocation().name()));
+    leases.retainTopics(topics);
   }
 
   boolean readsLog(String logName) {
@@ -94,7 +93,7 @@ final class Group {
   }
 
   Stream<String> listLogNames() {
-    return leases.values().stream().map(lease -> lease.getLocation().name());
+    return leases.streamTopics();
   }
 
   long estimateBytes() {

@@ -1,5 +1,6 @@
 package io.tidemark.kafka.group;
 
+import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Cluster;
 import io.tidemark.kafka.access.Futures;
@@ -23,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,7 +127,7 @@ public final class GroupCoordinator {
   CompletableFuture<KafkaError> recordHeartbeat(Caller caller, MemberKey key) {
     return callMember(caller, key, Function.identity(), group -> {
       KafkaError error = group.recordHeartbeat(key);
-      for (ConsumerLease lease : group.leases.values()) {
+      for (ConsumerLease lease : group.leases.selectForVerification()) {
         if (error == KafkaError.NONE && !lease.isBusy()) {
           lease.verifyEpoch(caller).thenAcceptAsync(response -> resetIfFenced(group, lease, response), eventLoop);
         }
@@ -169,12 +171,12 @@ public final class GroupCoordinator {
             if (!(response instanceof Failure)) {
               guard.recordCommit(attempt);
             }
-            return translateCommit(header, key, caller.checkLocation(offset.topic(), response));
+            return translateCommit(header, key, caller.checkLocation(offset.formatKey(), response));
           };
           // A lease on a log that the group has left would fence whoever reads that log now.
           if (key.generation() < 0
               ? group.isEmpty() || group.leases.isEmpty()
-              : !group.readsLog(location.name()) && group.checkCommit(key) == KafkaError.NONE) {
+              : !group.readsLog(offset.topic()) && group.checkCommit(key) == KafkaError.NONE) {
             var offsets = new NonMemberOffsets(caller, location, key.groupId(), observedEpochs);
             return (key.generation() < 0 && observedEpochs.isTool(header)
                 ? offsets.commitForTool(guard, attempt, metadata)
@@ -265,12 +267,20 @@ public final class GroupCoordinator {
   private CompletableFuture<KafkaError> openLease(Caller caller, Request header, String groupId, Group group,
       String topic) {
     // With the cached location of a deleted log, the member would read its successor without holding the floor.
-    CompletableFuture<Response> resolved = Futures.chainResponse(caller.resolveTopic(topic), Response.LogLocation.class,
-        _ -> resolveConsumer(caller, groupId, new Partition<>(topic, 0, groupId)));
+    return caller.resolvePartitions(topic)
+        .thenCompose(locations -> ConcurrentCalls.callEach(IntStream.range(0, locations.size()).boxed().toList(),
+            index -> openPartition(caller, header, groupId, group, new Partition<>(topic, index, locations.get(index)))))
+        .thenApply(errors -> errors.stream().filter(error -> error != KafkaError.NONE).findFirst().orElse(KafkaError.NONE));
+  }
+
+  private CompletableFuture<KafkaError> openPartition(Caller caller, Request header, String groupId, Group group,
+      Partition<Response> partition) {
+    CompletableFuture<Response> resolved = Futures.chainResponse(CompletableFuture.completedFuture(partition.value()),
+        Response.LogLocation.class, _ -> resolveConsumer(caller, groupId, partition));
     return Futures.chainResponse(resolved,
         Response.LogLocation.class, location -> CompletableFuture.completedFuture(location)
             .thenComposeAsync(_ -> openConsumer(caller, groupId, group, location), eventLoop))
-        .thenApply(response -> translateJoin(header, groupId, caller.checkLocation(topic, response)));
+        .thenApply(response -> translateJoin(header, groupId, caller.checkLocation(partition.formatKey(), response)));
   }
 
   /**
@@ -282,10 +292,9 @@ public final class GroupCoordinator {
     if (CONSOLE_GROUP_ID.matcher(request.groupId()).matches()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    Set<String> topics = Set.copyOf(request.topics());
-    List<ConsumerLease> leases = group.leases.values().stream()
-        .filter(lease -> lease.isUnregistered() && topics.contains(lease.getLocation().name())).toList();
-    return Futures.mapAll(leases, lease -> lease.registerGroup(caller).thenApplyAsync(
+    List<ConsumerLease> leases = request.topics().stream().distinct().flatMap(group.leases::streamLeases)
+        .filter(ConsumerLease::isUnregistered).toList();
+    return ConcurrentCalls.callEach(leases, lease -> lease.registerGroup(caller).thenApplyAsync(
         response -> resetIfFenced(group, lease, caller.checkLocation(lease.getLocation().name(), response))
             || response instanceof Failure failure && failure.code() == ErrorCode.DISK_FULL
                 ? KafkaError.NONE
@@ -342,7 +351,7 @@ public final class GroupCoordinator {
 
   /** Members know a log only by its name, and would continue in its successor at their old positions. */
   private static void resetIfRecreated(Group group, Response.LogLocation location) {
-    if (!group.leases.containsKey(location.logId()) && group.listLogNames().anyMatch(location.name()::equals)) {
+    if (group.leases.hasOtherLog(location)) {
       LOGGER.info("the members of a Kafka group must join again: log {} was created again", location.name());
       group.resetGroup(KafkaError.UNKNOWN_MEMBER_ID);
     }
@@ -350,8 +359,7 @@ public final class GroupCoordinator {
 
   private ConsumerLease findLease(Group group, String groupId, Response.LogLocation location) {
     resetIfRecreated(group, location);
-    return group.leases.computeIfAbsent(location.logId(),
-        _ -> ConsumerLease.createForMembers(location, groupId, eventLoop));
+    return group.leases.computeIfAbsent(location, () -> ConsumerLease.createForMembers(location, groupId, eventLoop));
   }
 
   private boolean resetIfFenced(Group group, ConsumerLease lease, Response response) {
@@ -359,7 +367,7 @@ public final class GroupCoordinator {
       return false;
     }
     boolean isFenced = FENCING_CODES.contains(failure.code());
-    if (isFenced && group.leases.get(lease.getLocation().logId()) == lease) {
+    if (isFenced && group.leases.containsLease(lease)) {
       LOGGER.info("the members of a Kafka group must join again: {}", failure.message());
       group.resetGroup(KafkaError.UNKNOWN_MEMBER_ID);
     }

@@ -56,8 +56,10 @@ public final class ObservedEpochs {
 
   /** Returns whether the consumer was moved or opened since the connection observed it. */
   synchronized boolean isStale(Response.LogLocation log, String groupId, ConsumerResponse.StartPoint start) {
-    return findEpoch(log, groupId).stream()
-        .anyMatch(epoch -> epoch != ConsumerLease.getEpoch(start) && epoch != start.epochUse().previousEpoch());
+    // A commit on another partition registers the group at the offset that this connection was told.
+    boolean isAtRegistration = log.partitionCount() > 1 && start.kafkaMetadata().isPresent()
+        && start.consumer().filter(consumer -> consumer.checkpointOffset() == start.firstOffset()).isPresent();
+    return findEpoch(log, groupId).stream().filter(epoch -> epoch >= 0 || !isAtRegistration).anyMatch(epoch -> epoch != ConsumerLease.getEpoch(start) && epoch != start.epochUse().previousEpoch());
   }
 
   /**

@@ -8,14 +8,16 @@ import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.kafka.wire.Partition;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.server.metrics.KafkaRefusal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+
 /** Reads and moves the checkpoints of a group's consumers. */
 public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusals refusals,
-    ObservedEpochs observedEpochs, LateCommitGuard guard) {
+    ObservedEpochs observedEpochs, LateCommitGuard guard, TopicRegistrations registrations) {
   private record Committed(KafkaError error, long offset, String metadata) {}
 
   public CompletableFuture<Reply> handleOffsetCommit(Request request) {
@@ -33,7 +35,8 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
     });
     return Futures
         .mapPartitions(offsets, offset -> coordinator.commitOffset(caller, request, key, offset, observedEpochs, guard))
-        .thenApply(errors -> output -> output.writeThrottleTime(3).writePartitions(errors, output::writeError));
+        .thenCompose(errors -> key.generation() < 0 ? registrations.registerGroup(key.groupId(), errors) : CompletableFuture.completedFuture(errors))
+.thenApply(errors -> output -> output.writeThrottleTime(3).writePartitions(errors, output::writeError));
   }
 
   /** Never answers -1 without an error, on which a client would choose its own offset. Any node serves it. */
@@ -48,7 +51,7 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
           .map(starts -> createReply(starts.stream().map(start -> {
             observedEpochs.recordEpoch(start.log(), groupId, ConsumerLease.getEpoch(start.value()));
             String logName = start.log().name();
-            return new Partition<>(logName, 0, translateStart(request, logName, groupId, start.value(), true));
+            return new Partition<>(Partitions.getLogName(logName), Partitions.findIndex(logName).orElse(0), translateStart(request, logName, groupId, start.value(), true));
           }).toList())).orElse(createReply(List.of(), KafkaError.COORDINATOR_LOAD_IN_PROGRESS)));
     }
     return Futures.mapPartitions(partitions, partition -> findCommitted(request, partition))
@@ -61,7 +64,7 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
     return caller.callLog(partition, log -> new NonMemberOffsets(caller, log, groupId, observedEpochs).readCheckpoint())
         .thenApply(response -> {
           if (response instanceof ConsumerResponse.StartPoint start) {
-            return translateStart(request, partition.topic(), groupId, start, isTool);
+            return translateStart(request, partition.formatKey(), groupId, start, isTool);
           }
           // librdkafka does not ask again after an error, and the group will be new to the log that is created later.
           KafkaError error = KafkaError.fromGroupResponse(response);

@@ -7,6 +7,7 @@ import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
@@ -23,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record CreateTopicsHandler(Cluster cluster, Caller caller) {
   private static final int SERVER_DEFAULT = -1;
   private static final int MAX_REPLICA_COUNT = 5;
-  private static final Map<String, String> SETTING_NAMES = Map.of("retention.bytes", "retain-bytes", "segment.bytes",
-      "segment-bytes", "max.message.bytes", "max-record-bytes");
+  
 
   private record NewTopic(String name, int partitionCount, int replicaCount, boolean hasAssignment,
       Map<String, String> settings) {}
@@ -47,6 +47,19 @@ public record CreateTopicsHandler(Cluster cluster, Caller caller) {
         result -> output.writeString(result.name()).writeError(result.error()).writeStringSince(1, result.message())));
   }
 
+  /** A new partition would move keys, and so reorder their records. */
+  public static Reply refuseCreatePartitions(Request request) {
+    List<Result> results = request.readArray(() -> {
+      String name = request.readString();
+      int partitionCount = request.readInt();
+      request.readNullableArray(() -> request.readArray(request::readInt)); // Assignments.
+      return new Result(name, KafkaError.INVALID_PARTITIONS, "the partition count of " + Names.quote(name)
+          + " cannot change to " + partitionCount + "; create a topic with another name");
+    });
+    return output -> output.writeThrottleTime(0).writeArray(results,
+        result -> output.writeString(result.name()).writeError(result.error()).writeString(result.message()));
+  }
+
   private static NewTopic readTopic(Request request) {
     String name = request.readString();
     int partitionCount = request.readInt();
@@ -55,7 +68,7 @@ public record CreateTopicsHandler(Cluster cluster, Caller caller) {
         .isEmpty();
     Map<String, String> settings = new LinkedHashMap<>();
     request.readArray(() -> Map.entry(request.readString(), request.readString())).forEach(
-        entry -> settings.put(SETTING_NAMES.getOrDefault(entry.getKey(), entry.getKey()), entry.getValue()));
+        entry -> settings.put(entry.getKey(), entry.getValue()));
     return new NewTopic(name, partitionCount, replicaCount, hasAssignment, settings);
   }
 
@@ -81,8 +94,8 @@ public record CreateTopicsHandler(Cluster cluster, Caller caller) {
   private CompletableFuture<Response> createLog(NewTopic topic) {
     return caller.getChannel().submitRequest(NodeRequest.ListLogs.CATALOG_END)
         .thenCompose(response -> response instanceof Response.LogList end
-            ? caller.getChannel().submitRequest(new NodeRequest.CreateLog(topic.name(), topic.settings(),
-                cluster.createToken(), caller.getActor(), end.nextLogId(), Optional.empty(), 0))
+            ? caller.getChannel().submitRequest(new NodeRequest.CreateLog(topic.name(), TopicConfigs.convertToSettings(topic.settings()),
+                cluster.createToken(), caller.getActor(), end.nextLogId(), Optional.empty(), topic.partitionCount() > 1 ? topic.partitionCount() : 0))
             : CompletableFuture.completedFuture(response));
   }
 
@@ -100,15 +113,13 @@ public record CreateTopicsHandler(Cluster cluster, Caller caller) {
       return Optional.of(new Result(topic.name(), KafkaError.INVALID_REPLICATION_FACTOR, "the cluster places "
           + replicaCount + " replicas of every log by itself; omit the replication factor and the assignment"));
     }
-    if (topic.partitionCount() != SERVER_DEFAULT && topic.partitionCount() != 1) {
-      return Optional.of(new Result(topic.name(), KafkaError.INVALID_PARTITIONS,
-          "a log has 1 partition, not " + topic.partitionCount() + "; create several logs instead"));
-    }
-    KafkaError error = KafkaError.INVALID_TOPIC;
+    KafkaError error = KafkaError.INVALID_PARTITIONS;
     try {
+      Partitions.requireValidCount(topic.partitionCount() == SERVER_DEFAULT ? 1 : topic.partitionCount());
+      error = KafkaError.INVALID_TOPIC;
       Names.requireValidLogName("log name", topic.name());
       error = KafkaError.INVALID_CONFIG;
-      LogSettings.DEFAULTS.withChanges(topic.settings());
+      LogSettings.DEFAULTS.withChanges(TopicConfigs.convertToSettings(topic.settings()));
       return Optional.empty();
     } catch (IllegalArgumentException e) {
       return Optional.of(new Result(topic.name(), error, e.getMessage()));

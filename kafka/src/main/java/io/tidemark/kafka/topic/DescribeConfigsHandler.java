@@ -47,7 +47,7 @@ public record DescribeConfigsHandler(Caller caller) {
     }
     return caller.callLog(new Partition<>(resource.name(), 0, resource), log -> Futures.chainResponse(
         caller.queryLog(log, new Query.GetSettings()), Response.Settings.class, settings -> {
-          entries.putAll(settings.settings().toMap());
+          entries.putAll(TopicConfigs.describeSettings(settings.settings()));
           return caller.queryLog(log, new Query.FindStart(""));
         })).thenApply(response -> {
           if (response instanceof ConsumerResponse.StartPoint start) {

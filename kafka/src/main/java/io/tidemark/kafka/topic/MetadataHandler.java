@@ -1,5 +1,6 @@
 package io.tidemark.kafka.topic;
 
+import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Cluster;
 import io.tidemark.kafka.access.Futures;
@@ -8,15 +9,18 @@ import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.kafka.wire.ResponseWriter;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Answers Metadata. Topics are never created by being named. */
@@ -26,10 +30,11 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
   /** Lets the response leave first. */
   private static final long CLOSE_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
-  private record Topic(String name, KafkaError error, List<Integer> replicaIds, int leaderId, Set<Integer> inSyncIds) {
+  /** {@code error} is that of the whole topic. */
+  private record PartitionState(String name, int index, KafkaError error, List<Integer> replicaIds, int leaderId, Set<Integer> inSyncIds) {
     /** Clients expect a leader to be among the replicas, and in sync. */
-    Topic withLeader(int brokerId) {
-      return new Topic(name, error, Stream.concat(replicaIds.stream(), Stream.of(brokerId)).distinct().toList(),
+    PartitionState withLeader(int brokerId) {
+      return new PartitionState(name, index, error, Stream.concat(replicaIds.stream(), Stream.of(brokerId)).distinct().toList(),
           brokerId,
           Stream.concat(inSyncIds.stream(), Stream.of(brokerId)).collect(Collectors.toSet()));
     }
@@ -41,12 +46,13 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
 
   public CompletableFuture<Reply> handleMetadata(Request request) {
     List<String> names = request.readNullableArray(request::readString);
-    CompletableFuture<List<Topic>> topics = names == null || names.isEmpty() && request.getVersion() == 0
+    CompletableFuture<List<PartitionState>> partitions = names == null || names.isEmpty() && request.getVersion() == 0
         ? describeAllTopics()
         : Futures.mapAll(names.stream().distinct().toList(),
-            name -> caller.resolveTopic(name).thenCompose(response -> describeTopic(name, response)))
+            name -> caller.resolvePartitions(name).thenCompose(responses -> describeTopic(name, responses)))
+.thenApply(MetadataHandler::flattenTopics)
             .thenApply(found -> caller.hasSingleBroker() ? assignSingleBroker(found) : found);
-    return topics.thenCompose(found -> cluster.checkIsolation(found.stream().anyMatch(topic -> topic.leaderId() >= 0))
+    return partitions.thenCompose(found -> cluster.checkIsolation(found.stream().anyMatch(partition -> partition.leaderId() >= 0))
         .thenApply(isolation -> {
           List<NodeInfo> brokers = isolation.map(this::redirectClient)
               .orElseGet(() -> cluster.getBrokers().listBrokers(listKeptIds(found, names != null && !names.isEmpty())));
@@ -58,8 +64,8 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
    * Returns the nodes to list even if they are down. kafkajs stops fetching for five minutes once its preferred replica
    * is missing from the brokers, so a client that names its topics gets all their replicas.
    */
-  private static Set<Integer> listKeptIds(List<Topic> topics, boolean areNamed) {
-    return topics.stream().flatMap(topic -> areNamed ? topic.replicaIds().stream() : Stream.of(topic.leaderId()))
+  private static Set<Integer> listKeptIds(List<PartitionState> partitions, boolean areNamed) {
+    return partitions.stream().flatMap(partition -> areNamed ? partition.replicaIds().stream() : Stream.of(partition.leaderId()))
         .collect(Collectors.toSet());
   }
 
@@ -79,10 +85,11 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
     return others;
   }
 
-  private CompletableFuture<List<Topic>> describeAllTopics() {
+  private CompletableFuture<List<PartitionState>> describeAllTopics() {
     return caller.listLogs().thenCompose(response -> {
       if (response instanceof Response.LogList(List<Response.LogLocation> logs, _)) {
-        return Futures.mapAll(logs, location -> describeTopic(location.name(), location));
+        return ConcurrentCalls.callEach(logs, log -> describePartition(Partitions.getLogName(log.name()),
+            Partitions.findIndex(log.name()).orElse(0), log));
       }
       // The response has no error field, and an empty list would be a wrong answer.
       caller.getChannel().close();
@@ -90,16 +97,26 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
     });
   }
 
-  private CompletableFuture<Topic> describeTopic(String name, Response resolved) {
+  private static List<PartitionState> flattenTopics(List<List<PartitionState>> lists) {
+    return lists.stream().flatMap(List::stream).toList();
+  }
+
+  private CompletableFuture<List<PartitionState>> describeTopic(String name, List<Response> locations) {
+    return ConcurrentCalls.callEach(IntStream.range(0, locations.size()).boxed().toList(),
+        index -> describePartition(name, index, locations.get(index)));
+  }
+
+  /** A later partition that cannot be resolved is listed without a leader, so the count never changes. */
+  private CompletableFuture<PartitionState> describePartition(String name, int index, Response resolved) {
     if (!(resolved instanceof Response.LogLocation location)) {
       KafkaError error = KafkaError.fromResponse(resolved, KafkaError.LEADER_NOT_AVAILABLE, KafkaError.INVALID_TOPIC);
-      return CompletableFuture.completedFuture(new Topic(name, error, List.of(), -1, Set.of()));
+      return CompletableFuture.completedFuture(new PartitionState(name, index, index == 0 ? error : KafkaError.NONE, List.of(), -1, Set.of()));
     }
     List<Integer> replicaIds = location.replicas().stream().map(NodeInfo::nodeId).toList();
-    Topic leaderless = new Topic(name, KafkaError.NONE, replicaIds, -1, Set.of());
+    PartitionState leaderless = new PartitionState(name, index, KafkaError.NONE, replicaIds, -1, Set.of());
     return cluster.findLeader(location).thenCompose(leader -> leader.map(NodeInfo::nodeId)
         .map(leaderId -> cluster.findInSyncIds(location, leaderId)
-            .thenApply(inSyncIds -> new Topic(name, KafkaError.NONE, replicaIds, leaderId, inSyncIds)))
+            .thenApply(inSyncIds -> new PartitionState(name, index, KafkaError.NONE, replicaIds, leaderId, inSyncIds)))
         .orElseGet(
             () -> CompletableFuture.completedFuture(leaderless)));
   }
@@ -108,16 +125,16 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
    * Replaces all leaders by one of them; see {@link Caller#hasSingleBroker}. A lagging replica may fail fetches, and a
    * missing one costs a hop, so the broker with the fewest of those is chosen.
    */
-  private static List<Topic> assignSingleBroker(List<Topic> topics) {
-    int brokerId = topics.stream().map(Topic::leaderId).filter(id -> id >= 0).distinct()
-        .min(Comparator.<Integer>comparingLong(id -> topics.stream().filter(topic -> topic.isLagging(id)).count())
-            .thenComparingLong(id -> topics.stream().filter(topic -> !topic.replicaIds().contains(id)).count())
+  private static List<PartitionState> assignSingleBroker(List<PartitionState> partitions) {
+    int brokerId = partitions.stream().map(PartitionState::leaderId).filter(id -> id >= 0).distinct()
+        .min(Comparator.<Integer>comparingLong(id -> partitions.stream().filter(partition -> partition.isLagging(id)).count())
+            .thenComparingLong(id -> partitions.stream().filter(partition -> !partition.replicaIds().contains(id)).count())
             .thenComparing(Comparator.naturalOrder()))
         .orElse(-1);
-    return topics.stream().map(topic -> topic.leaderId() < 0 ? topic : topic.withLeader(brokerId)).toList();
+    return partitions.stream().map(partition -> partition.leaderId() < 0 ? partition : partition.withLeader(brokerId)).toList();
   }
 
-  private void writeMetadata(ResponseWriter output, List<NodeInfo> brokers, List<Topic> topics) {
+  private void writeMetadata(ResponseWriter output, List<NodeInfo> brokers, List<PartitionState> partitions) {
     output.writeThrottleTime(3).writeArray(brokers, node -> {
       Address address = node.kafkaAddress().orElseThrow();
       output.writeInt(node.nodeId()).writeString(address.host()).writeInt(address.port()).writeStringSince(1,
@@ -125,28 +142,33 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
     });
     output.writeStringSince(2, cluster.getConfig().clusterId());
     output.writeIntSince(1, cluster.getConfig().nodeId()); // The controller: any node creates topics.
-    output.writeArray(topics, topic -> writeTopic(output, topic)).writeIntSince(8, UNKNOWN_OPERATIONS);
+    output.writeArray(partitions.stream().collect(Collectors.groupingBy(PartitionState::name, LinkedHashMap::new, Collectors.toList())).values(),
+ group -> writeTopic(output, group)).writeIntSince(8, UNKNOWN_OPERATIONS);
   }
 
-  private void writeTopic(ResponseWriter output, Topic topic) {
-    List<Integer> offlineIds =
-        topic.replicaIds().stream().filter(id -> id != topic.leaderId() && cluster.getBrokers().isDown(id)).toList();
-    List<Integer> inSyncIds =
-        topic.replicaIds().stream().filter(id -> topic.inSyncIds().contains(id) && !offlineIds.contains(id)).toList();
-    output.writeError(topic.error()).writeString(topic.name());
+  private void writeTopic(ResponseWriter output, List<PartitionState> partitions) {
+    KafkaError error = partitions.getFirst().error();
+    output.writeError(error).writeString(partitions.getFirst().name());
     if (output.hasVersion(1)) {
       output.writeByte(0); // Not internal.
     }
-    output.writeArray(topic.error() == KafkaError.NONE ? List.of(0) : List.<Integer>of(), index -> {
-      output.writeError(topic.leaderId() < 0 ? KafkaError.LEADER_NOT_AVAILABLE : KafkaError.NONE).writeInt(index)
-          .writeInt(topic.leaderId())
+    output.writeArray(error == KafkaError.NONE ? partitions : List.<PartitionState>of(), partition -> writePartition(output, partition));
+    output.writeIntSince(8, UNKNOWN_OPERATIONS);
+  }
+
+  private void writePartition(ResponseWriter output, PartitionState partition) {
+    List<Integer> offlineIds =
+        partition.replicaIds().stream().filter(id -> id != partition.leaderId() && cluster.getBrokers().isDown(id)).toList();
+    List<Integer> inSyncIds =
+        partition.replicaIds().stream().filter(id -> partition.inSyncIds().contains(id) && !offlineIds.contains(id)).toList();
+    
+      output.writeError(partition.leaderId() < 0 ? KafkaError.LEADER_NOT_AVAILABLE : KafkaError.NONE).writeInt(partition.index())
+          .writeInt(partition.leaderId())
           .writeIntSince(7, -1) // Leader epoch.
-          .writeArray(topic.replicaIds(), output::writeInt)
+          .writeArray(partition.replicaIds(), output::writeInt)
           .writeArray(inSyncIds, output::writeInt); // In sync.
       if (output.hasVersion(5)) {
         output.writeArray(offlineIds, output::writeInt); // Offline.
-      }
-    });
-    output.writeIntSince(8, UNKNOWN_OPERATIONS);
+    }
   }
 }

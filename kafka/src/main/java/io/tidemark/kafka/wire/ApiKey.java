@@ -27,7 +27,8 @@ public enum ApiKey {
   CREATE_TOPICS(19, 0, 4),
   INIT_PRODUCER_ID(22, 0, 1),
   DESCRIBE_CONFIGS(32, 0, 3),
-  SASL_AUTHENTICATE(36, 0, 1);
+  SASL_AUTHENTICATE(36, 0, 1),
+  CREATE_PARTITIONS(37, 0, 1);
 
   private static final List<ApiKey> KEYS = List.of(values());
 

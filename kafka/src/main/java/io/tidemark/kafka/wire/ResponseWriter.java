@@ -5,8 +5,11 @@ import io.netty.buffer.ByteBufAllocator;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes one response frame. Record batches are referenced and not copied. */
@@ -115,12 +118,14 @@ public final class ResponseWriter {
     return this;
   }
 
-  /** Writes an array of topics with one partition each; {@code writeValue} follows each index. */
+  /** Writes an array of topics that each have an array of partitions; {@code writeValue} follows each index. */
   public <T> ResponseWriter writePartitions(List<Partition<T>> partitions, Consumer<T> writeValue) {
-    return writeArray(partitions, partition -> {
-      writeString(partition.topic()).writeInt(1).writeInt(partition.index());
+    Map<String, List<Partition<T>>> topics =
+        partitions.stream().collect(Collectors.groupingBy(Partition::topic, LinkedHashMap::new, Collectors.toList()));
+    return writeArray(topics.entrySet(), topic -> writeString(topic.getKey()).writeArray(topic.getValue(), partition -> {
+      writeInt(partition.index());
       writeValue.accept(partition.value());
-    });
+    }));
   }
 
   private List<ByteBuf> finishFrame() {

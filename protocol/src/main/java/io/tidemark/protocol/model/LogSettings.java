@@ -46,7 +46,9 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
     /** Only a snapshot that a client published. */
     REQUIRED,
     /** The readers have no state, so the leader publishes snapshots without content. */
-    POSITION
+    POSITION,
+    /** Nothing: the log refuses snapshots, so it keeps every record. Needs format 3. */
+    NONE
   }
 
   /**
@@ -76,7 +78,7 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
         parse(values, "retain-bytes", text -> parseAutoSize(text, 1, Long.MAX_VALUE / 128)),
         parse(values, "segment-bytes", text -> parseAutoSize(text, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)),
         parse(values, "max-record-bytes", text -> (int) checkRange(Units.parseSize(text), 1, Limits.MAX_RECORD_BYTES)),
-        parse(values, "snapshot-policy", LogSettings::parseSnapshotPolicy),
+        parse(values, "snapshot-policy", text -> parseSnapshotPolicy(text, formatVersion)),
         parse(values, "snapshot-kinds", LogSettings::parseSnapshotKinds),
         parse(values, "snapshots-per-kind", text -> (int) checkRange(Long.parseLong(text), 1, MAX_SNAPSHOTS_PER_KIND)),
         parse(values, "allow-non-idempotent", LogSettings::parseBoolean),
@@ -129,9 +131,11 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
     return Boolean.parseBoolean(text);
   }
 
-  private static SnapshotPolicy parseSnapshotPolicy(String text) {
-    return Arrays.stream(SnapshotPolicy.values()).filter(policy -> policy.name().equalsIgnoreCase(text)).findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("expected 'required' or 'position'"));
+  private static SnapshotPolicy parseSnapshotPolicy(String text, int formatVersion) {
+    boolean acceptsNone = formatVersion >= FormatVersion.V3;
+    return Arrays.stream(SnapshotPolicy.values()).filter(policy -> acceptsNone || policy != SnapshotPolicy.NONE)
+.filter(policy -> policy.name().equalsIgnoreCase(text)).findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("expected 'required' or 'position'" + (acceptsNone ? " or 'none'" : "")));
   }
 
   private static List<String> parseSnapshotKinds(String text) {
