@@ -63,4 +63,5 @@
 | [125 One leadership policy](125-one-leadership-policy.md) | One failure detector and one successor ranking; slow links or saturation |
 | [126 Failover timeline](126-failover-timeline.md) | The milliseconds of a kill, a pause and a transfer; huge pages |
 | [127 A node's failure as one event](127-node-failure-as-one-event.md) | Designated successors, shared vote flushes, and leader discovery |
+| [136 Partitioned logs](136-partitioned-logs.md) | Addressing, atomic creation and deletion, and compacted topics |
 | [140 Snapshot quota](140-snapshot-quota.md) | Space that records cannot use, and max-min fairness between logs |

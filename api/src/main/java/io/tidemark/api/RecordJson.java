@@ -6,6 +6,7 @@ import io.tidemark.client.LogRecord;
 import io.tidemark.protocol.record.Header;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -15,7 +16,13 @@ public final class RecordJson {
 
   /** Writes one object. With {@code base64}, keys and values are in Base64 under their plain names. */
   public static void writeRecord(JsonGenerator generator, LogRecord record, String positionToken, boolean base64) {
-    generator.writeStartObject().writeNumberProperty("offset", record.offset());
+    writeRecord(generator, OptionalInt.empty(), record, positionToken, base64);
+  }
+
+  /** Writes one object, with the field {@code partition} if that is present. */
+  public static void writeRecord(JsonGenerator generator, OptionalInt partition, LogRecord record, String positionToken,
+      boolean base64) {
+    startObject(generator, partition).writeNumberProperty("offset", record.offset());
     writeBytesProperty(generator, "key", record.key(), base64);
     writeBytesProperty(generator, "value", record.value(), base64);
     generator.writeNumberProperty("timestamp_millis", record.timestampMillis());
@@ -37,8 +44,9 @@ public final class RecordJson {
    * @param offset null for a record that its session had already stored
    * @param number null for a record without a number
    */
-  public static void writeAcknowledgement(JsonGenerator generator, @Nullable Long offset, @Nullable Long number) {
-    generator.writeStartObject();
+  public static void writeAcknowledgement(JsonGenerator generator, OptionalInt partition, @Nullable Long offset,
+      @Nullable Long number) {
+    startObject(generator, partition);
     if (offset == null) {
       generator.writeNullProperty("offset").writeBooleanProperty("duplicate", true);
     } else {
@@ -54,6 +62,12 @@ public final class RecordJson {
   public static @Nullable String decodeUtf8(byte[] bytes) {
     String text = new String(bytes, StandardCharsets.UTF_8);
     return text.indexOf('\uFFFD') < 0 || Arrays.equals(text.getBytes(StandardCharsets.UTF_8), bytes) ? text : null;
+  }
+
+  private static JsonGenerator startObject(JsonGenerator generator, OptionalInt partition) {
+    generator.writeStartObject();
+    partition.ifPresent(index -> generator.writeNumberProperty("partition", index));
+    return generator;
   }
 
   /** A JSON string cannot hold bytes that are not UTF-8, so those go under a second key. */

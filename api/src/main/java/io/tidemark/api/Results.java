@@ -1,6 +1,7 @@
 package io.tidemark.api;
 
 import io.tidemark.client.LogStatus;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.LogSettings;
@@ -19,7 +20,9 @@ public final class Results {
 
   /** Returns an object whose first field is the log's name. */
   public static JsonObject createLogResult(String logName) {
-    return new JsonObject().put("log", logName);
+    JsonObject result = new JsonObject().put("log", Partitions.getLogName(logName));
+    Partitions.findIndex(logName).ifPresent(partition -> result.put("partition", partition));
+    return result;
   }
 
   /** Returns the log's name, followed by the components of {@code result}. */
@@ -28,7 +31,11 @@ public final class Results {
   }
 
   public static JsonObject convertLocation(Response.LogLocation location) {
-    return createLogResult(location.name()).put("name", location.name()).put("log_id", location.logId())
+    JsonObject result = createLogResult(location.name());
+    if (location.partitionCount() > 0) {
+      result.put("partitions", location.partitionCount());
+    }
+    return result.put("name", location.name()).put("log_id", location.logId())
         .put("first_offset", location.firstOffset()).put("replicas", location.replicas());
   }
 

@@ -90,10 +90,16 @@ final class PartitionCommands {
     Command removal = new ConsumerCommand.UnregisterConsumer(name);
     Queue<Response.LogLocation> changed = new ConcurrentLinkedQueue<>();
     try {
+      // A position token is that of partition 0, and an outdated one must change no partition.
+      boolean isConditional = client.token.filter(token -> !token.equals(PositionToken.ANY)).isPresent();
+      if (isConditional) {
+        client.commitCommand(first, removal, Response.Done.class);
+        changed.add(first);
+      }
       commitEach(others, removal, ErrorCode.UNKNOWN_CONSUMER, changed);
       if (changed.isEmpty()) {
         client.commitCommand(first, removal, Response.Done.class);
-      } else {
+      } else if (!isConditional) {
         commitEach(List.of(first), removal, ErrorCode.UNKNOWN_CONSUMER, changed);
       }
     } catch (TidemarkException e) {
@@ -119,10 +125,6 @@ final class PartitionCommands {
   /** Adds the partitions that accept {@code command} to {@code changed}. {@code unchangedCode} is no failure. */
   private void commitEach(List<Response.LogLocation> partitions, Command command, ErrorCode unchangedCode,
       Queue<Response.LogLocation> changed) {
-    if (!partitions.isEmpty() && client.token.filter(token -> !token.equals(PositionToken.ANY)).isPresent()) {
-      throw new IllegalArgumentException("a position token is valid for one partition of log " + quoteLogName()
-          + "; name that partition");
-    }
     client.await(ConcurrentCalls.callEach(partitions,
         partition -> commitCommand(partition, command).thenApply(unused -> changed.add(partition))
             .exceptionallyCompose(error -> Failures.unwrapFailure(error).code() == unchangedCode
@@ -131,7 +133,8 @@ final class PartitionCommands {
   }
 
   private CompletableFuture<Response> commitCommand(Response.LogLocation partition, Command command) {
-    return client.async.commitCommand(partition, command, client.timeout);
+    return client.async.commitCommand(partition, command,
+        client.token.filter(unused -> partition.equals(first)).map(PositionToken::getPrecondition), client.timeout);
   }
 
   private TidemarkException createIncompleteException(TidemarkException cause) {

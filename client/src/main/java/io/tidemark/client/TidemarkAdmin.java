@@ -152,12 +152,12 @@ public final class TidemarkAdmin {
 
   /** Returns the token of a log's present state. It covers every record that was acknowledged before the call. */
   public PositionToken getPositionToken(String logName) {
-    return createToken(client.resolveLog(logName), 0);
+    return createToken(client.resolveFirstPartition(logName, false), 0);
   }
 
   /** Like {@link #getPositionToken(String)}, with the present epoch of a consumer. */
   public PositionToken getPositionToken(String logName, String consumerName) {
-    Response.LogLocation location = client.resolveLog(logName);
+    Response.LogLocation location = client.resolveFirstPartition(logName, false);
     ConsumerResponse.StartPoint start = client.queryLog(location,
         new Query.FindStart(Arguments.requireConsumerName(consumerName)), ConsumerResponse.StartPoint.class);
     ReadOptions.requireConsumer(start, location, consumerName);

@@ -145,10 +145,19 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Opens a reader with separate options for each partition. {@code getOptions} is called on several threads. */
   public PartitionedReader openPartitionedReader(String logName, IntFunction<ReadOptions> getOptions) {
+    return openPartitionedReader(logName, getOptions, null);
+  }
+
+  /** Like {@link #openPartitionedReader(String, IntFunction)}, within {@code memory} if that is not null. */
+  public PartitionedReader openPartitionedReader(String logName, IntFunction<ReadOptions> getOptions,
+      @Nullable ReadMemory memory) {
     return PartitionedReader.open(client, logName, (reader, location) -> {
       int partition = Partitions.findIndex(location.name()).orElse(0);
+      ReadMemory partitionMemory = memory == null ? reader.getMemory()
+          : new ReadMemory(memory.quota(), memory.getProgress(), memory.onStalled(),
+              reader.getMemory().maxWindowBytes());
       reader.addReader(partition,
-          addReader(getOptions.apply(partition).openReader(client, location, reader.getMemory(), readers::remove)));
+          addReader(getOptions.apply(partition).openReader(client, location, partitionMemory, readers::remove)));
     });
   }
 

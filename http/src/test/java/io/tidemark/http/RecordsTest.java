@@ -73,6 +73,17 @@ class RecordsTest {
   }
 
   @Test
+  void appendsToAndReadsAllPartitions() {
+    api.send("POST", "logs", "{'log':'split','partitions':3,'settings':{'max-bytes':'4MiB'}}").assertSuccess();
+    int partition = api.send("POST", "logs/split/records", "[{'key':'a','value':'first'}]").getJson()
+        .at("/records/0/partition").asInt();
+    api.send("POST", "logs/split/records?partition=" + (partition + 1) % 3, "[{'value':'second'}]").assertSuccess();
+
+    assertThat(api.get("logs/split/records").text()).contains("first", "second", "\"partition\":" + partition);
+    assertThat(api.get("logs/split/records?partition=" + partition).text()).contains("first").doesNotContain("second");
+  }
+
+  @Test
   void delaysAReadUntilItsRecordsHaveMemory() throws InterruptedException {
     api.send("POST", records, "[{'value':'a'},{'value':'b'}]").assertSuccess();
     NodeResources resources = NODE.getNode().getResources();

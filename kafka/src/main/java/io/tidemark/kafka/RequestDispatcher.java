@@ -41,7 +41,8 @@ final class RequestDispatcher {
     membership = new MembershipHandler(listener.cluster(), listener.coordinator(), caller);
     ObservedEpochs observedEpochs = new ObservedEpochs();
     var guard = new LateCommitGuard(software == ClientSoftware.JAVA, caller.getChannel()::isClosed);
-    offsets = new OffsetHandler(listener.coordinator(), caller, listener.refusals(), observedEpochs, guard, new TopicRegistrations(caller));
+    offsets = new OffsetHandler(listener.coordinator(), caller, listener.refusals(), observedEpochs, guard,
+        new TopicRegistrations(caller));
     groupLists = new GroupListHandler(listener.cluster(), listener.coordinator(), caller, observedEpochs);
   }
 

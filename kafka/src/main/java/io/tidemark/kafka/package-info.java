@@ -3,4 +3,3 @@
 package io.tidemark.kafka;
 
 import org.jspecify.annotations.NullMarked;
-

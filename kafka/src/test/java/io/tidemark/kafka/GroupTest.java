@@ -11,8 +11,10 @@ import static io.tidemark.kafka.Requests.sendHeartbeat;
 import static io.tidemark.kafka.TestCluster.repeatUntil;
 import static io.tidemark.kafka.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ConsumerRegistration;
+import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.server.metrics.KafkaRefusal;
 import java.io.IOException;
@@ -72,6 +74,26 @@ class GroupTest {
 
     assertThat(commitOffset(client, group, member, log, 3)).isEqualTo(Errors.NONE);
     assertThat(cluster.getAdmin().trimLog(log).floorOffset()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void registersOnEveryPartition(boolean isMember) {
+    String topic = log + "-partitioned";
+    cluster.getAdmin().createPartitionedLog(topic, 3, Map.of("max-bytes", "4MiB"));
+    assertThat(commitOffset(client, group, isMember ? joinGroup(client, group, topic) : null, topic, 0))
+        .isEqualTo(Errors.NONE);
+
+    assertThat(cluster.getAdmin().listConsumers(topic + ":2")).extracting(ConsumerInfo::name).containsExactly(group);
+  }
+
+  @Test
+  void permitsNoCutOfACompactedTopic() {
+    String topic = cluster.createLog(2, Map.of("snapshot-policy", "none"));
+    assertThat(commitOffset(client, group, null, topic, 2)).isEqualTo(Errors.NONE);
+
+    assertThatThrownBy(() -> cluster.trimLog(topic, 1)).hasMessageContaining("keeps every record");
+    assertThat(cluster.getAdmin().trimLog(topic).floorOffset()).isZero();
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.tidemark.cli.command.Converters;
 import io.tidemark.cli.command.Formats;
 import io.tidemark.cli.command.LogCommand;
 import io.tidemark.cli.command.PositionOptions;
+import io.tidemark.cli.command.RepeatedPerPartition;
 import io.tidemark.cli.command.Table;
 import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.client.TidemarkClient;
@@ -66,7 +67,7 @@ public final class ConsumerCommands {
   }
 
   @Command(name = "list", description = "List the registered and the evicted consumers.")
-  static final class ListConsumers extends LogCommand {
+  static final class ListConsumers extends LogCommand implements RepeatedPerPartition {
     @Override
     protected void run(TidemarkClient client) {
       getOutput().printList(client.getAdmin().listConsumers(logName), JsonObject::fromRecord,
@@ -113,7 +114,7 @@ public final class ConsumerCommands {
 
   @Command(name = "resume", description = "Accept Kafka commits without a generation again, after a rewind or a "
       + "restore. Stop the consumer's readers with assign first.")
-  static final class Resume extends ConsumerCommand {
+  static final class Resume extends ConsumerCommand implements RepeatedPerPartition {
     @Override
     protected void run(TidemarkClient client) {
       ConsumerInfo consumer = client.getAdmin().resumeConsumer(logName, consumerName);
@@ -123,7 +124,7 @@ public final class ConsumerCommands {
   }
 
   @Command(name = "evict", description = "Stop a consumer from holding the floor, and record that decision.")
-  static final class Evict extends ConsumerCommand {
+  static final class Evict extends ConsumerCommand implements RepeatedPerPartition {
     @Option(names = "--reason", paramLabel = "TEXT", converter = Converters.ReasonConverter.class,
         description = "Why, for the decision record. Required without --dry-run.")
     private @Nullable String reason;

@@ -48,16 +48,29 @@ public final class LogCommands {
             + "With a lower one, a reader of the deleted log can skip records.")
     private @Nullable Long firstOffset;
 
+    @Option(names = "--partitions", paramLabel = "N",
+        description = "Create 1 to 4096 partitions, which each have these settings. The count never changes.")
+    private @Nullable Integer partitionCount;
+
     @Override
     protected void run(TidemarkClient client) {
       Map<String, String> changes = parseAssignments(assignments);
       LogSettings settings = LogSettings.DEFAULTS.withChanges(changes);
-      Response.LogLocation location = firstOffset == null
-          ? client.getAdmin().createLog(logName, changes)
-          : client.getAdmin().createLog(logName, changes, firstOffset);
+      Response.LogLocation location;
+      if (partitionCount != null) {
+        location =
+            client.getAdmin().createPartitionedLog(logName, partitionCount, changes, Optional.ofNullable(firstOffset));
+      } else {
+        location = firstOffset == null
+            ? client.getAdmin().createLog(logName, changes)
+            : client.getAdmin().createLog(logName, changes, firstOffset);
+      }
       Optional<String> notice = Results.findCreationNotice(logName, settings);
       getOutput().printResult(Results.convertCreatedLog(location, settings),
-          "Created log " + logName + " on nodes " + formatReplicas(location) + "."
+          "Created log " + logName
+              + (partitionCount == null ? " on nodes " + formatReplicas(location)
+                  : " with " + partitionCount + " partition(s)")
+              + "."
               + (location.firstOffset() == 0 ? "" : " Its first offset is " + location.firstOffset() + ".")
               + notice.map(text -> "\n" + text).orElse(""));
     }

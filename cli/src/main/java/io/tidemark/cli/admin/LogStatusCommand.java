@@ -2,6 +2,7 @@ package io.tidemark.cli.admin;
 
 import io.tidemark.api.Results;
 import io.tidemark.cli.command.LogCommand;
+import io.tidemark.cli.command.RepeatedPerPartition;
 import io.tidemark.cli.command.Table;
 import io.tidemark.client.LogStatus;
 import io.tidemark.client.TidemarkClient;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Command;
 /** {@code tidemark log status}. */
 @Command(name = "status", description = "Show a log's leader and the watermarks of each replica. Without a majority, "
     + "show what each replica waits for.")
-final class LogStatusCommand extends LogCommand {
+final class LogStatusCommand extends LogCommand implements RepeatedPerPartition {
   @Override
   protected void run(TidemarkClient client) {
     LogStatus status = client.getAdmin().getLogStatus(logName);

@@ -3,6 +3,7 @@ package io.tidemark.cli.admin;
 import io.tidemark.api.ClusterResults;
 import io.tidemark.cli.command.CommandFailure;
 import io.tidemark.cli.command.Converters;
+import io.tidemark.cli.command.PartitionOption;
 import io.tidemark.client.ClusterAdmin;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.Units;
@@ -32,6 +33,8 @@ final class ReplicaCommands {
 
     @Mixin
     private NoWaitOption noWait;
+    @Mixin
+    private PartitionOption partitionOption = new PartitionOption();
 
     abstract Response.LogLocation startMove(ClusterAdmin admin);
 
@@ -39,6 +42,7 @@ final class ReplicaCommands {
 
     @Override
     protected final void run(TidemarkClient client) throws InterruptedException {
+      logName = partitionOption.qualifyName(logName);
       ClusterAdmin admin = client.getClusterAdmin();
       Response.LogLocation started = startMove(admin);
       if (noWait.set) {

@@ -9,6 +9,7 @@ import io.tidemark.cli.command.Converters;
 import io.tidemark.cli.command.Formats;
 import io.tidemark.cli.command.LogCommand;
 import io.tidemark.cli.command.PositionOptions;
+import io.tidemark.cli.command.RepeatedPerPartition;
 import io.tidemark.cli.command.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ErrorCode;
@@ -35,7 +36,7 @@ public final class RetentionCommands {
   private RetentionCommands() {}
 
   @Command(name = "trim", description = "Cut a log to its safe limit now.")
-  static final class Trim extends LogCommand {
+  static final class Trim extends LogCommand implements RepeatedPerPartition {
     @Option(names = "--to", paramLabel = "OFFSET", converter = Converters.NonNegativeConverter.class,
         description = "Cut no further than this offset.")
     private long toOffset = Long.MAX_VALUE;
@@ -55,7 +56,7 @@ public final class RetentionCommands {
   }
 
   @Command(name = "decisions", description = "List a log's decision records, oldest first.")
-  static final class ListDecisions extends LogCommand {
+  static final class ListDecisions extends LogCommand implements RepeatedPerPartition {
     @Override
     protected void run(TidemarkClient client) {
       getOutput().printList(client.getAdmin().listDecisions(logName), JsonObject::fromRecord,

@@ -5,6 +5,7 @@ import io.tidemark.api.Results;
 import io.tidemark.cli.command.ClientCommand;
 import io.tidemark.cli.command.Converters;
 import io.tidemark.cli.command.Formats;
+import io.tidemark.cli.command.PartitionOption;
 import io.tidemark.cli.command.Table;
 import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkClient;
@@ -12,6 +13,7 @@ import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.RetentionExplanation;
 import io.tidemark.protocol.model.RetentionExplanation.Holder;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code tidemark retention explain}. */
@@ -35,6 +38,8 @@ final class RetentionExplainCommand extends ClientCommand {
   @Parameters(arity = "0..1", paramLabel = "LOG", converter = Converters.LogNameConverter.class,
       description = "The log's name.")
   private @Nullable String logName;
+  @Mixin
+  private PartitionOption partitionOption = new PartitionOption();
 
   private record ExplainedLog(String name, RetentionExplanation explanation) {
     JsonObject toJson() {
@@ -48,6 +53,18 @@ final class RetentionExplainCommand extends ClientCommand {
     String formatUsage() {
       return Units.formatSize(explanation.usedBytes()) + " of " + Units.formatSize(explanation.budgetBytes()) + " ("
           + (int) (100 * getUsedFraction()) + "%)";
+    }
+  }
+
+  @Override
+  protected void runOnSelection(TidemarkClient client) throws IOException, InterruptedException {
+    if (logName == null) {
+      run(client);
+    } else {
+      PartitionOption.runForEachPartition(client, getOutput(), partitionOption.qualifyName(logName), name -> {
+        logName = name;
+        run(client);
+      });
     }
   }
 

@@ -4,6 +4,7 @@ import io.tidemark.api.JsonObject;
 import io.tidemark.api.Results;
 import io.tidemark.cli.command.Converters;
 import io.tidemark.cli.command.LogCommand;
+import io.tidemark.cli.command.RepeatedPerPartition;
 import io.tidemark.cli.command.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.message.Response;
@@ -18,7 +19,7 @@ public final class SessionCommands {
   private SessionCommands() {}
 
   @Command(name = "list", description = "List the named sessions, with their owners and last numbers.")
-  static final class ListSessions extends LogCommand {
+  static final class ListSessions extends LogCommand implements RepeatedPerPartition {
     @Override
     protected void run(TidemarkClient client) {
       getOutput().printList(client.getAdmin().listSessions(logName), JsonObject::fromRecord,

@@ -5,6 +5,7 @@ import io.tidemark.cli.command.Converters;
 import io.tidemark.cli.command.Formats;
 import io.tidemark.cli.command.LogCommand;
 import io.tidemark.cli.command.PositionOptions;
+import io.tidemark.cli.command.RepeatedPerPartition;
 import io.tidemark.cli.command.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.Units;
@@ -75,7 +76,7 @@ public final class SnapshotCommands {
   }
 
   @Command(name = "list", description = "List the retained snapshots in the order of their offsets.")
-  static final class ListSnapshots extends LogCommand {
+  static final class ListSnapshots extends LogCommand implements RepeatedPerPartition {
     @Override
     protected void run(TidemarkClient client) {
       getOutput().printList(client.getSnapshots().listSnapshots(logName), JsonObject::fromRecord,

@@ -26,8 +26,13 @@ public abstract class ClientCommand extends BaseCommand {
     }
     ClientOptions options = builder.build();
     try (TidemarkClient client = TidemarkClient.connect(bootstrap, options)) {
-      run(client);
+      runOnSelection(client);
     }
+  }
+
+  /** Lets a command that names a log run once, or for each partition. */
+  protected void runOnSelection(TidemarkClient client) throws IOException, InterruptedException {
+    run(client);
   }
 
   /** Runs the command with a client that is closed afterwards. */

@@ -2,6 +2,7 @@ package io.tidemark.cli.command;
 
 import io.tidemark.api.TextArguments;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.Units;
 import java.time.Duration;
 import java.time.Instant;
@@ -47,7 +48,7 @@ public final class Converters {
   public static final class LogNameConverter implements ITypeConverter<String> {
     @Override
     public String convert(String text) {
-      return parseArgument(text, name -> Names.requireValidLogName("name", name));
+      return parseArgument(text, name -> Partitions.requireValidName("name", name));
     }
   }
 

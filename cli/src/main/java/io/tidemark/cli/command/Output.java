@@ -33,6 +33,7 @@ public final class Output {
   private final PrintStream standardError;
   private final boolean json;
   private boolean redirected;
+  private @Nullable Integer partition;
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private int bufferedBytes;
   private @Nullable JsonGenerator generator;
@@ -102,9 +103,17 @@ public final class Output {
     }
   }
 
+  /** Labels the following results with a partition: each object with {@code --json}, and otherwise by a heading. */
+  public void startPartition(int index) {
+    partition = index;
+    if (!json) {
+      printLine((index == 0 ? "" : "\n") + "Partition " + index + ":");
+    }
+  }
+
   /** Prints an object on one line. */
   public void printJson(JsonObject object) {
-    printJson(object::writeTo);
+    printJson((partition == null ? object : object.put("partition", partition))::writeTo);
   }
 
   /** Prints the one JSON value that {@code writer} generates, on one line. */

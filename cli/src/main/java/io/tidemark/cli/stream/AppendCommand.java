@@ -15,6 +15,7 @@ import io.tidemark.client.PositionToken;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Partitions;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -72,6 +73,12 @@ public final class AppendCommand extends LogCommand {
       throw createUsageError("--first-number needs --session, which remembers the numbers");
     }
     Optional<AppendCondition> condition = atomicOptions.findCondition();
+    if (condition.isEmpty() && firstNumber == null && client.getAdmin().getPartitionCount(logName) > 0) {
+      new PartitionedAppend(getOutput(), lineFormat, client.getAdmin().getSettings(logName).settings().maxRecordBytes())
+          .appendLines(sessionName == null ? client.openPartitionedSession(logName)
+              : client.openPartitionedSession(logName, sessionName));
+      return;
+    }
     AppendSession session =
         sessionName == null ? client.openSession(logName) : client.openSession(logName, sessionName);
     if (condition.isPresent()) {
@@ -223,7 +230,7 @@ public final class AppendCommand extends LogCommand {
       getOutput().printLine(offset == ALREADY_STORED ? "duplicate" : Long.toString(offset));
       return;
     }
-    getOutput().printJson(generator -> RecordJson.writeAcknowledgement(generator,
+    getOutput().printJson(generator -> RecordJson.writeAcknowledgement(generator, Partitions.findIndex(logName),
         offset == ALREADY_STORED ? null : offset, firstNumber == null ? null : firstNumber + lineIndex));
   }
 }

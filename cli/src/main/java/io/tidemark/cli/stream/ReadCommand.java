@@ -8,12 +8,15 @@ import io.tidemark.cli.command.PositionOptions;
 import io.tidemark.client.LogConsumer;
 import io.tidemark.client.LogReader;
 import io.tidemark.client.LogRecord;
+import io.tidemark.client.PartitionBatch;
+import io.tidemark.client.PartitionedReader;
 import io.tidemark.client.PositionToken;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.RecordBatch;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Partitions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,8 +118,10 @@ public final class ReadCommand extends LogCommand {
     ReadOptions start =
         TextArguments.selectReadStart(fromOffset, fromTime, consumerName).follow(follow).local(local).node(nodeId);
     ReadOptions options = position.addToken(proxyAddress == null ? start : start.proxy(proxyAddress));
-    var printer = new RecordPrinter(getOutput(), base64, valuesOnly);
-    if (shellCommand != null) {
+    RecordPrinter printer = createPrinter(getOutput());
+    if (openThroughOutage(() -> client.getAdmin().getPartitionCount(logName)) > 0) {
+      readPartitions(client, options, printer);
+    } else if (shellCommand != null) {
       var command = new RecordCommand(shellCommand, getOutput());
       LogConsumer consumer = openThroughOutage(() -> client.openConsumer(logName, options));
       consumeRecords(consumer, batch -> command.processRecords(input -> printCommandInput(batch, consumer, input)));
@@ -139,6 +144,39 @@ public final class ReadCommand extends LogCommand {
         Files.writeString(tokenFile, reader.getPositionToken() + "\n");
       }
     }
+  }
+
+  private RecordPrinter createPrinter(Output output) {
+    var printer = new RecordPrinter(output, base64, valuesOnly);
+    Partitions.findIndex(logName).ifPresent(partition -> printer.setPartition(partition, false));
+    return printer;
+  }
+
+  private void readPartitions(TidemarkClient client, ReadOptions options, RecordPrinter printer)
+      throws IOException, InterruptedException {
+    if (tokenFile != null || shellCommand != null) {
+      throw createUsageError("on a partitioned log, --exec and --position-token-output need --partition");
+    }
+    OutputDelivery delivery = commitMode == null ? null : new OutputDelivery(getOutput(), commitMode);
+    PartitionedReader reader = openThroughOutage(() -> delivery == null ? client.openPartitionedReader(logName, options)
+        : client.openPartitionedConsumer(logName, options));
+    var checkpoints = new PartitionCheckpoints(reader);
+    while (remainingCount > 0 && !reader.isAtEnd()) {
+      PartitionBatch batch = reader.poll(POLL_TIMEOUT).orElse(null);
+      if (batch != null) {
+        long endOffset = batch.records().firstOffset() + Math.min(batch.records().size(), remainingCount);
+        printer.setPartition(batch.partition(), true);
+        printBatch(batch.records(), reader.getPositionToken(batch.partition()), printer);
+        if (delivery == null) {
+          getOutput().flush();
+        } else {
+          delivery.deliverOutput();
+          checkpoints.startCheckpoint(batch.partition(), endOffset);
+        }
+      }
+      checkpoints.repeatFailedCheckpoints();
+    }
+    checkpoints.awaitCheckpoints();
   }
 
   /** With {@code --follow}, repeats an opening that found no majority. A wrong address still fails. */
@@ -177,7 +215,7 @@ public final class ReadCommand extends LogCommand {
 
   /** Prints the input of one run of {@code --exec}: all records, or with {@code --follow} those that have arrived. */
   private void printCommandInput(RecordBatch firstBatch, LogConsumer consumer, Output input) {
-    var printer = new RecordPrinter(input, base64, valuesOnly);
+    RecordPrinter printer = createPrinter(input);
     long startNanos = System.nanoTime();
     RecordBatch batch = firstBatch;
     printBatch(batch, consumer.getPositionToken(), printer);

@@ -6,8 +6,10 @@ import io.tidemark.client.LogRecord;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+
 /** Prints records so that their bytes can be recovered: no byte is replaced without a visible sign. */
 final class RecordPrinter {
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}&&[^\\t]]");
@@ -16,6 +18,8 @@ final class RecordPrinter {
   private final boolean base64;
   private final boolean valuesOnly;
   private final boolean terminal;
+  private OptionalInt partition = OptionalInt.empty();
+  private byte[] partitionColumn = {};
 
   RecordPrinter(Output output, boolean base64, boolean valuesOnly) {
     this.output = output;
@@ -24,12 +28,19 @@ final class RecordPrinter {
     this.terminal = output.mayReachTerminal();
   }
 
+  /** Sets the partition of the following records. Text output shows it only with {@code hasColumn}. */
+  void setPartition(int index, boolean hasColumn) {
+    partition = OptionalInt.of(index);
+    partitionColumn = (hasColumn ? index + "\t" : "").getBytes(StandardCharsets.US_ASCII);
+  }
+
   void printRecord(LogRecord record, String positionToken) {
     if (output.isJson()) {
-      output.printJson(generator -> RecordJson.writeRecord(generator, record, positionToken, base64));
+      output.printJson(generator -> RecordJson.writeRecord(generator, partition, record, positionToken, base64));
       return;
     }
     if (!valuesOnly) {
+      output.writeBytes(partitionColumn);
       output.writeBytes(Long.toString(record.offset()).getBytes(StandardCharsets.US_ASCII));
       output.writeByte('\t');
       writeField(record.key());

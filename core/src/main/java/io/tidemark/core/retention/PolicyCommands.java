@@ -31,7 +31,8 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
         .forEach(SnapshotCommands::validateKind);
     if (settings.snapshotPolicy() == LogSettings.SnapshotPolicy.NONE
         && !(data.snapshots.listSnapshots().isEmpty() && data.snapshots.listUploads().isEmpty())) {
-      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "log '" + data.getLogName() + "' has a snapshot, which snapshot-policy=none excludes");
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT,
+          "log '" + data.getLogName() + "' has a snapshot, which snapshot-policy=none excludes");
     }
     if (!settings.equals(previous)) {
       Map<String, String> previousValues = previous.toMap();

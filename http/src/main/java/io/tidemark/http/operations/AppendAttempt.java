@@ -9,6 +9,7 @@ import io.tidemark.client.AppendSession;
 import io.tidemark.client.NewRecord;
 import io.tidemark.http.exchange.HttpFailure;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Partitions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -100,7 +101,7 @@ final class AppendAttempt {
     }
     generator.writeArrayPropertyStart("records");
     for (int index = 0; index < duplicateCount + offsets.size(); index++) {
-      RecordJson.writeAcknowledgement(generator,
+      RecordJson.writeAcknowledgement(generator, Partitions.findIndex(logName),
           index < duplicateCount ? null : offsets.get(index - duplicateCount).join(),
           isNumbered() ? firstNumber + index : null);
     }

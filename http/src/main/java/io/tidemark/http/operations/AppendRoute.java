@@ -8,6 +8,7 @@ import io.tidemark.client.AppendSession;
 import io.tidemark.client.NewRecord;
 import io.tidemark.client.PositionToken;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
 import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.IdlePool;
@@ -65,8 +66,17 @@ public final class AppendRoute {
     try (MemoryBudget.Reservation reservation = memory.openReservation(); var lease = sessions.acquireLease(key)) {
       List<NewRecord> records = RecordParser.parseRecords(call.getExchange().getRequestBody(), reservation,
           arguments.isSet("base64"));
-      AppendAttempt attempt = lease.getValue().appendRecords(new AppendRequest(records,
-          firstNumber.orElse(AppendSession.NO_NUMBER), arguments.isSet("allow_gaps"), condition), call.getExchange());
+      AppendAttempt attempt;
+      try {
+        attempt = lease.getValue().appendRecords(new AppendRequest(records,
+            firstNumber.orElse(AppendSession.NO_NUMBER), arguments.isSet("allow_gaps"), condition), call.getExchange());
+      } catch (TidemarkException e) {
+        if (sessionName.isPresent() || condition.isPresent() || !PartitionedRecords.isPartitionedLog(call, e)) {
+          throw e;
+        }
+        PartitionedRecords.appendRecords(call, records);
+        return;
+      }
       if (!attempt.awaitAnswers()) {
         throw attempt.createFailure();
       }

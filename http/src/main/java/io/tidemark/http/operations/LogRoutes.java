@@ -8,6 +8,7 @@ import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.Route;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.LogSettings;
 import java.util.Comparator;
@@ -29,7 +30,7 @@ public final class LogRoutes {
     return List.of(
         Route.of("GET /api/v1/logs", LogRoutes::listLogs).withQuery("search", "after", "limit"),
         Route.of("POST /api/v1/logs", LogRoutes::createLog).withFields("log", "settings",
-            "first_offset"),
+            "first_offset", "partitions"),
         Route.of("GET /api/v1/logs/{log}", LogRoutes::getStatus),
         Route.of("DELETE /api/v1/logs/{log}", LogRoutes::deleteLog).withQuery("position_token", "log_id"),
         Route.of("GET /api/v1/logs/{log}/position-token", LogRoutes::getPositionToken).withQuery("consumer"),
@@ -61,8 +62,10 @@ public final class LogRoutes {
   private static void createLog(Call call) {
     Map<String, String> changes = call.getArguments().getObject("settings");
     LogSettings settings = LogSettings.DEFAULTS.withChanges(changes);
-    Response.LogLocation location = call.getArguments().findNumber("first_offset")
-        .map(firstOffset -> call.getAdmin().createLog(call.getLogName(), changes, firstOffset))
+    Optional<Long> firstOffset = call.getArguments().findNumber("first_offset");
+    Response.LogLocation location = call.getArguments().findNumber("partitions").map(Partitions::requireValidCount)
+        .map(count -> call.getAdmin().createPartitionedLog(call.getLogName(), count, changes, firstOffset))
+        .or(() -> firstOffset.map(offset -> call.getAdmin().createLog(call.getLogName(), changes, offset)))
         .orElseGet(() -> call.getAdmin().createLog(call.getLogName(), changes));
     call.sendObject(HttpResponseStatus.CREATED, Results.convertCreatedLog(location, settings));
   }

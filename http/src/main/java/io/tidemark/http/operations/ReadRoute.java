@@ -4,13 +4,17 @@ import io.tidemark.api.RecordJson;
 import io.tidemark.api.TextArguments;
 import io.tidemark.client.LogReader;
 import io.tidemark.client.LogRecord;
+import io.tidemark.client.PartitionBatch;
+import io.tidemark.client.PartitionedReader;
 import io.tidemark.client.PositionToken;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.RecordBatch;
+import io.tidemark.client.TidemarkException;
 import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.JsonResponse;
 import io.tidemark.http.routing.Route;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.Identity;
 import java.io.IOException;
@@ -18,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /** {@code tidemark read}: streams records at the pace at which the client takes them. */
@@ -73,8 +78,34 @@ public final class ReadRoute {
           if (!batch.isEmpty()) {
             try (var _ = recordMemory.reserveHeap(batch, call.getExchange())) {
               remainingCount -=
-                  writeRecords(batch, reader.getPositionToken().toString(), remainingCount, lines, base64);
+                  writeRecords(Partitions.findIndex(call.getLogName()), batch, reader.getPositionToken().toString(),
+                      remainingCount, lines, base64);
             }
+          }
+        }
+      } catch (TidemarkException e) {
+        if (!PartitionedRecords.isPartitionedLog(call, e)) {
+          throw e;
+        }
+        streamPartitions(call, options, remainingCount);
+      }
+    }
+  }
+
+  private void streamPartitions(Call call, ReadOptions options, long maxCount) throws IOException {
+    try (PartitionedReader reader = call.getClient().openPartitionedReader(call.getLogName(), _ -> options,
+        recordMemory.createReadMemory(call.getExchange()))) {
+      JsonResponse lines = call.startLines();
+      long remainingCount = maxCount;
+      while (remainingCount > 0 && !reader.isAtEnd() && call.getExchange().isClientConnected()) {
+        if (call.getArguments().isSet("follow")) {
+          lines.flush();
+        }
+        if (reader.poll(POLL_TIMEOUT).orElse(null) instanceof PartitionBatch(int partition, RecordBatch batch)) {
+          try (var _ = recordMemory.reserveHeap(batch, call.getExchange())) {
+            remainingCount -=
+                writeRecords(OptionalInt.of(partition), batch, reader.getPositionToken(partition).toString(),
+                    remainingCount, lines, call.getArguments().isSet("base64"));
           }
         }
       }
@@ -82,12 +113,13 @@ public final class ReadRoute {
   }
 
   /** Returns the number of records that were written. No copy outlives this call. */
-  private static long writeRecords(RecordBatch batch, String positionToken, long maxCount, JsonResponse lines,
+  private static long writeRecords(OptionalInt partition, RecordBatch batch, String positionToken, long maxCount,
+      JsonResponse lines,
       boolean base64) {
     long recordCount = Math.min(maxCount, batch.size());
     Iterator<LogRecord> records = batch.iterator();
     for (long index = 0; index < recordCount; index++) {
-      lines.writeLine(generator -> RecordJson.writeRecord(generator, records.next(), positionToken, base64));
+      lines.writeLine(generator -> RecordJson.writeRecord(generator, partition, records.next(), positionToken, base64));
     }
     return recordCount;
   }

@@ -97,7 +97,7 @@ final class RecordParser {
         case "headers" -> headers = parseHeaders();
         case "timestamp_millis" -> timestampMillis = parseInteger(name);
         // The output of a read can be appended as it is. The log assigns new offsets.
-        case "offset" -> parseInteger(name);
+        case "offset", "partition" -> parseInteger(name);
         case "position_token" -> parser.skipChildren();
         default -> throw new IllegalArgumentException("unknown field " + Names.quote(name)
             + "; the fields are key, value, key_base64, value_base64, headers and timestamp_millis");

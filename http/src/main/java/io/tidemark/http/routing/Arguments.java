@@ -5,6 +5,7 @@ import io.tidemark.api.TextArguments;
 import io.tidemark.http.exchange.HttpFailure;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.Units;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -24,6 +25,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** The path variables, query parameters and body fields of a request, as text. Errors name the argument. */
 public final class Arguments {
   private static final int MAX_BODY_BYTES = 64 << 10;
+  /** A query parameter of every route whose path names a log. */
+  private static final String PARTITION = "partition";
 
   private final Map<String, String> values = new HashMap<>();
   private final Map<String, Map<String, String>> objects = new HashMap<>();
@@ -37,7 +40,9 @@ public final class Arguments {
       throws IOException {
     values.putAll(pathVariables);
     query.forEach((name, texts) -> {
-      requireKnownName("query parameter", name, route.queryParameters());
+      if (!name.equals(PARTITION) || !pathVariables.containsKey("log")) {
+        requireKnownName("query parameter", name, route.queryParameters());
+      }
       if (texts.size() > 1) {
         throw new IllegalArgumentException("query parameter " + name + " is given " + texts.size() + " times");
       }
@@ -75,9 +80,10 @@ public final class Arguments {
     return requireValue(name, TextArguments::parseNonNegative);
   }
 
-  /** Returns the name of a log. */
+  /** Returns the name of a log, or of the partition that the query selects. */
   public String requireLogName(String name) {
-    return requireValue(name, text -> Names.requireValidLogName("name", text));
+    String logName = requireValue(name, text -> Partitions.requireValidName("name", text));
+    return findNumber(PARTITION).map(index -> Partitions.formatName(logName, index)).orElse(logName);
   }
 
   /** Returns the name of a session, consumer or snapshot kind. */

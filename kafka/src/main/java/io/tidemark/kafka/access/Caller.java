@@ -105,24 +105,28 @@ public final class Caller {
   /** Completes with the current location, or the failure, of each partition; or with the one failure of the topic. */
   public CompletableFuture<List<Response>> resolvePartitions(String topic) {
     return resolveTopic(topic).thenCompose(first -> ConcurrentCalls.callEach(
-        IntStream.range(0, first instanceof Response.LogLocation log ? Math.max(1, log.partitionCount()) : 1).boxed().toList(),
-        index -> index == 0 ? CompletableFuture.completedFuture(first) : lookUpPartition(new Partition<>(topic, index, topic))));
+        IntStream.range(0, first instanceof Response.LogLocation log ? Math.max(1, log.partitionCount()) : 1).boxed()
+            .toList(),
+        index -> index == 0 ? CompletableFuture.completedFuture(first)
+            : lookUpPartition(new Partition<>(topic, index, topic))));
   }
 
   /** Completes with the partition's current {@link Response.LogLocation}. */
   public CompletableFuture<Response> lookUpPartition(Partition<?> partition) {
     String topic = partition.topic();
     if (!VALID_TOPIC.matcher(topic).matches()) {
-      return CompletableFuture.completedFuture(Failure.of(ErrorCode.INVALID_ARGUMENT, "topic " + Names.quote(topic) + " is invalid"));
+      return CompletableFuture
+          .completedFuture(Failure.of(ErrorCode.INVALID_ARGUMENT, "topic " + Names.quote(topic) + " is invalid"));
     }
     if (partition.index() < 0 || partition.index() >= Partitions.MAX_COUNT) {
-      return CompletableFuture.completedFuture(Failure.of(ErrorCode.UNKNOWN_LOG, "no log has partition " + partition.index()));
+      return CompletableFuture
+          .completedFuture(Failure.of(ErrorCode.UNKNOWN_LOG, "no log has partition " + partition.index()));
     }
     if (topic.equals(Cluster.METADATA_LOG_NAME)) {
       return CompletableFuture.completedFuture(Failure.of(ErrorCode.UNKNOWN_LOG, "the metadata log is not a topic"));
     }
     // A client gives up its whole subscription on an invalid topic, and waits for an unknown one.
-    if (!Names.isValidLogName(topic) ) {
+    if (!Names.isValidLogName(topic)) {
       return CompletableFuture
           .completedFuture(Failure.of(ErrorCode.UNKNOWN_LOG, "no log can have the name " + Names.quote(topic)));
     }

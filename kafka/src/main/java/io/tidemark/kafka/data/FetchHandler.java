@@ -212,7 +212,8 @@ public final class FetchHandler {
         results.add(partition.withValue(result));
         continue;
       }
-      KafkaError error = repeatedRefusals.recordOutcome(partition.formatKey(), partition.value().offset(), result.error());
+      KafkaError error =
+          repeatedRefusals.recordOutcome(partition.formatKey(), partition.value().offset(), result.error());
       repeatsRefusal |= repeatedRefusals.isRepeated(partition.formatKey());
       results.add(partition.withValue(result.withError(error)));
     }

@@ -269,8 +269,10 @@ public final class GroupCoordinator {
     // With the cached location of a deleted log, the member would read its successor without holding the floor.
     return caller.resolvePartitions(topic)
         .thenCompose(locations -> ConcurrentCalls.callEach(IntStream.range(0, locations.size()).boxed().toList(),
-            index -> openPartition(caller, header, groupId, group, new Partition<>(topic, index, locations.get(index)))))
-        .thenApply(errors -> errors.stream().filter(error -> error != KafkaError.NONE).findFirst().orElse(KafkaError.NONE));
+            index -> openPartition(caller, header, groupId, group,
+                new Partition<>(topic, index, locations.get(index)))))
+        .thenApply(
+            errors -> errors.stream().filter(error -> error != KafkaError.NONE).findFirst().orElse(KafkaError.NONE));
   }
 
   private CompletableFuture<KafkaError> openPartition(Caller caller, Request header, String groupId, Group group,

@@ -53,7 +53,8 @@ final class LeaseTable {
 
   /** Drops the idle leases of all other topics. */
   void retainTopics(Set<String> topics) {
-    leasesByTopic.forEach((topic, leases) -> leases.values().removeIf(lease -> !topics.contains(topic) && !lease.isBusy()));
+    leasesByTopic
+        .forEach((topic, leases) -> leases.values().removeIf(lease -> !topics.contains(topic) && !lease.isBusy()));
     leasesByTopic.values().removeIf(Map::isEmpty);
   }
 

@@ -59,7 +59,8 @@ public final class ObservedEpochs {
     // A commit on another partition registers the group at the offset that this connection was told.
     boolean isAtRegistration = log.partitionCount() > 1 && start.kafkaMetadata().isPresent()
         && start.consumer().filter(consumer -> consumer.checkpointOffset() == start.firstOffset()).isPresent();
-    return findEpoch(log, groupId).stream().filter(epoch -> epoch >= 0 || !isAtRegistration).anyMatch(epoch -> epoch != ConsumerLease.getEpoch(start) && epoch != start.epochUse().previousEpoch());
+    return findEpoch(log, groupId).stream().filter(epoch -> epoch >= 0 || !isAtRegistration)
+        .anyMatch(epoch -> epoch != ConsumerLease.getEpoch(start) && epoch != start.epochUse().previousEpoch());
   }
 
   /**

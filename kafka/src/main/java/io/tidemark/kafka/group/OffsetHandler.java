@@ -35,8 +35,9 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
     });
     return Futures
         .mapPartitions(offsets, offset -> coordinator.commitOffset(caller, request, key, offset, observedEpochs, guard))
-        .thenCompose(errors -> key.generation() < 0 ? registrations.registerGroup(key.groupId(), errors) : CompletableFuture.completedFuture(errors))
-.thenApply(errors -> output -> output.writeThrottleTime(3).writePartitions(errors, output::writeError));
+        .thenCompose(errors -> key.generation() < 0 ? registrations.registerGroup(key.groupId(), errors)
+            : CompletableFuture.completedFuture(errors))
+        .thenApply(errors -> output -> output.writeThrottleTime(3).writePartitions(errors, output::writeError));
   }
 
   /** Never answers -1 without an error, on which a client would choose its own offset. Any node serves it. */
@@ -51,7 +52,8 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
           .map(starts -> createReply(starts.stream().map(start -> {
             observedEpochs.recordEpoch(start.log(), groupId, ConsumerLease.getEpoch(start.value()));
             String logName = start.log().name();
-            return new Partition<>(Partitions.getLogName(logName), Partitions.findIndex(logName).orElse(0), translateStart(request, logName, groupId, start.value(), true));
+            return new Partition<>(Partitions.getLogName(logName), Partitions.findIndex(logName).orElse(0),
+                translateStart(request, logName, groupId, start.value(), true));
           }).toList())).orElse(createReply(List.of(), KafkaError.COORDINATOR_LOAD_IN_PROGRESS)));
     }
     return Futures.mapPartitions(partitions, partition -> findCommitted(request, partition))

@@ -41,11 +41,14 @@ public final class TopicRegistrations {
   /** Completes with {@code commits}, or with errors that the client retries if a partition did not answer. */
   CompletableFuture<List<Partition<KafkaError>>> registerGroup(String groupId, List<Partition<KafkaError>> commits) {
     Map<Key, Response.LogLocation> topics = new HashMap<>();
-    commits.stream().filter(commit -> commit.value() == KafkaError.NONE).flatMap(commit -> Stream.ofNullable(caller.findKnownLog(commit)))
-        .filter(log -> log.partitionCount() > 1).forEach(log -> topics.put(new Key(LeaseTable.computeFirstId(log), groupId), log));
+    commits.stream().filter(commit -> commit.value() == KafkaError.NONE)
+        .flatMap(commit -> Stream.ofNullable(caller.findKnownLog(commit)))
+        .filter(log -> log.partitionCount() > 1)
+        .forEach(log -> topics.put(new Key(LeaseTable.computeFirstId(log), groupId), log));
     topics.keySet().removeAll(completedKeys);
-    List<Partition<String>> partitions = topics.values().stream().flatMap(log -> IntStream.range(0, log.partitionCount())
-        .mapToObj(index -> new Partition<>(Partitions.getLogName(log.name()), index, groupId))).toList();
+    List<Partition<String>> partitions =
+        topics.values().stream().flatMap(log -> IntStream.range(0, log.partitionCount())
+            .mapToObj(index -> new Partition<>(Partitions.getLogName(log.name()), index, groupId))).toList();
     return ConcurrentCalls.callEach(partitions, this::registerIfAbsent).thenApply(errors -> {
       if (errors.contains(KafkaError.COORDINATOR_LOAD_IN_PROGRESS)) {
         return commits.stream().map(commit -> commit.withValue(KafkaError.COORDINATOR_LOAD_IN_PROGRESS)).toList();
@@ -63,9 +66,10 @@ public final class TopicRegistrations {
     var registration = new ConsumerCommand.RegisterConsumer(partition.value(), 0, false, "", caller.getActor(),
         Optional.of(new KafkaCommit(KafkaCommit.Sender.READER, "")));
     return caller.callLog(partition, log -> caller.queryLog(log, new Query.FindStart(partition.value()))
-        .thenCompose(response -> response instanceof ConsumerResponse.StartPoint start && start.consumer().isEmpty() && !start.isCut()
-            ? caller.commitCommand(log, registration)
-            : CompletableFuture.completedFuture(response)))
+        .thenCompose(response -> response instanceof ConsumerResponse.StartPoint start && start.consumer().isEmpty()
+            && !start.isCut()
+                ? caller.commitCommand(log, registration)
+                : CompletableFuture.completedFuture(response)))
         .thenApply(response -> response instanceof Failure failure && failure.code() == ErrorCode.DISK_FULL
             ? KafkaError.NONE : KafkaError.fromGroupResponse(response));
   }

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 public record CreateTopicsHandler(Cluster cluster, Caller caller) {
   private static final int SERVER_DEFAULT = -1;
   private static final int MAX_REPLICA_COUNT = 5;
-  
 
   private record NewTopic(String name, int partitionCount, int replicaCount, boolean hasAssignment,
       Map<String, String> settings) {}
@@ -94,8 +93,10 @@ public record CreateTopicsHandler(Cluster cluster, Caller caller) {
   private CompletableFuture<Response> createLog(NewTopic topic) {
     return caller.getChannel().submitRequest(NodeRequest.ListLogs.CATALOG_END)
         .thenCompose(response -> response instanceof Response.LogList end
-            ? caller.getChannel().submitRequest(new NodeRequest.CreateLog(topic.name(), TopicConfigs.convertToSettings(topic.settings()),
-                cluster.createToken(), caller.getActor(), end.nextLogId(), Optional.empty(), topic.partitionCount() > 1 ? topic.partitionCount() : 0))
+            ? caller.getChannel()
+                .submitRequest(new NodeRequest.CreateLog(topic.name(), TopicConfigs.convertToSettings(topic.settings()),
+                    cluster.createToken(), caller.getActor(), end.nextLogId(), Optional.empty(),
+                    topic.partitionCount() > 1 ? topic.partitionCount() : 0))
             : CompletableFuture.completedFuture(response));
   }
 

@@ -31,10 +31,12 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
   private static final long CLOSE_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
   /** {@code error} is that of the whole topic. */
-  private record PartitionState(String name, int index, KafkaError error, List<Integer> replicaIds, int leaderId, Set<Integer> inSyncIds) {
+  private record PartitionState(String name, int index, KafkaError error, List<Integer> replicaIds, int leaderId,
+      Set<Integer> inSyncIds) {
     /** Clients expect a leader to be among the replicas, and in sync. */
     PartitionState withLeader(int brokerId) {
-      return new PartitionState(name, index, error, Stream.concat(replicaIds.stream(), Stream.of(brokerId)).distinct().toList(),
+      return new PartitionState(name, index, error,
+          Stream.concat(replicaIds.stream(), Stream.of(brokerId)).distinct().toList(),
           brokerId,
           Stream.concat(inSyncIds.stream(), Stream.of(brokerId)).collect(Collectors.toSet()));
     }
@@ -50,14 +52,16 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
         ? describeAllTopics()
         : Futures.mapAll(names.stream().distinct().toList(),
             name -> caller.resolvePartitions(name).thenCompose(responses -> describeTopic(name, responses)))
-.thenApply(MetadataHandler::flattenTopics)
+            .thenApply(MetadataHandler::flattenTopics)
             .thenApply(found -> caller.hasSingleBroker() ? assignSingleBroker(found) : found);
-    return partitions.thenCompose(found -> cluster.checkIsolation(found.stream().anyMatch(partition -> partition.leaderId() >= 0))
-        .thenApply(isolation -> {
-          List<NodeInfo> brokers = isolation.map(this::redirectClient)
-              .orElseGet(() -> cluster.getBrokers().listBrokers(listKeptIds(found, names != null && !names.isEmpty())));
-          return output -> writeMetadata(output, brokers, found);
-        }));
+    return partitions
+        .thenCompose(found -> cluster.checkIsolation(found.stream().anyMatch(partition -> partition.leaderId() >= 0))
+            .thenApply(isolation -> {
+              List<NodeInfo> brokers = isolation.map(this::redirectClient)
+                  .orElseGet(
+                      () -> cluster.getBrokers().listBrokers(listKeptIds(found, names != null && !names.isEmpty())));
+              return output -> writeMetadata(output, brokers, found);
+            }));
   }
 
   /**
@@ -65,7 +69,8 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
    * is missing from the brokers, so a client that names its topics gets all their replicas.
    */
   private static Set<Integer> listKeptIds(List<PartitionState> partitions, boolean areNamed) {
-    return partitions.stream().flatMap(partition -> areNamed ? partition.replicaIds().stream() : Stream.of(partition.leaderId()))
+    return partitions.stream()
+        .flatMap(partition -> areNamed ? partition.replicaIds().stream() : Stream.of(partition.leaderId()))
         .collect(Collectors.toSet());
   }
 
@@ -110,7 +115,8 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
   private CompletableFuture<PartitionState> describePartition(String name, int index, Response resolved) {
     if (!(resolved instanceof Response.LogLocation location)) {
       KafkaError error = KafkaError.fromResponse(resolved, KafkaError.LEADER_NOT_AVAILABLE, KafkaError.INVALID_TOPIC);
-      return CompletableFuture.completedFuture(new PartitionState(name, index, index == 0 ? error : KafkaError.NONE, List.of(), -1, Set.of()));
+      return CompletableFuture.completedFuture(
+          new PartitionState(name, index, index == 0 ? error : KafkaError.NONE, List.of(), -1, Set.of()));
     }
     List<Integer> replicaIds = location.replicas().stream().map(NodeInfo::nodeId).toList();
     PartitionState leaderless = new PartitionState(name, index, KafkaError.NONE, replicaIds, -1, Set.of());
@@ -127,11 +133,14 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
    */
   private static List<PartitionState> assignSingleBroker(List<PartitionState> partitions) {
     int brokerId = partitions.stream().map(PartitionState::leaderId).filter(id -> id >= 0).distinct()
-        .min(Comparator.<Integer>comparingLong(id -> partitions.stream().filter(partition -> partition.isLagging(id)).count())
-            .thenComparingLong(id -> partitions.stream().filter(partition -> !partition.replicaIds().contains(id)).count())
+        .min(Comparator
+            .<Integer>comparingLong(id -> partitions.stream().filter(partition -> partition.isLagging(id)).count())
+            .thenComparingLong(
+                id -> partitions.stream().filter(partition -> !partition.replicaIds().contains(id)).count())
             .thenComparing(Comparator.naturalOrder()))
         .orElse(-1);
-    return partitions.stream().map(partition -> partition.leaderId() < 0 ? partition : partition.withLeader(brokerId)).toList();
+    return partitions.stream().map(partition -> partition.leaderId() < 0 ? partition : partition.withLeader(brokerId))
+        .toList();
   }
 
   private void writeMetadata(ResponseWriter output, List<NodeInfo> brokers, List<PartitionState> partitions) {
@@ -142,8 +151,10 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
     });
     output.writeStringSince(2, cluster.getConfig().clusterId());
     output.writeIntSince(1, cluster.getConfig().nodeId()); // The controller: any node creates topics.
-    output.writeArray(partitions.stream().collect(Collectors.groupingBy(PartitionState::name, LinkedHashMap::new, Collectors.toList())).values(),
- group -> writeTopic(output, group)).writeIntSince(8, UNKNOWN_OPERATIONS);
+    output.writeArray(
+        partitions.stream()
+            .collect(Collectors.groupingBy(PartitionState::name, LinkedHashMap::new, Collectors.toList())).values(),
+        group -> writeTopic(output, group)).writeIntSince(8, UNKNOWN_OPERATIONS);
   }
 
   private void writeTopic(ResponseWriter output, List<PartitionState> partitions) {
@@ -152,23 +163,27 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
     if (output.hasVersion(1)) {
       output.writeByte(0); // Not internal.
     }
-    output.writeArray(error == KafkaError.NONE ? partitions : List.<PartitionState>of(), partition -> writePartition(output, partition));
+    output.writeArray(error == KafkaError.NONE ? partitions : List.<PartitionState>of(),
+        partition -> writePartition(output, partition));
     output.writeIntSince(8, UNKNOWN_OPERATIONS);
   }
 
   private void writePartition(ResponseWriter output, PartitionState partition) {
     List<Integer> offlineIds =
-        partition.replicaIds().stream().filter(id -> id != partition.leaderId() && cluster.getBrokers().isDown(id)).toList();
+        partition.replicaIds().stream().filter(id -> id != partition.leaderId() && cluster.getBrokers().isDown(id))
+            .toList();
     List<Integer> inSyncIds =
-        partition.replicaIds().stream().filter(id -> partition.inSyncIds().contains(id) && !offlineIds.contains(id)).toList();
-    
-      output.writeError(partition.leaderId() < 0 ? KafkaError.LEADER_NOT_AVAILABLE : KafkaError.NONE).writeInt(partition.index())
-          .writeInt(partition.leaderId())
-          .writeIntSince(7, -1) // Leader epoch.
-          .writeArray(partition.replicaIds(), output::writeInt)
-          .writeArray(inSyncIds, output::writeInt); // In sync.
-      if (output.hasVersion(5)) {
-        output.writeArray(offlineIds, output::writeInt); // Offline.
+        partition.replicaIds().stream().filter(id -> partition.inSyncIds().contains(id) && !offlineIds.contains(id))
+            .toList();
+
+    output.writeError(partition.leaderId() < 0 ? KafkaError.LEADER_NOT_AVAILABLE : KafkaError.NONE)
+        .writeInt(partition.index())
+        .writeInt(partition.leaderId())
+        .writeIntSince(7, -1) // Leader epoch.
+        .writeArray(partition.replicaIds(), output::writeInt)
+        .writeArray(inSyncIds, output::writeInt); // In sync.
+    if (output.hasVersion(5)) {
+      output.writeArray(offlineIds, output::writeInt); // Offline.
     }
   }
 }

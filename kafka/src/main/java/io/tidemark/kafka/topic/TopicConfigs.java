@@ -21,7 +21,8 @@ final class TopicConfigs {
     Map<String, String> settings = new LinkedHashMap<>();
     configs.forEach((key, value) -> convertEntry(key, value.strip(), settings));
     if (configs.getOrDefault(CLEANUP_POLICY, "").contains("compact")) {
-      requireValue("snapshot-policy", settings.getOrDefault("snapshot-policy", "none"), "none", "a cut could drop the last value of a compacted key");
+      requireValue("snapshot-policy", settings.getOrDefault("snapshot-policy", "none"), "none",
+          "a cut could drop the last value of a compacted key");
       settings.put("snapshot-policy", "none");
       // Connect writes its compacted topics without idempotence. A repeated record leaves its key's last value intact.
       settings.putIfAbsent("allow-non-idempotent", "true");
@@ -44,14 +45,19 @@ final class TopicConfigs {
       case "retention.bytes" -> settings.put("retain-bytes", value.equals("-1") ? "auto" : value);
       case "segment.bytes" -> settings.put("segment-bytes", value);
       case "max.message.bytes" -> settings.put("max-record-bytes", value);
-      case CLEANUP_POLICY -> requireValue(key, value, "(compact|delete)( *, *(compact|delete))?", "use compact, delete or both");
-      case "message.timestamp.type" -> requireValue(key, value, "CreateTime", "records keep their producer's timestamp");
+      case CLEANUP_POLICY ->
+          requireValue(key, value, "(compact|delete)( *, *(compact|delete))?", "use compact, delete or both");
+      case "message.timestamp.type" ->
+          requireValue(key, value, "CreateTime", "records keep their producer's timestamp");
       case "compression.type" -> requireValue(key, value, "producer", "batches keep their producer's compression");
-      case "min.insync.replicas" -> requireValue(key, value, "[1-3]", "a commit needs a majority of at most 5 replicas");
-      case "unclean.leader.election.enable" -> requireValue(key, value, "false", "a leader holds every committed record");
+      case "min.insync.replicas" ->
+          requireValue(key, value, "[1-3]", "a commit needs a majority of at most 5 replicas");
+      case "unclean.leader.election.enable" ->
+          requireValue(key, value, "false", "a leader holds every committed record");
       // These permit a deletion or demand a flush. Keeping records longer, and flushing each, satisfies them.
       case "retention.ms", "delete.retention.ms", "min.compaction.lag.ms", "min.cleanable.dirty.ratio", "segment.ms",
-          "segment.index.bytes", "flush.ms", "flush.messages" -> requireValue(key, value, "-1|[0-9]+(\\.[0-9]+)?", "use a number");
+          "segment.index.bytes", "flush.ms", "flush.messages" ->
+          requireValue(key, value, "-1|[0-9]+(\\.[0-9]+)?", "use a number");
       default -> settings.put(key.strip().toLowerCase(Locale.ROOT), value);
     }
   }

@@ -2,7 +2,7 @@ package io.tidemark.kafka.wire;
 
 /** A partition that a request names, with the request's fields for it or with the answer. */
 public record Partition<T>(String topic, int index, T value) {
-  /** Returns a text that identifies the partition: the topic for partition 0, and otherwise the partition's log name. */
+  /** Returns a unique key: the topic for partition 0, and otherwise the partition's log name. */
   public String formatKey() {
     return index == 0 ? topic : topic + ":" + index;
   }

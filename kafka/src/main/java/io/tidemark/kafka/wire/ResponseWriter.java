@@ -122,10 +122,11 @@ public final class ResponseWriter {
   public <T> ResponseWriter writePartitions(List<Partition<T>> partitions, Consumer<T> writeValue) {
     Map<String, List<Partition<T>>> topics =
         partitions.stream().collect(Collectors.groupingBy(Partition::topic, LinkedHashMap::new, Collectors.toList()));
-    return writeArray(topics.entrySet(), topic -> writeString(topic.getKey()).writeArray(topic.getValue(), partition -> {
-      writeInt(partition.index());
-      writeValue.accept(partition.value());
-    }));
+    return writeArray(topics.entrySet(),
+        topic -> writeString(topic.getKey()).writeArray(topic.getValue(), partition -> {
+          writeInt(partition.index());
+          writeValue.accept(partition.value());
+        }));
   }
 
   private List<ByteBuf> finishFrame() {

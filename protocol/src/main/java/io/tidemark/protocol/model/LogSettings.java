@@ -134,8 +134,9 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
   private static SnapshotPolicy parseSnapshotPolicy(String text, int formatVersion) {
     boolean acceptsNone = formatVersion >= FormatVersion.V3;
     return Arrays.stream(SnapshotPolicy.values()).filter(policy -> acceptsNone || policy != SnapshotPolicy.NONE)
-.filter(policy -> policy.name().equalsIgnoreCase(text)).findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("expected 'required' or 'position'" + (acceptsNone ? " or 'none'" : "")));
+        .filter(policy -> policy.name().equalsIgnoreCase(text)).findFirst()
+        .orElseThrow(() -> new IllegalArgumentException(
+            "expected 'required' or 'position'" + (acceptsNone ? " or 'none'" : "")));
   }
 
   private static List<String> parseSnapshotKinds(String text) {
