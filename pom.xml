@@ -22,6 +22,7 @@
     <module>client</module>
     <module>core</module>
     <module>storage</module>
+    <module>archive</module>
     <module>server</module>
     <module>api</module>
     <module>http</module>
@@ -89,6 +90,11 @@
         <artifactId>tidemark-storage</artifactId>
         <version>${project.version}</version>
         <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>io.tidemark</groupId>
+        <artifactId>tidemark-archive</artifactId>
+        <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>io.tidemark</groupId>

@@ -54,6 +54,16 @@ groups:
           summary: Log {{ $labels.log }} has used its budget and refuses appends
           runbook: docs/monitoring.md#tidemarkappendsrefused
 
+      - alert: TidemarkArchiveBehind
+        expr: |
+          max by (job, log) (tidemark_archive_failing) == 1
+          or max by (job, log) (tidemark_archive_lag_seconds) > 900
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The archive of log {{ $labels.log }} fails or is behind
+          runbook: docs/monitoring.md#tidemarkarchivebehind
+
       - alert: TidemarkRefusalExpected
         expr: |
           min by (job, log) (tidemark_log_time_until_refusal_seconds) < 2 * 3600

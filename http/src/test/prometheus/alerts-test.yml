@@ -105,6 +105,23 @@ tests:
               summary: Log orders has used its budget and refuses appends
               runbook: docs/monitoring.md#tidemarkappendsrefused
 
+  - name: TidemarkArchiveBehind
+    interval: 1m
+    input_series:
+      - series: tidemark_archive_failing{job="tidemark",log="orders"}
+        values: 1x3
+      - series: tidemark_archive_lag_seconds{job="tidemark",log="audit"}
+        values: 10x3
+    alert_rule_test:
+      - {alertname: TidemarkArchiveBehind, eval_time: 1m, exp_alerts: []}
+      - alertname: TidemarkArchiveBehind
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: tidemark, severity: warning, log: orders}
+            exp_annotations:
+              summary: The archive of log orders fails or is behind
+              runbook: docs/monitoring.md#tidemarkarchivebehind
+
   - name: TidemarkRefusalExpected
     interval: 1m
     input_series:

@@ -64,6 +64,8 @@ public final class Results {
     return convertLogResult(status.name(), status)
         .put("leader_id", status.leaderId() == 0 ? null : status.leaderId())
         .put("commit_offset", status.confirmed() ? status.commitOffset() : null)
+        .put("archived_offset", status.findArchivedOffset())
+        .put("local_floor_offset", status.getLocalFloorOffset())
         .put("membership", status.findMembership().map(Results::convertMembership))
         .put("replicas", status.replicas().stream().sorted(Comparator.comparingInt(replica -> replica.node().nodeId()))
             .map(replica -> convertReplica(replica, status.findRole(replica.node().nodeId()))).toList());

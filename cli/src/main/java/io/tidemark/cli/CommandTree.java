@@ -19,6 +19,7 @@ import io.tidemark.cli.security.AccessCommands;
 import io.tidemark.cli.security.CertificateCommands;
 import io.tidemark.cli.security.TokenCommands;
 import io.tidemark.cli.stream.AppendCommand;
+import io.tidemark.cli.stream.ArchiveCommands;
 import io.tidemark.cli.stream.ReadCommand;
 import java.util.List;
 import java.util.Objects;
@@ -42,7 +43,7 @@ final class CommandTree {
       SessionCommands.class,
       ConsumerCommands.class,
       SnapshotCommands.class,
-      RetentionCommands.class,
+      RetentionCommands.class, ArchiveCommands.class,
       AccessCommands.class,
       TokenCommands.class,
       CertificateCommands.class,

@@ -6,6 +6,7 @@ import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The state of a log and of each of its replicas. Offsets are exclusive.
@@ -34,8 +35,22 @@ public record LogStatus(long logId, String name, boolean confirmed, int leaderId
         .map(ReplicaStatus::membership);
   }
 
+  /** Returns the end of the archived records; empty if the log has no archive. */
+  public Optional<Long> findArchivedOffset() {
+    return streamNewestReports().flatMap(report -> report.archivedOffset().stream()).max(Long::compare);
+  }
+
+  /** Returns the offset from which the replicas store the records. Lower ones are read from the archive. */
+  public long getLocalFloorOffset() {
+    return streamNewestReports().mapToLong(ReplicaStatus::localFloorOffset).reduce(floorOffset, Math::max);
+  }
+
   /** Returns the node's role in that membership; empty if no replica has answered. */
   public Optional<Membership.Role> findRole(int nodeId) {
     return findMembership().map(status -> status.membership().getRole(nodeId));
+  }
+
+  private Stream<ReplicaStatus> streamNewestReports() {
+    return replicas.stream().flatMap(replica -> replica.status().stream()).filter(report -> report.term() >= term);
   }
 }

@@ -60,7 +60,7 @@ class NodeChecksTest {
   private static LogStatus.Replica createReplica(int nodeId, long index, Integer... silentFollowerIds) {
     var status = new ReplicaStatus(nodeId, 1, ReplicaStatus.State.ACTIVE, 1, 1, 5, 5, 5, 0, 0, 0, "",
         MembershipStatus.of(Membership.createInitial(List.of(1, 2, 3))), Optional.empty(), index, index,
-        List.of(silentFollowerIds));
+        List.of(silentFollowerIds), Optional.empty(), 0);
     return new LogStatus.Replica(new NodeInfo(nodeId, "rack", new Address("localhost", 7400)), Optional.of(status), "");
   }
 

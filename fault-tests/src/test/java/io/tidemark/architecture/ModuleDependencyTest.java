@@ -27,7 +27,8 @@ class ModuleDependencyTest {
       client    | protocol transport
       core      | protocol
       storage   | protocol core
-      server    | protocol transport client core storage
+      archive   | protocol core
+      server    | protocol transport client core storage archive
       api       | protocol client
       http      | protocol transport client core server api
       kafka     | protocol transport client core server

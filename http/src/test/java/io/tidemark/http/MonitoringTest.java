@@ -56,6 +56,7 @@ class MonitoringTest {
 
   @Test
   void alertsAndDocumentationNameTheExportedMetrics() throws IOException {
+    NODE.createArchivedLog("archived");
     api.send("POST", "logs/" + NODE.createLog() + "/consumers", "{'name':'indexer','from':0}").assertSuccess();
     String metrics;
     try (var _ = NODE.getNode().startProxy(NODE.getNode().createProxyConfig(Map.of()))) {

@@ -33,7 +33,7 @@ final class SharedNode implements BeforeAllCallback {
     resources = context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL).computeIfAbsent(Resources.class, _ -> {
       try {
         Path directory = Files.createTempDirectory("tidemark-http");
-        var node = new TestNode(directory, Map.of(), true);
+        var node = new TestNode(directory, Map.of("archive-roots", directory.resolve("archive").toUri().toString()), true);
         return new Resources(directory, node, node.createApiClient());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -54,5 +54,10 @@ final class SharedNode implements BeforeAllCallback {
     String name = "log-" + LOG_COUNT.incrementAndGet();
     getApi().createLog(name);
     return name;
+  }
+
+  void createArchivedLog(String name) {
+    getApi().send("POST", "logs", "{'log':'" + name + "','settings':{'max-bytes':'32MiB','archive-uri':'"
+        + resources.directory().resolve("archive").toUri() + "'}}").assertSuccess();
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.storage;
 
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.model.Membership;
@@ -186,11 +187,16 @@ public final class DataDirectory implements Closeable {
    * @throws FileAlreadyExistsException if the log has a replica here, which stays unchanged
    */
   public void createReplica(LogDescriptor descriptor, HardState hardState) throws IOException {
+    createReplica(descriptor, hardState, RaftSnapshot.createInitial(descriptor.firstOffset()));
+  }
+
+  /** Creates a replica whose log ends at {@code initial}. */
+  public void createReplica(LogDescriptor descriptor, HardState hardState, RaftSnapshot initial) throws IOException {
     ReplicaDirectory replica = getReplicaDirectory(descriptor.logId());
     if (context.fileSystem().exists(replica.path())) {
       throw new FileAlreadyExistsException(replica.path().toString(), null, "the log already has a replica here");
     }
-    replica.createFiles(descriptor, hardState);
+    replica.createFiles(descriptor, hardState, initial);
     history.recordFounding(LogDescriptor.getCreationVersion(descriptor.logId()));
   }
 

@@ -28,13 +28,14 @@ import picocli.CommandLine.Option;
 @Command(name = "log", description = "Create, inspect, change and delete logs.",
     subcommands = {LogCommands.Create.class, LogCommands.ListLogs.class, LogStatusCommand.class,
         LogCommands.ShowSettings.class, LogCommands.Update.class, LogCommands.Delete.class,
+        RestoreCommands.RestoreLog.class,
         LogCommands.TransferLeadership.class, LogCommands.TrustDisks.class, ReplicaCommands.Move.class,
         ReplicaCommands.AddReadReplica.class, ReplicaCommands.RemoveReadReplica.class})
 public final class LogCommands {
   private static final String SET_DESCRIPTION = "A log setting: max-bytes, retain-bytes, segment-bytes, "
       + "max-record-bytes, snapshot-policy (required or position), snapshot-kinds, snapshots-per-kind, "
-      + "snapshot-bytes or "
-      + "key-conditions, allow-non-idempotent. Repeatable.";
+      + "snapshot-bytes, archive-uri, archive-interval, archive-retain, key-conditions or "
+      + "allow-non-idempotent. Repeatable.";
 
   private LogCommands() {}
 

@@ -33,6 +33,8 @@ final class LogStatusCommand extends LogCommand implements RepeatedPerPartition 
         .addRow("commit offset", commitOffset.map(String::valueOf).orElse("unknown: no majority answered"))
         .addRow("visible offset", status.visibleOffset())
         .addRow("floor offset", status.floorOffset());
+    status.findArchivedOffset().ifPresent(
+        offset -> summary.addRow("local floor offset", status.getLocalFloorOffset()).addRow("archived offset", offset));
     status.findMembership().filter(membership -> membership.membership().isChanging())
         .ifPresent(membership -> summary.addRow("moving to", describeChange(membership)));
     getOutput().printResult(Results.convertLogStatus(status),

@@ -118,6 +118,10 @@ final class RetentionExplainCommand extends ClientCommand {
         .addRow("offsets", "floor " + explanation.floorOffset() + ", safe limit " + explanation.safeLimitOffset()
             + ", end " + explanation.endOffset())
         .addRow("next", explanation.nextAction()).formatRows());
+    explanation.archive().ifPresent(archive -> sections.add(new Table().addRow("archive", archive.uri())
+        .addRow("offsets", "local floor " + archive.localFloorOffset() + ", archived " + archive.archivedOffset())
+        .addRow("lag", Units.formatSize(archive.lagBytes()) + ", " + Formats.formatMillis(archive.lagMillis()))
+        .formatRows()));
     sections.add(new Table("THRESHOLD", "AT", "REACHED")
         .addRow("cut", Units.formatSize(explanation.retainBytes()), formatTimeUntil(explanation.millisUntilCut()))
         .addRow("eviction", Units.formatSize(explanation.evictionBytes()),
@@ -147,6 +151,9 @@ final class RetentionExplainCommand extends ClientCommand {
   }
 
   private static String describeChoice(Holder holder) {
+    if (holder.type() == RetentionExplanation.Type.ARCHIVE) {
+      return "To stop archiving, after a trim to the local floor:";
+    }
     if (holder.type() != RetentionExplanation.Type.SNAPSHOT) {
       return "To release consumer " + holder.name() + " (evict with --dry-run shows the effect first):";
     }
@@ -166,6 +173,9 @@ final class RetentionExplainCommand extends ClientCommand {
   }
 
   private static String describeHolder(Holder holder) {
+    if (holder.type() == RetentionExplanation.Type.ARCHIVE) {
+      return holder.name();
+    }
     return holder.type() == RetentionExplanation.Type.SNAPSHOT
         ? ((holder.exists() ? "snapshot " : "missing snapshot ") + holder.name()).strip()
         : "consumer " + holder.name();

@@ -6,6 +6,7 @@ import io.tidemark.bench.cluster.LocalNode;
 import io.tidemark.bench.cluster.LocalProxy;
 import io.tidemark.bench.cluster.NodeAddition;
 import io.tidemark.bench.cluster.NodeStatus;
+import io.tidemark.cli.admin.RestoreCommands;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.command.Converters;
 import io.tidemark.cli.command.Table;
@@ -24,7 +25,8 @@ import picocli.CommandLine.Option;
 @Command(name = "cluster", description = "Run a cluster on this machine, one process per node.",
     subcommands = {ClusterStartCommand.class, ClusterCommands.Status.class, ClusterCommands.StartNode.class,
         ClusterCommands.AddNode.class,
-        ClusterCommands.StopNode.class, ClusterCommands.Stop.class, ClusterCommands.Destroy.class})
+        ClusterCommands.StopNode.class, ClusterCommands.Stop.class, ClusterCommands.Destroy.class,
+        RestoreCommands.RestoreCluster.class})
 public final class ClusterCommands {
   private ClusterCommands() {}
 

@@ -378,8 +378,9 @@ public final class AsyncSubscription {
       return;
     }
     // A replica that serves local reads may be behind the one that served the earlier records.
-    boolean isReplicaFault = failure.code() == ErrorCode.CORRUPT_DATA || Failures.isUnconfirmedDenial(failure)
-        || failure.code() == ErrorCode.OFFSET_OUT_OF_RANGE && opened && spec.local();
+    boolean isReplicaFault =
+        failure.code() == ErrorCode.CORRUPT_DATA && !failure.conclusive() || Failures.isUnconfirmedDenial(failure)
+            || failure.code() == ErrorCode.OFFSET_OUT_OF_RANGE && opened && spec.local();
     if (!Failures.isTransient(failure) && !isReplicaFault) {
       fail(failure);
       return;

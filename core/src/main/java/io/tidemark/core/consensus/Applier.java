@@ -42,7 +42,7 @@ final class Applier {
     unsavedCheckpoints.clear();
     stateMachine.restoreState(checkpoint.state());
     watermarks.advanceVisible(new VisiblePoint(checkpoint.tail()));
-    watermarks.advanceFloor(stateMachine.getFloor());
+    watermarks.advanceFloors(stateMachine.getFloor(), stateMachine.getLocalFloor());
     floorEntryIndex = checkpoint.tail().getIndex();
   }
 
@@ -92,8 +92,8 @@ final class Applier {
     SegmentTable segments = log.getSegments();
     int lastSavedSegment = segments.getStarts().size() - 1 - unsavedCheckpoints.size();
     long floorOffset =
-        Math.max(leaderFloorOffset, durableIndex >= floorEntryIndex ? watermarks.getFloor().offset() : -1);
-    int obsoleteCount = Math.min(segments.findSegment(floorOffset), lastSavedSegment);
+        Math.max(leaderFloorOffset, durableIndex >= floorEntryIndex ? watermarks.getLocalFloor().offset() : -1);
+    int obsoleteCount = Math.min(findFirstNeededSegment(floorOffset), lastSavedSegment);
     if (obsoleteCount > 0) {
       segments.removeFirst(obsoleteCount);
       log.getStorage().deleteSegmentsBefore(segments.getFirstStart());
@@ -119,9 +119,16 @@ final class Applier {
       return false;
     }
     SegmentTable segments = log.getSegments();
-    LogTail firstNeeded = segments.getStarts().get(segments.findSegment(watermarks.getFloor().offset()));
+    LogTail firstNeeded = segments.getStarts().get(findFirstNeededSegment(watermarks.getLocalFloor().offset()));
     return undeletedPosition < firstNeeded.bytePosition()
         || getNextIndex() <= Math.min(commitIndex, log.getTail().getIndex());
+  }
+
+  private int findFirstNeededSegment(long localFloorOffset) {
+    int segmentIndex = log.getSegments().findSegment(localFloorOffset);
+    return segmentIndex == 0
+        ? 0
+        : Math.min(segmentIndex, log.getSegments().findSegmentAfterIndex(stateMachine.getLastDeletableIndex()));
   }
 
   private long getNextIndex() {
@@ -138,8 +145,9 @@ final class Applier {
     watermarks.advanceVisible(new VisiblePoint(header.getTailAfter()));
     log.getMemberships().onEntryApplied(entry);
     stateMachine.applyEntry(entry);
-    if (stateMachine.getFloor().offset() != watermarks.getFloor().offset()) {
-      watermarks.advanceFloor(stateMachine.getFloor());
+    if (stateMachine.getFloor().offset() != watermarks.getFloor().offset()
+        || stateMachine.getLocalFloor().offset() != watermarks.getLocalFloor().offset()) {
+      watermarks.advanceFloors(stateMachine.getFloor(), stateMachine.getLocalFloor());
       floorEntryIndex = header.index();
     }
     context.guard().onEntryApplied(entry);

@@ -151,7 +151,7 @@ public final class RaftReplica {
   /** After a restart or an install, the applied floor can be below the local floor until replay catches up. */
   public boolean canServeReads() {
     return (guard.isActive() || (context.isReadReplica() && guard.isHistoryConfirmed())) && !guard.isRevoked()
-        && !guard.mayBeOfOtherHistory() && LocalFloor.of(getSegments()).covers(getWatermarks().getFloor());
+        && !guard.mayBeOfOtherHistory() && LocalFloor.of(getSegments()).covers(getWatermarks().getLocalFloor());
   }
 
   /** Returns whether the durability marker has shown that the disk is not from the replica's last activation. */

@@ -258,7 +258,7 @@ final class ReplicaLog {
 
   /** Returns false if records above the floor may be missing: the first checkpoint would remove a peer's copies. */
   boolean canOfferCheckpoint() {
-    return storage.isStartVerified() || LocalFloor.of(segments).covers(watermarks.getFloor());
+    return storage.isStartVerified() || LocalFloor.of(segments).covers(watermarks.getLocalFloor());
   }
 
   boolean isCached(ReadTarget target) {

@@ -3,6 +3,7 @@ package io.tidemark.core.consensus;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.watermark.Floor;
+import io.tidemark.core.watermark.LocalFloor;
 import io.tidemark.protocol.model.TimelineStart;
 import java.util.List;
 import java.util.function.Supplier;
@@ -21,6 +22,16 @@ public interface StateMachine {
   void restoreState(byte[] encoded);
 
   Floor getFloor();
+
+  /** Returns the offset from which every replica must store the records. */
+  default LocalFloor getLocalFloor() {
+    return new LocalFloor(getFloor().offset());
+  }
+
+  /** Returns the last entry that may be deleted. It protects entries without records, which no offset can. */
+  default long getLastDeletableIndex() {
+    return Long.MAX_VALUE;
+  }
 
   /** Returns whether an entry with the time {@code toMillis} may follow one with the higher {@code fromMillis}. */
   default boolean allowsClockStep(long fromMillis, long toMillis) {

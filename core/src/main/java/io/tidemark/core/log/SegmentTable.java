@@ -1,7 +1,9 @@
 package io.tidemark.core.log;
 
+import io.tidemark.protocol.model.LogPosition;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 
@@ -48,6 +50,13 @@ public final class SegmentTable {
       }
     }
     return low;
+  }
+
+  /** Returns the position in {@link #getStarts()} of the segment that holds the entry after {@code index}, or 0. */
+  public int findSegmentAfterIndex(long index) {
+    int position = Collections.binarySearch(starts, new LogTail(new LogPosition(index, 0, 0), 0, 0),
+        Comparator.comparingLong(LogTail::getIndex));
+    return position >= 0 ? position : Math.max(0, -position - 2);
   }
 
   /**

@@ -178,7 +178,8 @@ public final class Replica {
         watermarks.getVisible().getOffset(), watermarks.getFloor().offset(), LocalFloor.of(raft.getSegments()).offset(),
         raft.getTail().bytePosition() - first.bytePosition(), problem.isEmpty() ? describeWait() : problem,
         raft.getMembershipStatus(), Optional.of(raft.getTail().position()), watermarks.getDurable().getIndex(),
-        watermarks.getCommit().getIndex(), listSilentFollowers());
+        watermarks.getCommit().getIndex(), listSilentFollowers(),
+        getRetention().findArchive().map(archive -> archive.archived().offset()), watermarks.getLocalFloor().offset());
   }
 
   private List<Integer> listSilentFollowers() {

@@ -28,7 +28,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
    */
   Failure createAppendFailure() {
     if (data.refusal.isEmpty()
-        || data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition) <= data.budget.getRefusalBytes()) {
+        || data.getUsedBytes(segments, data.getPinnedOffset(), endBytePosition) <= data.budget.getRefusalBytes()) {
       return Failure.of(ErrorCode.OVERLOADED,
           "log '" + data.getLogName() + "' has used its budget and is freeing space; retry the append");
     }
@@ -45,7 +45,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
       return Optional.of(Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
           "log '" + data.getLogName() + "' cannot apply this command until it has format 3"));
     }
-    long pinnedBytes = data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition);
+    long pinnedBytes = data.getUsedBytes(segments, data.getPinnedOffset(), endBytePosition);
     if (command instanceof SnapshotCommand.BeginSnapshot begin) {
       return new SnapshotQuota(data, segments, endBytePosition).checkUpload(begin);
     }

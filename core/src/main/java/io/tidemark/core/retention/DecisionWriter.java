@@ -27,7 +27,7 @@ record DecisionWriter(RetentionData data, EntryHeader entry, String actor) {
       List<Integer> replicasLeftBehind) {
     List<FloorLimit> limits = data.listLimits();
     Map<String, Long> checkpoints = new TreeMap<>();
-    limits.stream().filter(limit -> !limit.isSnapshot()).limit(MAX_EVIDENCE_COUNT)
+    limits.stream().filter(FloorLimit::isConsumer).limit(MAX_EVIDENCE_COUNT)
         .forEach(limit -> checkpoints.put(limit.name(), limit.offset()));
     ConsumerRecord consumer = data.consumers.get(subject);
     if (consumer != null && (type == Decision.Type.EVICTION || type == Decision.Type.UNREGISTRATION)) {

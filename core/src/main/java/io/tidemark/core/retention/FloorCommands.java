@@ -4,9 +4,11 @@ import static io.tidemark.core.Invariants.checkInvariant;
 
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.SnapshotInfo;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -32,6 +34,16 @@ record FloorCommands(RetentionData data, EntryHeader entry) {
       moveFloor(newOffset, command.actor(), command.reason(), command.summary());
     }
     return new Response.Trimmed(data.floorOffset, previousOffset, limitedBy);
+  }
+
+  Response expireArchive(LeaderCommand.ExpireArchive command) {
+    if (data.archive.isEmpty() || data.budget.settings().archiveRetainMillis() != command.retainMillis()) {
+      return Response.DONE;
+    }
+    return advanceFloor(new LeaderCommand.AdvanceFloor(command.toOffset(), DecisionWriter.SYSTEM_ACTOR,
+        "the records are older than archive-retain of "
+            + Units.formatDuration(Duration.ofMillis(command.retainMillis())),
+        new LeaderCommand.TrimSummary(data.floorOffset, command.toOffset(), 0, Map.of())));
   }
 
   Response evictForSpace(LeaderCommand.EvictForSpace command) {

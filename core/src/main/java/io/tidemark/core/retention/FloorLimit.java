@@ -20,6 +20,14 @@ record FloorLimit(RetentionExplanation.Type type, String name, long offset, bool
     return type == RetentionExplanation.Type.SNAPSHOT;
   }
 
+  boolean isArchive() {
+    return type == RetentionExplanation.Type.ARCHIVE;
+  }
+
+  boolean isConsumer() {
+    return !isSnapshot() && !isArchive();
+  }
+
   boolean isEvictable() {
     return type == RetentionExplanation.Type.EVICTABLE_CONSUMER;
   }
@@ -34,13 +42,17 @@ record FloorLimit(RetentionExplanation.Type type, String name, long offset, bool
     return switch (type) {
       case PROTECTED_CONSUMER -> "protected consumer '" + name + "' at checkpoint " + offset;
       case EVICTABLE_CONSUMER -> "evictable consumer '" + name + "' at checkpoint " + offset;
+      case ARCHIVE -> "the archive, which ends at offset " + offset;
       case SNAPSHOT -> exists ? "the newest " + snapshot + " at offset " + offset : "the absence of a " + snapshot;
     };
   }
 
   /** Returns command lines, each of which releases this limit. */
   List<String> listReleaseCommands(String logName) {
-    if (!isSnapshot()) {
+    if (isArchive()) {
+      return List.of("tidemark log update " + logName + " --set archive-uri=");
+    }
+    if (isConsumer()) {
       return List.of("tidemark consumer evict " + logName + " " + name + " --reason TEXT",
           "tidemark consumer checkpoint " + logName + " " + name + " OFFSET");
     }

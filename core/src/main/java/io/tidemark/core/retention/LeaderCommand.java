@@ -3,6 +3,8 @@ package io.tidemark.core.retention;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotResponse;
+import io.tidemark.protocol.model.ArchiveRef;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -79,6 +81,28 @@ public sealed interface LeaderCommand {
    */
   @WireTag(9)
   record RemoveSnapshot(long snapshotId) implements LeaderCommand {}
+
+  /**
+   * Moves the archived point, if it is still at {@code previousIndex}. This and the next commands need format 3.
+   *
+   * @param addedRoots replace the roots after the first {@code keptRootCount}
+   * @see ArchiveState
+   */
+  @WireTag(227)
+  record CommitArchive(long epoch, long previousIndex, int keptRootCount, List<ArchiveRef> addedRoots,
+      List<Long> snapshotIds, long nextPageIndex) implements LeaderCommand {}
+
+  /** Lets replicas delete archived segments. No record becomes unreadable, so it is no decision. */
+  @WireTag(228)
+  record AdvanceLocalFloor(long toOffset) implements LeaderCommand {}
+
+  /** Tells every replica why uploads fail. */
+  @WireTag(229)
+  record RecordArchiveProblem(long epoch, String problem) implements LeaderCommand {}
+
+  /** Cuts to the lower of {@code toOffset} and the safe limit, if {@code archive-retain} is still as planned. */
+  @WireTag(230)
+  record ExpireArchive(long toOffset, long retainMillis) implements LeaderCommand {}
 
   /** The first entry of a term that may have followed a restore, which format 1 could not record. */
   record PossibleRestore(long index, long endOffset) {}

@@ -41,6 +41,7 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
           .map(setting -> setting.getKey() + " changed from '" + previousValues.get(setting.getKey()) + "' to '"
               + setting.getValue() + "'")
           .collect(Collectors.joining("; "));
+      new ArchiveCommands(data, entry).applySettings(settings);
       changeBudget(data.budget.totalBytes(), settings);
       addDecision(Decision.Type.POLICY_CHANGE, data.getLogName(), changes);
     }
@@ -102,7 +103,7 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
       String subject = command.subject();
       String cause = command.cause();
       if (data.formatVersion < FormatVersion.V2 || subject.isEmpty()) {
-        subject = data.findRefusalHolder().filter(limit -> !limit.isSnapshot()).map(FloorLimit::name)
+        subject = data.findRefusalHolder().filter(FloorLimit::isConsumer).map(FloorLimit::name)
             .orElse(data.getLogName());
         cause = "the floor is held by " + data.describeRefusalHolder();
       }

@@ -13,11 +13,12 @@ final class RefusalAdvice {
 
   RefusalAdvice(RetentionData data, SegmentTable segments) {
     this.data = data;
-    int segmentIndex = segments.findSegment(data.getSafeLimit());
+    int segmentIndex = segments.findSegment(data.getPinnedOffset());
     // No cut frees the last segment, so nothing within it is a cause.
     List<FloorLimit> limits = segmentIndex == segments.getStarts().size() - 1
         ? List.of()
-        : data.listLimits().stream().filter(limit -> segments.findSegment(limit.offset()) == segmentIndex).toList();
+        : data.listPinningLimits().stream().filter(limit -> segments.findSegment(limit.offset()) == segmentIndex)
+            .toList();
     // The log evicts evictable consumers by itself once the others are released.
     List<FloorLimit> others = limits.stream().filter(limit -> !limit.isEvictable()).toList();
     holders = (others.isEmpty() ? limits : others).stream()
@@ -26,7 +27,7 @@ final class RefusalAdvice {
 
   /** Returns the consumer to release first, or else the log's name. */
   String getSubject() {
-    return findFirstHolder().filter(limit -> !limit.isSnapshot()).map(FloorLimit::name).orElse(data.getLogName());
+    return findFirstHolder().filter(FloorLimit::isConsumer).map(FloorLimit::name).orElse(data.getLogName());
   }
 
   /** Returns a clause that names the holders. */
@@ -41,6 +42,11 @@ final class RefusalAdvice {
 
   /** Returns a clause with the next step. */
   String describeRemedy() {
+    if (findFirstHolder().filter(FloorLimit::isArchive).isPresent()) {
+      String problem = data.archive.orElseThrow().problem();
+      return "make the archive's store available or faster, or raise max-bytes"
+          + (problem.isEmpty() ? "" : " (" + problem + ")");
+    }
     return findFirstHolder().map(limit -> (holders.size() == 1 ? "release it with '" : "release each, beginning with '")
         + limit.listReleaseCommands(data.getLogName()).getFirst() + "', or raise max-bytes")
         .orElse("append smaller batches, or raise max-bytes");

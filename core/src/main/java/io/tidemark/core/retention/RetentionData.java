@@ -40,7 +40,8 @@ final class RetentionData {
       boolean deleted, long originTimeMillis, Optional<Refusal> refusal, List<ConsumerRecord> consumers,
       SnapshotCatalog.Image snapshots, DecisionLog.Image decisions, int formatVersion, long generationId,
       List<String> unregisteredNames, List<Long> abortedUploadIds, Map<String, Long> restoredEndOffsetsByName,
-      long extraUploadBytes, boolean unusedFlag, long epochBase) {}
+      long extraUploadBytes, boolean unusedFlag, long epochBase, Optional<ArchiveState> archive,
+      Optional<PendingRestore> pendingRestore) {}
 
   final LogDescriptor descriptor;
   final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
@@ -68,6 +69,8 @@ final class RetentionData {
   /** The time of the first record; until there is one, that of the first retention entry, or 0. */
   long originTimeMillis;
   Optional<Refusal> refusal;
+  Optional<ArchiveState> archive;
+  Optional<PendingRestore> pendingRestore;
   /** Not replicated: the budget for which an append or upload has lately waited on this leader, or 0. */
   long requestedBudgetBytes;
 
@@ -87,7 +90,11 @@ final class RetentionData {
     restoredEndOffsetsByName = new TreeMap<>(image.restoredEndOffsetsByName());
     abortedUploadIds = new LinkedHashSet<>(image.abortedUploadIds());
     floorOffset = image.floorOffset();
-    budget = new Budget(image.budgetBytes(), image.settings());
+    archive = image.archive();
+    pendingRestore = image.pendingRestore();
+    budget = pendingRestore.isPresent()
+        ? new Budget(descriptor.initialBudgetBytes(), descriptor.initialSettings())
+        : new Budget(image.budgetBytes(), image.settings());
     fencingToken = image.fencingToken();
     canGrow = image.canGrow();
     extraUploadBytes = image.extraUploadBytes();
@@ -101,7 +108,10 @@ final class RetentionData {
         new Image(descriptor.firstOffset(), descriptor.initialSettings(), descriptor.initialBudgetBytes(), 0, false,
             false, 0, Optional.empty(), List.of(), new SnapshotCatalog.Image(List.of(), List.of()),
             DecisionLog.Image.EMPTY,
-            FormatVersion.V1, 0, List.of(), List.of(), Map.of(), 0, false, 0));
+            FormatVersion.V1, 0, List.of(), List.of(), Map.of(), 0, false, 0,
+            Optional.of(ArchiveState.createEmpty(0, descriptor.firstOffset()))
+                .filter(_ -> !descriptor.initialSettings().archiveUri().isEmpty()),
+            Optional.empty()));
   }
 
   static RetentionData decode(LogDescriptor descriptor, byte[] bytes) {
@@ -112,7 +122,7 @@ final class RetentionData {
     Image image = new Image(floorOffset, budget.settings(), budget.totalBytes(), fencingToken, canGrow, deleted,
         originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage(),
         formatVersion, generationId, List.copyOf(unregisteredNames), List.copyOf(abortedUploadIds),
-        new TreeMap<>(restoredEndOffsetsByName), extraUploadBytes, false, epochBase);
+        new TreeMap<>(restoredEndOffsetsByName), extraUploadBytes, false, epochBase, archive, pendingRestore);
     return () -> CODEC.encode(image);
   }
 
@@ -223,7 +233,7 @@ final class RetentionData {
 
   /** Returns the snapshot quota, or what snapshots, uploads and the room for the next one take if that is more. */
   long getSnapshotBytes() {
-    boolean needsSnapshots = streamLimits(_ -> false).anyMatch(FloorLimit::isSnapshot);
+    boolean needsSnapshots = archive.isEmpty() && streamLimits(_ -> false).anyMatch(FloorLimit::isSnapshot);
     return Math.max(snapshots.getReservedBytes(), budget.getSnapshotQuotaBytes(needsSnapshots));
   }
 
@@ -244,14 +254,29 @@ final class RetentionData {
 
   /** Returns whether a new snapshot of {@code kind} would move a limit that is within the first segment. */
   boolean isHoldingKind(SegmentTable segments, String kind) {
-    return !kind.isEmpty() && listLimits().stream().anyMatch(
+    return !kind.isEmpty() && listPinningLimits().stream().anyMatch(
         limit -> limit.isReleasedBy(kind) && segments.findSegment(limit.offset()) == segments.findSegment(floorOffset));
   }
 
   /** Returns the use of the budget by a log that ends at {@code endBytePosition} and is cut at {@code offset}. */
   long getUsedBytes(SegmentTable segments, long offset, long endBytePosition) {
-    return endBytePosition - SegmentOverhead.getChargedPosition(segments, segments.findSegment(offset))
+    return endBytePosition
+        - SegmentOverhead.getChargedPosition(segments, segments.findSegment(Math.max(offset, getLocalFloorOffset())))
         + getBlobBytes();
+  }
+
+  long getLocalFloorOffset() {
+    return archive.isPresent() ? Math.max(floorOffset, archive.get().localFloorOffset()) : floorOffset;
+  }
+
+  /** Returns the offset from which records must stay on the disks. With an archive, nothing else pins them. */
+  long getPinnedOffset() {
+    return archive.isPresent() ? archive.get().archived().offset() : getSafeLimit();
+  }
+
+  /** Returns the limits that pin records on the disks, lowest first. */
+  List<FloorLimit> listPinningLimits() {
+    return listLimits().stream().filter(limit -> archive.isPresent() == limit.isArchive()).toList();
   }
 
   /** Returns the lowest limit on the floor, or {@link Long#MAX_VALUE}. The caller bounds it by the visible offset. */
@@ -306,7 +331,7 @@ final class RetentionData {
   }
 
   String findOwner(FloorLimit limit) {
-    ConsumerRecord consumer = limit.isSnapshot() ? null : consumers.get(limit.name());
+    ConsumerRecord consumer = limit.isConsumer() ? consumers.get(limit.name()) : null;
     return consumer == null ? "" : consumer.owner();
   }
 
@@ -331,6 +356,9 @@ final class RetentionData {
       limits.add(new FloorLimit(RetentionExplanation.Type.SNAPSHOT, kind,
           newest.map(SnapshotInfo::offset).orElse(floorOffset), newest.isPresent()));
     }
+    archive.ifPresent(
+        state -> limits
+            .add(new FloorLimit(RetentionExplanation.Type.ARCHIVE, "archive", state.archived().offset(), true)));
     return limits.build();
   }
 }

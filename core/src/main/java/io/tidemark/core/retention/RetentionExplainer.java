@@ -7,6 +7,7 @@ import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.protocol.model.ArchiveStatus;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.KafkaSuspension;
 import io.tidemark.protocol.model.RetentionExplanation;
@@ -57,7 +58,7 @@ public final class RetentionExplainer {
     SnapshotQuota quota = new SnapshotQuota(data, extent.segments(), extent.end().bytePosition());
     return new RetentionResponse.Usage(data.getGrantedBytes(), data.budget.settings().maxBytes(),
         quota.computeReportedBytes(data.floorOffset),
-        quota.computeReportedBytes(data.getSafeLimit()), appendBytesPerSecond, data.fencingToken,
+        quota.computeReportedBytes(data.getPinnedOffset()), appendBytesPerSecond, data.fencingToken,
         data.canGrow, data.deleted, data.decisions.computeUncountedBytes(data.budget), data.requestedBudgetBytes);
   }
 
@@ -65,21 +66,37 @@ public final class RetentionExplainer {
     Budget budget = data.budget;
     // No eviction helps while the log itself needs a snapshot at the same offset, so that comes first.
     List<FloorLimit> limits = data.listLimits().stream()
-        .sorted(Comparator.comparingLong(FloorLimit::offset).thenComparing(limit -> !data.outlastsEvictions(limit)))
+        .sorted(Comparator.comparing((FloorLimit limit) -> !limit.isArchive()).thenComparingLong(FloorLimit::offset)
+            .thenComparing(limit -> !data.outlastsEvictions(limit)))
         .toList();
     long retainBytes = budget.getRetainBytes(data.getBlobBytes());
+    List<FloorLimit> pinningLimits = data.listPinningLimits();
     long limitAfterEvictions = data.computeSafeLimit(ConsumerRecord::evictable);
-    Optional<Long> millisUntilCut = estimateMillis(retainBytes - extent.getStoredBytesFrom(data.floorOffset), 1);
-    Optional<Long> millisUntilEviction = estimateMillisUntil(data.getEvictionBytes(), limits.stream()
+    Optional<Long> millisUntilCut =
+        estimateMillis(retainBytes - extent.getStoredBytesFrom(data.getLocalFloorOffset()), 1);
+    Optional<Long> millisUntilEviction = estimateMillisUntil(data.getEvictionBytes(), pinningLimits.stream()
         .filter(limit -> isEndedByEviction(limit) && isSegmentFreed(limit.offset(), limitAfterEvictions)));
     Optional<Long> millisUntilRefusal = data.refusal.map(_ -> 0L).or(() -> estimateMillisUntil(
-        budget.getRefusalBytes(), limits.stream().filter(limit -> !isEndedByEviction(limit))));
+        budget.getRefusalBytes(),
+        pinningLimits.stream().filter(limit -> !isEndedByEviction(limit) && !isCurrentArchive(limit))));
     return new RetentionExplanation(budget.totalBytes(), getUsedBytes(data.floorOffset), retainBytes,
         budget.getEvictionBytes(), budget.getRefusalBytes(), data.floorOffset,
         Math.min(data.getSafeLimit(), extent.getEndOffset()), extent.getEndOffset(), appendBytesPerSecond,
         data.refusal.isPresent(), millisUntilCut, millisUntilEviction, millisUntilRefusal,
         limits.stream().map(this::describeHolder).toList(),
-        describeNextAction(limits, retainBytes, limitAfterEvictions) + describeSuspensions(limits));
+        describeNextAction(limits, retainBytes, limitAfterEvictions) + describeSuspensions(limits),
+        data.archive.map(this::describeArchive));
+  }
+
+  private ArchiveStatus describeArchive(ArchiveState archive) {
+    long offset = archive.archived().offset();
+    return new ArchiveStatus(data.budget.settings().archiveUri(), offset, data.getLocalFloorOffset(),
+        extent.estimateBytesFrom(offset), estimateLagMillis(offset), archive.problem());
+  }
+
+  private boolean isCurrentArchive(FloorLimit limit) {
+    return limit.isArchive() && data.archive.orElseThrow().problem().isEmpty()
+        && estimateLagMillis(limit.offset()) < data.budget.settings().archiveIntervalMillis() + STALLED_AFTER_MILLIS;
   }
 
   /** Returns a sentence on the lowest consumer that awaits its resumption, or the empty string. */
@@ -120,7 +137,8 @@ public final class RetentionExplainer {
 
   private Holder describeHolder(FloorLimit limit) {
     return new Holder(limit.type(), limit.name(), data.findOwner(limit), limit.exists(), limit.offset(),
-        extent.estimateBytesFrom(limit.offset()), estimateLagMillis(limit.offset()),
+        data.archive.isPresent() == limit.isArchive() ? extent.estimateBytesFrom(limit.offset()) : 0,
+        estimateLagMillis(limit.offset()),
         findConsumer(limit).map(this::classifyTrend).orElse(Trend.UNKNOWN),
         listCommands(limit));
   }
@@ -175,6 +193,13 @@ public final class RetentionExplainer {
       RefusalAdvice advice = new RefusalAdvice(data, extent.segments());
       return "Appends are refused, and " + advice.describeCause() + "; " + advice.describeRemedy() + ".";
     }
+    if (data.archive.isPresent()) {
+      String problem = data.archive.get().problem();
+      return isCurrentArchive(limits.getFirst())
+          ? "The disks keep " + Units.formatSize(retainBytes) + "; older records are read from the archive."
+          : "The archive is behind; if that lasts, appends are refused at "
+              + Units.formatSize(data.budget.getRefusalBytes()) + (problem.isEmpty() ? "." : " (" + problem + ").");
+    }
     Optional<FloorLimit> missingSnapshot = limits.stream().filter(limit -> !limit.exists()).findFirst();
     if (missingSnapshot.isPresent() && limitAfterEvictions <= data.floorOffset) {
       return "The log cannot be cut because of " + missingSnapshot.get().formatDescription()
@@ -199,7 +224,7 @@ public final class RetentionExplainer {
   }
 
   private Optional<ConsumerRecord> findConsumer(FloorLimit limit) {
-    return limit.isSnapshot() ? Optional.empty() : Optional.ofNullable(data.consumers.get(limit.name()));
+    return limit.isConsumer() ? Optional.ofNullable(data.consumers.get(limit.name())) : Optional.empty();
   }
 
   private long getUsedBytes(long floorOffset) {

@@ -22,7 +22,7 @@ public final class RetentionPlanner {
    * @param tailBytePosition the end of the leader's log, uncommitted entries included
    * @param blockedBytePosition the end that a rejected append would have reached, or 0
    * @param durableOffsets the durable offset that each voter last reported, by node id
-   * @param mayAwaitBudget false once the log has waited long enough for the controller to raise a shared budget
+   * @param mayAwaitBudget false once the log has waited long enough for a larger budget or for its archive
    */
   public record PlannerInput(LogExtent extent, long tailBytePosition, long blockedBytePosition,
       Map<Integer, Long> durableOffsets, boolean mayAwaitBudget) {}
@@ -40,7 +40,7 @@ public final class RetentionPlanner {
     extent = input.extent();
     long blockedBytes = input.blockedBytePosition() - input.tailBytePosition();
     boolean canFit = blockedBytes <= data.budget.getPercentage(75) || data.getUsedBytes(extent.segments(),
-        data.getSafeLimit(), input.blockedBytePosition()) <= data.budget.getRefusalBytes();
+        data.getPinnedOffset(), input.blockedBytePosition()) <= data.budget.getRefusalBytes();
     demandBytePosition = input.tailBytePosition() + (canFit ? Math.max(0, blockedBytes) : 0);
     demandBytes = getUsedBytes(demandBytePosition);
   }
@@ -50,8 +50,8 @@ public final class RetentionPlanner {
     if (data.deleted || data.isMetadataLog()) {
       return Optional.empty();
     }
-    boolean isAwaitingBudget = data.canGrow && data.budget.settings().maxBytes() != data.budget.totalBytes()
-        && input.mayAwaitBudget();
+    boolean isAwaitingBudget = input.mayAwaitBudget()
+        && (data.archive.isPresent() || data.canGrow && data.budget.settings().maxBytes() != data.budget.totalBytes());
     return planPrefixTruncation().or(this::planRefusalEnd)
         .or(() -> isAwaitingBudget ? Optional.empty() : planEviction().or(this::planRefusalStart));
   }
@@ -73,7 +73,7 @@ public final class RetentionPlanner {
    */
   public boolean isTrimAvoidable() {
     long retainBytes = data.budget.settings().retainBytes();
-    return data.canGrow && data.budget.settings().maxBytes() == 0
+    return data.archive.isEmpty() && data.canGrow && data.budget.settings().maxBytes() == 0
         && (retainBytes == 0 || extent.getStoredBytesFrom(data.floorOffset) <= retainBytes)
         && getUsedBytes(input.tailBytePosition()) <= data.budget.totalBytes() && planPrefixTruncation().isPresent();
   }
@@ -82,6 +82,12 @@ public final class RetentionPlanner {
     long retainBytes = data.budget.getRetainBytes(data.getBlobBytes());
     long targetOffset = Math.max(extent.findSegmentOffsetFrom(demandBytePosition - retainBytes),
         extent.findChargedOffsetFrom(demandBytePosition - data.budget.getMaxRetainBytes(data.getBlobBytes())));
+    if (data.archive.isPresent()) {
+      long toOffset = extent.findSegmentStart(Math.min(targetOffset, data.getPinnedOffset())).getEndOffset();
+      return toOffset > data.getLocalFloorOffset()
+          ? Optional.of(new LeaderCommand.AdvanceLocalFloor(toOffset))
+          : Optional.empty();
+    }
     if (targetOffset <= data.floorOffset) {
       return Optional.empty();
     }
@@ -112,7 +118,7 @@ public final class RetentionPlanner {
 
   /** Targets the lowest floor that relieves the log, so that it evicts no consumer that could have stayed. */
   private Optional<LeaderCommand> planEviction() {
-    if (!isUnderPressure()) {
+    if (!isUnderPressure() || data.archive.isPresent()) {
       return Optional.empty();
     }
     long targetOffset = findEvictionTargetOffset();

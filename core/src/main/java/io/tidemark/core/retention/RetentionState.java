@@ -9,6 +9,7 @@ import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.space.Budget;
 import io.tidemark.core.space.SegmentOverhead;
 import io.tidemark.core.watermark.Floor;
+import io.tidemark.core.watermark.LocalFloor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.MalformedDataException;
@@ -186,6 +187,10 @@ public final class RetentionState {
       case LeaderCommand.EndRefusal end -> policy.endRefusal(end);
       case LeaderCommand.SealDecisionPage seal -> policy.sealPage(seal);
       case LeaderCommand.RaiseFormat raise -> policy.raiseFormat(raise);
+      case LeaderCommand.CommitArchive commit -> new ArchiveCommands(data, entry).commitArchive(commit);
+      case LeaderCommand.AdvanceLocalFloor advance -> new ArchiveCommands(data, entry).advanceLocalFloor(advance);
+      case LeaderCommand.RecordArchiveProblem problem -> new ArchiveCommands(data, entry).recordProblem(problem);
+      case LeaderCommand.ExpireArchive expire -> new FloorCommands(data, entry).expireArchive(expire);
     });
   }
 
@@ -201,6 +206,14 @@ public final class RetentionState {
 
   public Floor getFloor() {
     return new Floor(data.floorOffset);
+  }
+
+  public LocalFloor getLocalFloor() {
+    return new LocalFloor(data.getLocalFloorOffset());
+  }
+
+  public Optional<ArchiveState> findArchive() {
+    return data.archive;
   }
 
   /** Returns the offsets of the checkpoints and snapshots that limit the floor. */
@@ -395,7 +408,7 @@ public final class RetentionState {
    * exceeds max-bytes.
    */
   public long computeBudgetForAppend(SegmentTable segments, long endBytePosition) {
-    long pinnedBytes = data.getUsedBytes(segments, data.getSafeLimit(), endBytePosition);
+    long pinnedBytes = data.getUsedBytes(segments, data.getPinnedOffset(), endBytePosition);
     // The default quota is 4% of whatever the budget becomes.
     long quotaBytes = data.getUnusedDefaultQuotaBytes();
     long bytes = Budget.computeTotalBytes(pinnedBytes - quotaBytes, quotaBytes > 0 ? 91 : 95);

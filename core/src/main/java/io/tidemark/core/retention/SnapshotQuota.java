@@ -73,7 +73,7 @@ record SnapshotQuota(RetentionData data, SegmentTable segments, long endBytePosi
     if (sizeBytes == 0 || missingBytes <= 0 && !exceedsSizeLimit) {
       return 0;
     }
-    long peakBytes = Math.max(computeStoredBytes(data.getSafeLimit()) + sizeBytes, computeUseAtReplacement(begin));
+    long peakBytes = Math.max(computeStoredBytes(data.getPinnedOffset()) + sizeBytes, computeUseAtReplacement(begin));
     long maxBytes = data.budget.settings().maxBytes();
     if (maxBytes == data.budget.totalBytes()) {
       // Records are cut only after their snapshot has committed, so a snapshot that frees some may exceed max-bytes.
@@ -84,7 +84,7 @@ record SnapshotQuota(RetentionData data, SegmentTable segments, long endBytePosi
     }
     long heldBytes = uploadBytes + sizeBytes + sumStoredBytes(data.listPinnedSnapshots()) - getNewestBytes(kind);
     long bytes = Math.max(Budget.computeTotalBytes(Math.max(sizeBytes, heldBytes / 2), 25),
-        Budget.computeTotalBytes(computeStoredBytes(data.getSafeLimit()) + 2 * sizeBytes, UPLOAD_LIMIT_PERCENT));
+        Budget.computeTotalBytes(computeStoredBytes(data.getPinnedOffset()) + 2 * sizeBytes, UPLOAD_LIMIT_PERCENT));
     return data.canGrow && bytes > data.budget.totalBytes() && (maxBytes == 0 || bytes <= maxBytes) ? bytes : 0;
   }
 
@@ -115,7 +115,7 @@ record SnapshotQuota(RetentionData data, SegmentTable segments, long endBytePosi
 
   /** Returns what the upload may take beside the pinned records, snapshots and open uploads; it may be negative. */
   private long computeFreeBytes(SnapshotCommand.BeginSnapshot begin) {
-    long freeBytes = getLimitBytes(begin) - computeStoredBytes(data.getSafeLimit());
+    long freeBytes = getLimitBytes(begin) - computeStoredBytes(data.getPinnedOffset());
     if (!isHoldingKind(getKind(begin))) {
       return freeBytes;
     }
@@ -148,7 +148,7 @@ record SnapshotQuota(RetentionData data, SegmentTable segments, long endBytePosi
   }
 
   private long findLowestSnapshotOffset(String ignoredKind) {
-    return data.listLimits().stream()
+    return data.listPinningLimits().stream()
         .filter(limit -> limit.isSnapshot() && limit.exists()
             && (ignoredKind.isEmpty() || !limit.isReleasedBy(ignoredKind)))
         .mapToLong(FloorLimit::offset).min().orElse(Long.MAX_VALUE);
@@ -181,7 +181,7 @@ record SnapshotQuota(RetentionData data, SegmentTable segments, long endBytePosi
 
   /** Returns whether the snapshot would move a limit on the floor, not necessarily the lowest, to a later segment. */
   private boolean advancesLimit(SnapshotCommand.BeginSnapshot begin) {
-    return data.listLimits().stream().anyMatch(limit -> limit.isReleasedBy(getKind(begin))
+    return data.listPinningLimits().stream().anyMatch(limit -> limit.isReleasedBy(getKind(begin))
         && segments.findSegment(begin.offset()) > segments.findSegment(limit.offset()));
   }
 

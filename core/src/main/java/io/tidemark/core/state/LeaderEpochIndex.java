@@ -124,8 +124,8 @@ public final class LeaderEpochIndex {
     long leaderEpochId = timeSeconds << Integer.SIZE | Integer.toUnsignedLong(hash.getInt()) | 1;
     long firstOffset = entry.header().firstOffset();
     ActivationPayload payload = ActivationPayload.decode(entry);
-    if (payload.followsRestore() && !isAboveRestore(firstOffset)) {
-      restoredEndOffset = Optional.of(firstOffset);
+    if (payload.followsRestore()) {
+      recordRestore(firstOffset);
     }
     if (payload.mayFollowRestore()) {
       Map.Entry<Long, Long> previous = idsByFirstOffset.lowerEntry(firstOffset);
@@ -144,6 +144,12 @@ public final class LeaderEpochIndex {
       }
     }
     return leaderEpochId;
+  }
+
+  void recordRestore(long endOffset) {
+    if (!isAboveRestore(endOffset)) {
+      restoredEndOffset = Optional.of(endOffset);
+    }
   }
 
   private static <T> void addTerm(NavigableMap<Long, T> terms, long firstOffset, T term) {

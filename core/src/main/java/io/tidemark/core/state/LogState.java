@@ -7,10 +7,12 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.SegmentTable;
+import io.tidemark.core.retention.PendingRestore;
 import io.tidemark.core.retention.Preconditions;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.core.session.SessionTable;
 import io.tidemark.core.watermark.Floor;
+import io.tidemark.core.watermark.LocalFloor;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.codec.Codec;
@@ -127,6 +129,16 @@ public final class LogState implements StateMachine {
   }
 
   @Override
+  public LocalFloor getLocalFloor() {
+    return retention.getLocalFloor();
+  }
+
+  @Override
+  public long getLastDeletableIndex() {
+    return retention.findArchive().map(archive -> archive.archived().index()).orElse(Long.MAX_VALUE);
+  }
+
+  @Override
   public List<TimelineStart> getTimelineStarts() {
     return List.copyOf(timelineStarts);
   }
@@ -163,8 +175,12 @@ public final class LogState implements StateMachine {
       }
       case TERM_START -> {
         recordTimelineStart(entry.header());
+        boolean followsArchiveRestore = PendingRestore.completeRestore(retention, entry.header());
+        if (followsArchiveRestore) {
+          history.recordRestore(entry.header().firstOffset());
+        }
         long leaderEpochId = history.applyTermStart(entry, times == null ? 0 : times.clockSteps().getMaxFromMillis());
-        if (ActivationPayload.decode(entry).mayFollowRestore()) {
+        if (followsArchiveRestore || ActivationPayload.decode(entry).mayFollowRestore()) {
           retention.applyPossibleRestore(entry.header(), leaderEpochId);
         }
         yield Response.DONE;

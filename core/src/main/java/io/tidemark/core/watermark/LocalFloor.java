@@ -3,8 +3,8 @@ package io.tidemark.core.watermark;
 import io.tidemark.core.log.SegmentTable;
 
 /**
- * The first offset that one replica stores. Unlike the {@link Floor}, it is not replicated and does not make an offset
- * readable: replicas delete whole segments, at different times.
+ * Where the records on the replicas' disks begin. The replicated one equals the {@link Floor} unless the log has an
+ * archive. A replica's own is usually lower, because replicas delete whole segments, at different times.
  */
 public record LocalFloor(long offset) {
   public static LocalFloor of(SegmentTable segments) {
@@ -12,7 +12,7 @@ public record LocalFloor(long offset) {
   }
 
   /** Returns whether the replica stores every record from {@code floor} on. */
-  public boolean covers(Floor floor) {
+  public boolean covers(LocalFloor floor) {
     return offset <= floor.offset();
   }
 }

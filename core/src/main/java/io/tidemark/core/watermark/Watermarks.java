@@ -6,14 +6,15 @@ import io.tidemark.core.log.LogTail;
 import io.tidemark.protocol.model.LogPosition;
 
 /**
- * The watermarks of one replica. Invariant: floor &lt;= visible &lt;= commit, and none of those three moves back. The
- * durable point is independent of them, and moves back only when entries are truncated.
+ * The watermarks of one replica. Invariant: floor &lt;= local floor &lt;= visible &lt;= commit, and none of those moves
+ * back. The durable point is independent of them, and moves back only when entries are truncated.
  */
 public final class Watermarks {
   private DurablePoint durable;
   private CommitPoint commit;
   private VisiblePoint visible;
   private Floor floor = new Floor(0);
+  private LocalFloor localFloor = new LocalFloor(0);
 
   /** Starts from a state checkpoint at {@code checkpointTail} and a disk that holds {@code durable}. */
   public Watermarks(LogTail checkpointTail, DurablePoint durable) {
@@ -36,6 +37,10 @@ public final class Watermarks {
 
   public Floor getFloor() {
     return floor;
+  }
+
+  public LocalFloor getLocalFloor() {
+    return localFloor;
   }
 
   public void advanceDurable(DurablePoint point) {
@@ -62,9 +67,12 @@ public final class Watermarks {
     visible = point;
   }
 
-  public void advanceFloor(Floor newFloor) {
+  public void advanceFloors(Floor newFloor, LocalFloor newLocalFloor) {
     checkInvariant(newFloor.offset() >= floor.offset(), "%s is below %s", newFloor, floor);
-    checkInvariant(newFloor.offset() <= visible.getOffset(), "%s is above %s", newFloor, visible);
+    checkInvariant(newLocalFloor.offset() >= Math.max(localFloor.offset(), newFloor.offset()),
+        "%s is below its previous value or %s", newLocalFloor, newFloor);
+    checkInvariant(newLocalFloor.offset() <= visible.getOffset(), "%s is above %s", newLocalFloor, visible);
+    localFloor = newLocalFloor;
     floor = newFloor;
   }
 }

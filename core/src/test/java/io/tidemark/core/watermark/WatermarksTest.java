@@ -39,10 +39,10 @@ class WatermarksTest {
   void keepsFloorAndTruncationOnTheirSidesOfVisiblePoint() {
     watermarks.advanceCommit(new CommitPoint(createPosition(4)));
     watermarks.advanceVisible(createVisiblePoint(3));
-    watermarks.advanceFloor(new Floor(30));
+    watermarks.advanceFloors(new Floor(30), new LocalFloor(30));
 
-    assertThatIllegalStateException().isThrownBy(() -> watermarks.advanceFloor(new Floor(31)));
-    assertThatIllegalStateException().isThrownBy(() -> watermarks.advanceFloor(new Floor(29)));
+    assertThatIllegalStateException().isThrownBy(() -> watermarks.advanceFloors(new Floor(31), new LocalFloor(31)));
+    assertThatIllegalStateException().isThrownBy(() -> watermarks.advanceFloors(new Floor(29), new LocalFloor(29)));
     assertThatIllegalStateException().isThrownBy(() -> watermarks.limitDurable(createPosition(2)));
   }
 

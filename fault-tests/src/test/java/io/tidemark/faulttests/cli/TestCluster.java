@@ -35,7 +35,9 @@ final class TestCluster implements AutoCloseable {
   private static final int PORT_BLOCK_COUNT = 30;
   /** No process of these tests runs long enough for the optimizing compiler to pay off. */
   private static final Map<String, String> JVM_ENVIRONMENT =
-      Map.of("TIDEMARK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2");
+      Map.of("TIDEMARK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2",
+          "AWS_EC2_METADATA_DISABLED", "true", "AWS_ACCESS_KEY_ID", MinioServer.ACCESS_KEY_ID, "AWS_SECRET_ACCESS_KEY",
+          MinioServer.SECRET_ACCESS_KEY);
 
   private final Path rootDirectory = Files.createTempDirectory("tidemark-cli-test").toRealPath();
   private final Path clusterDirectory = rootDirectory.resolve("cluster");

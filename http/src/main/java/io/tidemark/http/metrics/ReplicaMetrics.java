@@ -31,6 +31,7 @@ final class ReplicaMetrics {
         .toList();
     collectLogs(logs, sink);
     collectHolders(logs, sink);
+    collectArchives(logs, sink);
   }
 
   /** A node keeps a replica that the catalog lacks, even if another log has its name. Equal labels fail a scrape. */
@@ -85,6 +86,20 @@ final class ReplicaMetrics {
             log -> convertForecast(log.retention().millisUntilRefusal()))
         .addFlag("tidemark_log_refusing_appends", "1 while appends fail with DISK_FULL.",
             log -> log.retention().refusingAppends());
+  }
+
+  private static void collectArchives(List<LedLog> logs, Consumer<MetricSnapshot> sink) {
+    new GaugeFamilies<>(listItems(logs, log -> log.retention().archive().stream()),
+        archive -> Labels.of("log", archive.logName()), sink)
+        .addGauge("tidemark_archive_archived_offset", "The end of the archived records.",
+            archive -> archive.item().archivedOffset())
+        .addGauge("tidemark_archive_local_floor_offset", "Lower offsets are read from the archive.",
+            archive -> archive.item().localFloorOffset())
+        .addGauge("tidemark_archive_lag_bytes", "The size of the log above the archived offset.",
+            archive -> archive.item().lagBytes())
+        .addGauge("tidemark_archive_lag_seconds", "The age of the oldest record that is not archived.",
+            archive -> archive.item().lagMillis() / 1e3)
+        .addFlag("tidemark_archive_failing", "1 while uploads fail.", archive -> !archive.item().problem().isEmpty());
   }
 
   private static void collectHolders(List<LedLog> logs, Consumer<MetricSnapshot> sink) {

@@ -21,7 +21,7 @@ function createStateBadge(consumer, trend) {
 
 export function renderConsumers(consumers, holders, filterText) {
   if (consumers.length === 0) return createNote('No consumer is registered, so none holds the floor.');
-  const trends = new Map(holders.filter((holder) => holder.type !== 'snapshot').map((holder) => [holder.name, holder.trend]));
+  const trends = new Map(holders.filter((holder) => holder.type.endsWith('_consumer')).map((holder) => [holder.name, holder.trend]));
   // Consumers that keep up would change places at every poll, so they are ordered by name.
   const getRank = (consumer) => (trends.get(consumer.name) === 'current' ? 0 : consumer.lag_records);
   const matches = consumers.filter((consumer) => matchesFilter(consumer, filterText))

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 /** A request to one replica of a log. Each names its response; any may be answered with a {@link Failure}. */
 public sealed interface LogRequest extends Message
     permits SnapshotRequest, ReplicaRequest, LogRequest.Append, LogRequest.ConditionalAppend, LogRequest.Produce,
-    LogRequest.ListFetchRanges,
+    LogRequest.ListFetchRanges, ArchiveMessage.UploadEntries, ArchiveMessage.UploadBlob,
     LogRequest.Control, LogRequest.Inspect, LogRequest.Subscribe, LogRequest.CallController {
   /** The value of {@link Append#firstNumber} and {@link Append#lastNumber} for records without numbers. */
   long NO_NUMBER = -1;

@@ -12,9 +12,17 @@ public sealed interface Query {
    * Answered with {@link Response.Offsets}.
    *
    * @param prefersVersion asks for {@link ReadResponse.Version} instead; a node before 0.3.0 ignores it
+   * @param prefersLocalFloor asks for the local floor in place of the floor
    */
   @WireTag(1)
-  record GetOffsets(boolean prefersVersion) implements Query {
+  record GetOffsets(boolean prefersVersion, boolean prefersLocalFloor) implements Query {
+    /** Asks which offsets a replica must store. */
+    public static final GetOffsets STORED = new GetOffsets(false, true);
+
+    public GetOffsets(boolean prefersVersion) {
+      this(prefersVersion, false);
+    }
+
     /** Asks for the offsets. */
     public GetOffsets() {
       this(false);
@@ -77,7 +85,12 @@ public sealed interface Query {
 
   /** Answered with {@link RetentionResponse.Explanation}. */
   @WireTag(16)
-  record ExplainRetention() implements RetentionQuery {}
+  record ExplainRetention(boolean knowsArchiveHolder) implements RetentionQuery {
+    /** Asks for all types of holders. */
+    public ExplainRetention() {
+      this(true);
+    }
+  }
 
   /** Answered with {@link ConsumerResponse.StartPoint}. {@code consumerName} may be empty or unknown. */
   @WireTag(95)

@@ -1,9 +1,11 @@
 package io.tidemark.protocol.model;
 
+import io.tidemark.protocol.ArchiveUris;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,15 +25,20 @@ import java.util.function.Function;
  * @param allowNonIdempotent whether Kafka producers without idempotence may append. It is off because their retries are
  *        stored twice; turn it on for a log whose readers tolerate duplicates. See
  *        journal/decisions/63-kafka-listener.md
- * @param snapshotBytes the part of the budget that records cannot use; needs format 3
- * @param keyConditions whether appends may have a condition on their keys; needs format 3. It is off because the leader
- *        then hashes every key, and keeps up to 64 MiB of hashes. See journal/decisions/145-conditional-appends.md
+ * @param snapshotBytes the part of the budget that records cannot use. It and the following need format 3
+ * @param keyConditions whether appends may have a condition on their keys. It is off because the leader then hashes
+ *        every key, and keeps up to 64 MiB of hashes. See journal/decisions/145-conditional-appends.md
+ * @param archiveUri where committed entries are copied to, or empty
+ * @param archiveIntervalMillis how long an entry of an incomplete segment waits for its upload
+ * @param archiveRetainMillis the age at which archived records are deleted, or 0 for never
+ * @param archiveOrigin the key of the state from which the log was restored, or empty
  */
 public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, int maxRecordBytes,
     SnapshotPolicy snapshotPolicy, List<String> snapshotKinds, int snapshotsPerKind, boolean allowNonIdempotent,
-    long snapshotBytes, boolean keyConditions) {
+    long snapshotBytes, boolean keyConditions, String archiveUri, long archiveIntervalMillis, long archiveRetainMillis,
+    String archiveOrigin) {
   public static final LogSettings DEFAULTS =
-      new LogSettings(0, 0, 0, 1 << 20, SnapshotPolicy.REQUIRED, List.of(), 3, false, 0, false);
+      new LogSettings(0, 0, 0, 1 << 20, SnapshotPolicy.REQUIRED, List.of(), 3, false, 0, false, "", 0, 0, "");
 
   private static final long MIN_LOG_BYTES = 1 << 20;
   private static final long MIN_SEGMENT_BYTES = 4 << 10;
@@ -39,7 +46,15 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
   private static final int MAX_SNAPSHOTS_PER_KIND = 100;
   private static final int MAX_SNAPSHOT_KINDS = 64;
   private static final String AUTO = "auto";
-  private static final Set<String> FORMAT_3_KEYS = Set.of("snapshot-bytes", "key-conditions");
+  private static final Set<String> FORMAT_3_KEYS =
+      Set.of("snapshot-bytes", "key-conditions", "archive-uri", "archive-interval", "archive-retain", "archive-origin");
+  private static final String FOREVER = "forever";
+  private static final long DEFAULT_ARCHIVE_INTERVAL_MILLIS = 10_000;
+
+  /** Settings that an earlier release has stored lack the interval. */
+  public LogSettings {
+    archiveIntervalMillis = archiveIntervalMillis == 0 ? DEFAULT_ARCHIVE_INTERVAL_MILLIS : archiveIntervalMillis;
+  }
 
   /** What allows a log to be cut. */
   public enum SnapshotPolicy {
@@ -73,6 +88,7 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
       }
       values.put(normalizedKey, value.strip());
     });
+    String uri = Objects.requireNonNull(values.get("archive-uri"));
     LogSettings result = new LogSettings(
         parse(values, "max-bytes", text -> parseAutoSize(text, MIN_LOG_BYTES, Long.MAX_VALUE / 128)),
         parse(values, "retain-bytes", text -> parseAutoSize(text, 1, Long.MAX_VALUE / 128)),
@@ -83,7 +99,12 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
         parse(values, "snapshots-per-kind", text -> (int) checkRange(Long.parseLong(text), 1, MAX_SNAPSHOTS_PER_KIND)),
         parse(values, "allow-non-idempotent", LogSettings::parseBoolean),
         parse(values, "snapshot-bytes", text -> parseAutoSize(text, 1, Long.MAX_VALUE / 128)),
-        parse(values, "key-conditions", LogSettings::parseBoolean));
+        parse(values, "key-conditions", LogSettings::parseBoolean),
+        uri.isEmpty() ? uri : ArchiveUris.normalizeUri(uri),
+        parse(values, "archive-interval", text -> parseMillis(text, Duration.ofDays(1))),
+        parse(values, "archive-retain",
+            text -> text.equalsIgnoreCase(FOREVER) ? 0 : parseMillis(text, Duration.ofDays(365_000))),
+        parse(values, "archive-origin", text -> Names.requireValidText("key", text)));
     if (result.maxBytes > 0 && result.retainBytes > result.maxBytes) {
       throw new IllegalArgumentException(
           "retain-bytes=" + result.retainBytes + " must not exceed max-bytes=" + result.maxBytes);
@@ -104,6 +125,10 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
     values.put("allow-non-idempotent", Boolean.toString(allowNonIdempotent));
     values.put("snapshot-bytes", formatAutoSize(snapshotBytes));
     values.put("key-conditions", Boolean.toString(keyConditions));
+    values.put("archive-uri", archiveUri);
+    values.put("archive-interval", formatMillis(archiveIntervalMillis));
+    values.put("archive-retain", archiveRetainMillis == 0 ? FOREVER : formatMillis(archiveRetainMillis));
+    values.put("archive-origin", archiveOrigin);
     return values;
   }
 
@@ -122,6 +147,18 @@ public record LogSettings(long maxBytes, long retainBytes, long segmentBytes, in
 
   private static String formatAutoSize(long bytes) {
     return bytes == 0 ? AUTO : Long.toString(bytes);
+  }
+
+  private static long parseMillis(String text, Duration maximum) {
+    return checkRange(Units.parseDuration(text).toMillis(), 1, maximum.toMillis());
+  }
+
+  private static String formatMillis(long millis) {
+    long dayMillis = Duration.ofDays(1).toMillis();
+    if (millis % dayMillis == 0) {
+      return millis / dayMillis + "d";
+    }
+    return millis % 1000 == 0 ? millis / 1000 + "s" : millis + "ms";
   }
 
   private static boolean parseBoolean(String text) {

@@ -14,11 +14,12 @@ import java.util.Optional;
  * @param lastPosition the end of the replica's log; absent if the replica is not running, and from release 1
  * @param durableIndex like {@code commitIndex}, it also counts entries without records; both are 0 from release 1
  * @param silentFollowerIds if this replica leads, the followers whose replies it does not get
+ * @param archivedOffset present if the log has an archive, which then serves the offsets below {@code localFloorOffset}
  */
 public record ReplicaStatus(int nodeId, long nonce, State state, long term, int leaderId, long durableOffset,
     long commitOffset, long visibleOffset, long floorOffset, long firstStoredOffset, long usedBytes,
     String waitingFor, MembershipStatus membership, Optional<LogPosition> lastPosition, long durableIndex,
-    long commitIndex, List<Integer> silentFollowerIds) {
+    long commitIndex, List<Integer> silentFollowerIds, Optional<Long> archivedOffset, long localFloorOffset) {
   /**
    * Orders reports by how current their membership is. A disk without a proof may be of a discarded history, whose
    * memberships can have any position, so its report is below that of every active replica or leader.
@@ -33,7 +34,8 @@ public record ReplicaStatus(int nodeId, long nonce, State state, long term, int 
       long commitOffset, long visibleOffset, long floorOffset, long firstStoredOffset, long usedBytes,
       String waitingFor, MembershipStatus membership) {
     this(nodeId, nonce, state, term, leaderId, durableOffset, commitOffset, visibleOffset, floorOffset,
-        firstStoredOffset, usedBytes, waitingFor, membership, Optional.empty(), 0, 0, List.of());
+        firstStoredOffset, usedBytes, waitingFor, membership, Optional.empty(), 0, 0, List.of(), Optional.empty(),
+        floorOffset);
   }
 
   /** Whether a replica counts toward quorums. */

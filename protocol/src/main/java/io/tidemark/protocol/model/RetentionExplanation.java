@@ -6,13 +6,14 @@ import java.util.Optional;
 /**
  * What holds a log's floor and what will happen next. A time is absent if the threshold is not being approached.
  *
- * @param holders the consumers and snapshots that limit the floor, lowest offset first
+ * @param holders the consumers and snapshots that limit the floor, lowest offset first, after the archive if there is
+ *        one
  * @param nextAction what the log does next, and which consumer awaits its resumption
  */
 public record RetentionExplanation(long budgetBytes, long usedBytes, long retainBytes, long evictionBytes,
     long refusalBytes, long floorOffset, long safeLimitOffset, long endOffset, long appendBytesPerSecond,
     boolean refusingAppends, Optional<Long> millisUntilCut, Optional<Long> millisUntilEviction,
-    Optional<Long> millisUntilRefusal, List<Holder> holders, String nextAction) {
+    Optional<Long> millisUntilRefusal, List<Holder> holders, String nextAction, Optional<ArchiveStatus> archive) {
   /**
    * A limit on the floor.
    *
@@ -25,9 +26,17 @@ public record RetentionExplanation(long budgetBytes, long usedBytes, long retain
       long lagMillis,
       Trend trend, List<String> commands) {}
 
+  /** Returns this explanation for a client that cannot decode {@link Type#ARCHIVE}. */
+  public RetentionExplanation withoutArchiveHolder() {
+    return new RetentionExplanation(budgetBytes, usedBytes, retainBytes, evictionBytes, refusalBytes, floorOffset,
+        safeLimitOffset, endOffset, appendBytesPerSecond, refusingAppends, millisUntilCut, millisUntilEviction,
+        millisUntilRefusal, holders.stream().filter(holder -> holder.type() != Type.ARCHIVE).toList(), nextAction,
+        archive);
+  }
+
   /** The kind of a holder. */
   public enum Type {
-    PROTECTED_CONSUMER, EVICTABLE_CONSUMER, SNAPSHOT
+    PROTECTED_CONSUMER, EVICTABLE_CONSUMER, SNAPSHOT, ARCHIVE
   }
 
   /** How a holder's lag is changing. */

@@ -1,5 +1,6 @@
 package io.tidemark.server.catalog;
 
+import io.tidemark.archive.RestorePoint;
 import io.tidemark.core.retention.SnapshotCatalog;
 import io.tidemark.core.space.Budget;
 import io.tidemark.protocol.Names;
@@ -29,6 +30,11 @@ public final class CreateLogParser {
     LogSettings settings = LogSettings.DEFAULTS.withChanges(request.settings(), formatVersion);
     if (settings.maxBytes() > Budget.MAX_BYTES) {
       throw new IllegalArgumentException("max-bytes=" + settings.maxBytes() + " exceeds " + Budget.MAX_BYTES);
+    }
+    // The right to create a log must not give access to the archive of another.
+    if (!settings.archiveOrigin().isEmpty() && (settings.archiveUri().isEmpty() || RestorePoint
+        .parseSource(settings.archiveOrigin()).filter(source -> source.logName().equals(request.name())).isEmpty())) {
+      throw new IllegalArgumentException("only 'tidemark log restore' sets archive-origin");
     }
     settings.snapshotKinds().forEach(SnapshotCatalog::requireValidKind);
     return settings;

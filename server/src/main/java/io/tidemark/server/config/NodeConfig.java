@@ -40,7 +40,8 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     long tailCacheBytes, long maxUnflushedBytes, long catchUpBytesPerSecond,
     long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
     WalOptions.Mode sharedFlush, RelayMode rackRelay, CoalescingMode coalescing,
-    ControllerConfig controller, Optional<Duration> trustDisksAfter, Optional<Address> httpListenAddress,
+    ControllerConfig controller, ArchiveConfig archive, Optional<Duration> trustDisksAfter,
+    Optional<Address> httpListenAddress,
     boolean insecure, SecurityConfig security) {
   private static final long MAX_WAL_BYTES = 256 << 20;
 

@@ -1,6 +1,8 @@
 package io.tidemark.server.config;
 
+import io.tidemark.archive.store.S3Options;
 import io.tidemark.core.consensus.RelayMode;
+import io.tidemark.protocol.ArchiveUris;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.model.Address;
@@ -69,11 +71,21 @@ final class NodeConfigParser {
         parseValue(NodeSetting.SHARED_FLUSH, text -> SettingValues.parseMode(text, WalOptions.Mode.values())),
         parseValue(NodeSetting.RACK_RELAY, text -> SettingValues.parseMode(text, RelayMode.values())),
         parseValue(NodeSetting.COALESCING, text -> SettingValues.parseMode(text, CoalescingMode.values())),
-        buildControllerConfig(),
+        buildControllerConfig(), buildArchiveConfig(),
         parseValue(NodeSetting.TRUST_DISKS_AFTER, SettingValues::parseOptionalDuration),
         parseValue(NodeSetting.HTTP_LISTEN_ADDRESS,
             text -> parseBindAddress(text, ownNode.httpAddress(), NodeSetting.HTTP_ADDRESS)),
         parseValue(NodeSetting.INSECURE, SettingValues::parseBoolean), buildSecurityConfig());
+  }
+
+  private ArchiveConfig buildArchiveConfig() {
+    // These values are validated outside parseValue, which would quote them in its message.
+    Function<NodeSetting, String> getText = setting -> parseValue(setting, text -> text);
+    return new ArchiveConfig(
+        Stream.of(getText.apply(NodeSetting.ARCHIVE_ROOTS).split(",")).filter(uri -> !uri.isBlank())
+            .map(ArchiveUris::normalizeUri).toList(),
+        new S3Options(getText.apply(NodeSetting.ARCHIVE_ENDPOINT), getText.apply(NodeSetting.ARCHIVE_REGION),
+            getText.apply(NodeSetting.ARCHIVE_ACCESS_KEY_ID), getText.apply(NodeSetting.ARCHIVE_SECRET_ACCESS_KEY)));
   }
 
   SecurityConfig buildSecurityConfig() {

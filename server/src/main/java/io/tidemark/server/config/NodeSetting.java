@@ -46,6 +46,11 @@ public enum NodeSetting {
   SHARED_FLUSH("auto"),
   RACK_RELAY("auto"),
   COALESCING("auto"),
+  ARCHIVE_ROOTS(""),
+  ARCHIVE_ENDPOINT(""),
+  ARCHIVE_REGION(""),
+  ARCHIVE_ACCESS_KEY_ID(""),
+  ARCHIVE_SECRET_ACCESS_KEY(""),
 
   /**
    * Lets a log resume without an operator when three hosts reboot together while another stays away. It is off because

@@ -6,6 +6,7 @@ import io.tidemark.server.cluster.ProxyRegistry;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.PeerHealth;
 import io.tidemark.server.peer.PeerProbes;
+import io.tidemark.server.runtime.ArchiveResources;
 import io.tidemark.server.runtime.CatchUpBudget;
 import io.tidemark.server.runtime.FetchRanges;
 import io.tidemark.server.runtime.NodeEnvironment;
@@ -22,7 +23,7 @@ import java.util.stream.IntStream;
  */
 public record NodeServices(List<EventLoopContext> loops, EventLoopContext serviceLoop, NodeDirectory nodeDirectory,
     ClusterClock clock, PeerHealth peerHealth, NodeResources resources, CatchUpBudget catchUpBudget,
-    ScrubScheduler scrubScheduler, FetchRanges fetchRanges, ProxyRegistry proxies) {
+    ScrubScheduler scrubScheduler, FetchRanges fetchRanges, ArchiveResources archives, ProxyRegistry proxies) {
   public static NodeServices create(NodeConfig config, NodeEnvironment environment) {
     List<? extends EventLoop> eventLoops = environment.network().getEventLoops();
     EventLoop timerLoop = eventLoops.getFirst();
@@ -37,7 +38,8 @@ public record NodeServices(List<EventLoopContext> loops, EventLoopContext servic
     return new NodeServices(loops, serviceLoop, nodeDirectory, clock, peerHealth,
         new NodeResources(environment.limits(), timerLoop),
         new CatchUpBudget(config.catchUpBytesPerSecond(), timerLoop.getNanoTime()), new ScrubScheduler(timerLoop),
-        new FetchRanges(), new ProxyRegistry(nodeDirectory.getIdentity(), timerLoop::getNanoTime));
+        new FetchRanges(), new ArchiveResources(config.archive(), environment),
+        new ProxyRegistry(nodeDirectory.getIdentity(), timerLoop::getNanoTime));
   }
 
   /** May be called from any thread. */

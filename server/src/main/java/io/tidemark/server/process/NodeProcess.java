@@ -3,6 +3,7 @@ package io.tidemark.server.process;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.util.internal.PlatformDependent;
+import io.tidemark.archive.store.ObjectStores;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.Node;
@@ -44,10 +45,12 @@ public final class NodeProcess implements AutoCloseable {
   private final Node node;
   private final Network network;
   private final StoragePools pools;
+  private final ObjectStores objectStores;
   private final Thread shutdownHook = new Thread(this::shutDown, "tidemark-shutdown");
   private final CountDownLatch terminated = new CountDownLatch(1);
 
-  private NodeProcess(int nodeId, Node node, Network network, StoragePools pools) {
+  private NodeProcess(int nodeId, Node node, Network network, StoragePools pools, ObjectStores objectStores) {
+    this.objectStores = objectStores;
     this.nodeId = nodeId;
     this.node = node;
     this.network = network;
@@ -84,14 +87,15 @@ public final class NodeProcess implements AutoCloseable {
     Credentials credentials = NodeTls.loadCredentials(config);
     Network network = NettyNetwork.create(threadNamePrefix, config.eventLoopCount()).withCredentials(credentials);
     var pools = new StoragePools(threadNamePrefix, onFatalError);
+    var objectStores = new ObjectStores(config.archive().s3());
     try {
       var environment = new NodeEnvironment(network,
           pools.createContext(config, network.getAllocator(), createRandom()),
           logId -> MappedDurabilityMarkerStore.open(getWitnessDirectory(config), config.clusterId(), config.nodeId(),
               logId),
           createRandom(), onFatalError, _ -> {}, warmUp, NodeEnvironment.THREAD_PER_TASK, maxFormatVersion,
-          readResourceLimits(), createMarkerStore(config));
-      var process = new NodeProcess(config.nodeId(), Node.start(config, environment), network, pools);
+          readResourceLimits(), createMarkerStore(config), objectStores::openStore);
+      var process = new NodeProcess(config.nodeId(), Node.start(config, environment), network, pools, objectStores);
       pools.startPacedDeletion();
       Runtime.getRuntime().addShutdownHook(process.shutdownHook);
       return process;
@@ -160,6 +164,7 @@ public final class NodeProcess implements AutoCloseable {
     } finally {
       network.close();
       pools.close();
+      objectStores.close();
       terminated.countDown();
     }
   }

@@ -42,12 +42,12 @@ final class BacklogReader {
     }
     var request = new Request<>(subscription, offset, Math.clamp(creditBytes, MIN_READ_BYTES, MAX_READ_BYTES));
     if (source.isCached(offset)) {
-      source.readRecords(offset, request.maxBytes(), result -> deliverRecords(request, result.chunks()));
+      source.readRecords(offset, request.maxBytes(), result -> deliverRecords(request, result));
       return;
     }
     List<RecordChunk> recentChunks = RecordChunk.retainPrefix(recentReads.findChunks(offset), request.maxBytes());
     if (!recentChunks.isEmpty()) {
-      deliverRecords(request, recentChunks);
+      deliverRecords(request, new RecordSource.ReadResult(recentChunks, 0));
       RecordChunk.releaseAll(recentChunks);
     } else {
       queue.addRequest(request);
@@ -108,7 +108,7 @@ final class BacklogReader {
     readStartNanos.remove(policy);
     List<RecordChunk> chunks = result.chunks();
     long endOffset = chunks.isEmpty() ? 0 : chunks.getLast().endOffset();
-    queue.completeRead(policy, endOffset).forEach(request -> deliverRecords(request, chunks));
+    queue.completeRead(policy, endOffset).forEach(request -> deliverRecords(request, result));
     long delayNanos = context.catchUpBudget().chargeRead(result.readBytes(), context.eventLoop().getNanoTime());
     context.eventLoop().schedule(delayNanos, () -> context.guardedExecutor().execute(() -> {
       busyPolicies.remove(policy);
@@ -116,16 +116,16 @@ final class BacklogReader {
     }));
   }
 
-  private void deliverRecords(Request<Subscription> request, List<RecordChunk> readChunks) {
+  private void deliverRecords(Request<Subscription> request, RecordSource.ReadResult result) {
     Subscription subscription = request.reader();
     if (!checkOffset(subscription, request.offset())) {
       return;
     }
-    List<RecordChunk> chunks = readChunks.stream().filter(chunk -> chunk.endOffset() > request.offset())
+    List<RecordChunk> chunks = result.chunks().stream().filter(chunk -> chunk.endOffset() > request.offset())
         .map(chunk -> chunk.retainFrom(request.offset())).toList();
     if (chunks.isEmpty()) {
       // The record exists but is damaged or not stored here, so another source must serve it.
-      subscription.fail(source.createUnavailableFailure());
+      subscription.fail(result.failure().orElseGet(source::createUnavailableFailure));
     } else {
       ReadResponse.Records header = FanOut.createRecordsHeader(source);
       subscription.getEventLoop().execute(() -> subscription.onReadCompleted(chunks, header));

@@ -34,8 +34,13 @@ public interface RecordSource {
    * @param chunks consecutive chunks, the first of which holds the requested offset; empty if this source cannot supply
    *        that record, so that the reader must use another
    * @param readBytes the number of bytes read from storage, which an uncached read charges to the catch-up budget
+   * @param failure why there are no chunks, if more is known than {@link #createUnavailableFailure} says
    */
-  record ReadResult(List<RecordChunk> chunks, long readBytes) {}
+  record ReadResult(List<RecordChunk> chunks, long readBytes, Optional<Failure> failure) {
+    public ReadResult(List<RecordChunk> chunks, long readBytes) {
+      this(chunks, readBytes, Optional.empty());
+    }
+  }
 
   /** Returns the lowest readable offset. */
   Floor getFloor();
@@ -83,7 +88,7 @@ public interface RecordSource {
    */
   boolean hasDiverged(long endOffset, long leaderEpochId);
 
-  /** Returns whether a read of {@code offset} needs no I/O, so that it is neither queued nor charged to a budget. */
+  /** Returns whether a read of {@code offset} needs no disk, so that it is neither queued nor charged to a budget. */
   boolean isCached(long offset);
 
   /** Reads visible records from {@code offset} on. Only the first chunk may exceed {@code maxBytes}. */

@@ -2,7 +2,6 @@ package io.tidemark.server.repair;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.consensus.RaftReplica;
-import io.tidemark.core.watermark.Floor;
 import io.tidemark.core.watermark.LocalFloor;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
@@ -57,9 +56,9 @@ public final class GapService implements ReplicaService {
       return;
     }
     NodeInfo peer = peers.get(Math.floorMod(queryCount++, peers.size()));
-    var query = new LogRequest.Inspect(context.descriptor().logId(), new Query.GetOffsets());
+    var query = new LogRequest.Inspect(context.descriptor().logId(), Query.GetOffsets.STORED);
     context.client().callNode(peer, query, QUERY_INTERVAL).thenAcceptAsync(response -> {
-      if (response instanceof Response.Offsets offsets && !localFloor.covers(new Floor(offsets.floorOffset()))) {
+      if (response instanceof Response.Offsets offsets && !localFloor.covers(new LocalFloor(offsets.floorOffset()))) {
         discardReplica.accept("the files for offsets [" + offsets.floorOffset() + ", " + localFloor.offset()
             + ") are missing; copying the log from its peers");
       }

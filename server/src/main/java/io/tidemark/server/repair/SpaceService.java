@@ -153,7 +153,7 @@ public final class SpaceService implements ReplicaService {
           nextQueryNanos = replica.getNanoTime() + QUERY_INTERVAL_NANOS;
           // The answer passes a barrier, so it is at least as new as the state that is applied now.
           List<SnapshotInfo> appliedSnapshots = listStoredSnapshots();
-          sendQuery(leader, new Query.GetOffsets(), response -> {
+          sendQuery(leader, Query.GetOffsets.STORED, response -> {
             if (response instanceof Response.Offsets offsets) {
               removals.recordFloor(offsets.floorOffset());
             }

@@ -1,12 +1,14 @@
 package io.tidemark.server.replica;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.core.log.DurabilityMarker;
 import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.PersistentMarker;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.core.state.Proposal;
 import io.tidemark.protocol.ErrorCode;
@@ -349,6 +351,27 @@ public final class LogReplica {
   }
 
   private void openStore(FoundingProof permission) {
+    openStore(permission, InitialCheckpoints.findEmptyCheckpoint(descriptor));
+  }
+
+  /** A founder of a restored log waits for its archive, since it must not vote with an empty log. */
+  private void foundFromArchive() {
+    filesInUse = false;
+    if (stopping) {
+      stopped.complete(null);
+      return;
+    }
+    InitialCheckpoints.loadCheckpoint(descriptor, services.archives()).whenCompleteAsync((initial, error) -> {
+      if (error == null) {
+        openStore(FoundingProof.BY_PROCESS, Optional.of(initial));
+      } else {
+        reportFailure("cannot restore it: " + ArchiveException.unwrapCause(error).getMessage());
+        eventLoop.schedule(REOPEN_DELAY_NANOS, this::foundFromArchive);
+      }
+    }, eventLoop);
+  }
+
+  private void openStore(FoundingProof permission, Optional<RaftSnapshot> initial) {
     if (stopping) {
       return;
     }
@@ -365,8 +388,12 @@ public final class LogReplica {
         boolean neverRan = bootNonce.checkNeverRan(descriptor.logId(), durabilityMarkerStore);
         boolean founding = permission == FoundingProof.BY_PROCESS
             || (permission == FoundingProof.BY_BOOT && neverRan && !dataDirectory.containsReplica(descriptor.logId()));
+        if (founding && initial.isEmpty()) {
+          eventLoop.execute(this::foundFromArchive);
+          return;
+        }
         if (founding) {
-          dataDirectory.createReplica(descriptor, HardState.FOUNDING);
+          dataDirectory.createReplica(descriptor, HardState.FOUNDING, initial.orElseThrow());
         }
         ReplicaStore store = dataDirectory.openReplica(descriptor, events, events);
         events.execute(() -> startRun(store, durabilityMarkerStore, events, founding));

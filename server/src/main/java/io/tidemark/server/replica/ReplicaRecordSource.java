@@ -16,7 +16,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The applied records of a replica. */
-final class ReplicaRecordSource implements RecordSource {
+class ReplicaRecordSource implements RecordSource {
   private final Replica replica;
   private final RaftReplica raft;
   private long lastVisibleIndex;
@@ -89,15 +89,18 @@ final class ReplicaRecordSource implements RecordSource {
 
   @Override
   public void readRecords(long offset, int maxBytes, Consumer<ReadResult> onRead) {
-    raft.readVisibleEntries(new ReadTarget(ReadTarget.Key.OFFSET, offset), maxBytes, entries -> {
-      List<RecordChunk> chunks =
-          entries.stream().filter(entry -> entry.header().type() == EntryType.DATA).map(this::retainChunk).toList();
-      try {
-        onRead.accept(new ReadResult(chunks, entries.stream().mapToLong(Entry::getSize).sum()));
-      } finally {
-        RecordChunk.releaseAll(chunks);
-      }
-    });
+    raft.readVisibleEntries(new ReadTarget(ReadTarget.Key.OFFSET, offset), maxBytes,
+        entries -> deliverEntries(entries, onRead));
+  }
+
+  final void deliverEntries(List<Entry> entries, Consumer<ReadResult> onRead) {
+    List<RecordChunk> chunks =
+        entries.stream().filter(entry -> entry.header().type() == EntryType.DATA).map(this::retainChunk).toList();
+    try {
+      onRead.accept(new ReadResult(chunks, entries.stream().mapToLong(Entry::getSize).sum()));
+    } finally {
+      RecordChunk.releaseAll(chunks);
+    }
   }
 
   @Override

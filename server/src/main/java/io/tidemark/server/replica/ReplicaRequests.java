@@ -22,6 +22,8 @@ import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.server.archive.ArchiveAccess;
+import io.tidemark.server.archive.ArchiveLookups;
 import io.tidemark.server.lookup.AppendTimeLookup;
 import io.tidemark.server.lookup.TimestampLookups;
 import io.tidemark.server.loop.EventLoopContext;
@@ -33,6 +35,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Answers the requests to a running replica, other than appends and subscriptions. */
 final class ReplicaRequests {
@@ -65,9 +68,11 @@ final class ReplicaRequests {
   private final RaftReplica raft;
   private final List<ReplicaService> services;
   private final TimestampLookups timestampLookups;
+  private final ArchiveAccess archive;
   private final Set<OpenRequest> openRequests = new LinkedHashSet<>();
 
-  ReplicaRequests(ReplicaContext context, List<ReplicaService> services) {
+  ReplicaRequests(ReplicaContext context, List<ReplicaService> services, ArchiveAccess archive) {
+    this.archive = archive;
     this.context = context;
     this.services = services;
     replica = context.replica();
@@ -140,10 +145,15 @@ final class ReplicaRequests {
     switch (inspect.query()) {
       case Query.GetOffsets get when get.prefersVersion() ->
           responder.respond(new ReadResponse.Version(replica.getVersion()));
+      case Query.GetOffsets get when get.prefersLocalFloor() ->
+          responder
+              .respond(new Response.Offsets(watermarks.getLocalFloor().offset(), watermarks.getVisible().getOffset()));
       case Query.GetOffsets _ ->
           responder.respond(new Response.Offsets(watermarks.getFloor().offset(), watermarks.getVisible().getOffset()));
-      case Query.FindOffset find -> AppendTimeLookup.findOffset(context, find.timeMillis(), responder);
-      case Query.FindTimestamp find -> timestampLookups.findRecord(find.minTimestamp(), responder);
+      case Query.FindOffset find -> new ArchiveLookups(archive).findOffset(find.timeMillis(), responder,
+          () -> AppendTimeLookup.findOffset(context, find.timeMillis(), responder));
+      case Query.FindTimestamp find -> new ArchiveLookups(archive).findRecord(find.minTimestamp(), responder,
+          () -> timestampLookups.findRecord(find.minTimestamp(), responder));
       case Query.ListNumberedBatches list -> listNumberedBatches(list, responder);
       case Query.ListSessions list -> responder.respond(replica.listSessions(list.afterName()));
       case Query.RetentionQuery _ -> delegateRequest(inspect, Unpooled.EMPTY_BUFFER, responder);
@@ -161,7 +171,7 @@ final class ReplicaRequests {
       responder.respond(refusal.get());
       return;
     }
-    raft.readVisibleEntries(new ReadTarget(ReadTarget.Key.OFFSET, fromOffset), MAX_LISTED_ENTRY_BYTES, entries -> {
+    Consumer<List<Entry>> onRead = entries -> {
       List<Entry> dataEntries = entries.stream()
           .filter(entry -> entry.header().type() == EntryType.DATA && entry.header().getEndOffset() > fromOffset)
           .toList();
@@ -175,7 +185,12 @@ final class ReplicaRequests {
           dataEntries.stream().flatMap(entry -> DataEntries.listNumberedBatches(entry, query.sessionName()).stream())
               .toList(),
           dataEntries.getLast().header().getEndOffset()));
-    });
+    };
+    if (archive.isArchiveOnly(fromOffset)) {
+      archive.readEntries(fromOffset, MAX_LISTED_ENTRY_BYTES, onRead, responder::respond);
+    } else {
+      raft.readVisibleEntries(new ReadTarget(ReadTarget.Key.OFFSET, fromOffset), MAX_LISTED_ENTRY_BYTES, onRead);
+    }
   }
 
   private void delegateRequest(LogRequest request, ByteBuf payload, Responder responder) {

@@ -3,6 +3,8 @@ package io.tidemark.server.replica;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.replica.Replica;
+import io.tidemark.server.archive.ArchiveAccess;
+import io.tidemark.server.archive.ArchiveService;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.leadership.LeadershipService;
 import io.tidemark.server.loop.EventLoopContext;
@@ -17,6 +19,7 @@ import io.tidemark.server.retention.RetentionService;
 import io.tidemark.server.runtime.CatchUpBudget;
 import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.ReaderEgress;
+import io.tidemark.server.service.ReplicaAccess;
 import io.tidemark.server.service.ReplicaContext;
 import io.tidemark.server.service.ReplicaService;
 import java.util.List;
@@ -46,17 +49,19 @@ final class ReplicaServices {
     catchUpBudget = node.catchUpBudget();
     repair = new RepairService(context, owner::restart);
     space = new SpaceService(context, owner.getSpaceAccount());
-    var retention = new RetentionService(context, space);
-    all = List.of(space, retention, repair, new GapService(context, owner::discardFiles),
+    var archive = new ArchiveAccess(new ReplicaAccess(context), node.archives(), loop.random());
+    var retention = new RetentionService(context, space, archive);
+    all = List.of(space, new ArchiveService(archive, retention::isBlobVerified), retention, repair,
+        new GapService(context, owner::discardFiles),
         new TrustService(context), new LeadershipService(context), new StatusService(context),
         new OutageReporter(context), new ReadStateService(context));
     sampler = new LeaderSampler(setup.descriptor().logId(), replica.getRaft(), retention, node.peerHealth());
     readerEgress = node.resources().getReaderEgress();
-    recordSource = new ReplicaRecordSource(replica);
+    recordSource = new ArchivedRecordSource(replica, archive);
     fanOut = new FanOut(recordSource,
         new ReadContext("node " + config.nodeId(), setup.descriptor().name(), loop.eventLoop(), guardedExecutor,
             catchUpBudget, config.electionTimeout().multipliedBy(2), config.leaderStallTimeout()));
-    requests = new ReplicaRequests(context, all);
+    requests = new ReplicaRequests(context, all, archive);
   }
 
   RepairService getRepair() {

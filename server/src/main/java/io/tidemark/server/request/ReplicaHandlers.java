@@ -1,5 +1,6 @@
 package io.tidemark.server.request;
 
+import io.tidemark.protocol.message.ArchiveMessage;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.server.service.ReplicaService;
@@ -18,6 +19,8 @@ final class ReplicaHandlers {
     table.addHandler(ReplicaRequest.FetchEntries.class, ReplicaHandlers::submitToReplica);
     table.addHandler(ReplicaRequest.FetchRaftSnapshot.class, ReplicaHandlers::submitToReplica);
     table.addHandler(ReplicaRequest.ChangeMembership.class, ReplicaHandlers::submitToReplica);
+    table.addHandler(ArchiveMessage.UploadEntries.class, ReplicaHandlers::submitToReplica);
+    table.addHandler(ArchiveMessage.UploadBlob.class, ReplicaHandlers::submitToReplica);
   }
 
   /** The handler for any request that a {@link ReplicaService} answers. */

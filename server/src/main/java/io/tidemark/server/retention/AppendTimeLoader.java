@@ -51,7 +51,7 @@ final class AppendTimeLoader {
   }
 
   private boolean isStored(long offset) {
-    return replica.getRaft().canServeReads() && offset >= replica.getState().getFloor().offset()
+    return replica.getRaft().canServeReads() && offset >= replica.getState().getLocalFloor().offset()
         && offset < replica.getVisibleTail().getEndOffset();
   }
 }

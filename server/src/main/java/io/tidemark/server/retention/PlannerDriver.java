@@ -185,8 +185,13 @@ final class PlannerDriver {
   }
 
   private void proposeCommand(LeaderCommand command) {
-    Level level = command instanceof LeaderCommand.AdvanceFloor ? Level.DEBUG : Level.WARN;
+    Level level = command instanceof LeaderCommand.AdvanceFloor || command instanceof LeaderCommand.AdvanceLocalFloor
+        ? Level.DEBUG : Level.WARN;
     LOGGER.atLevel(level).log("Log {} proposes {}", replica.context().descriptor().name(), command);
+    if (command instanceof LeaderCommand.AdvanceLocalFloor) {
+      // An archive that makes progress slows appends down, and does not refuse them.
+      pressure = null;
+    }
     commandPending = true;
     replica.proposeCommand(command, _ -> commandPending = false);
   }

@@ -13,6 +13,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.message.SnapshotResponse;
+import io.tidemark.server.archive.ArchiveAccess;
 import io.tidemark.server.repair.SpaceService;
 import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.Responder;
@@ -39,6 +40,7 @@ public final class RetentionService implements ReplicaService {
   private final AppendTimes appendTimes = new AppendTimes();
   private final AppendTimeLoader appendTimeLoader;
   private final PlannerDriver planner;
+  private final BlobVerifier verifier;
   private final SnapshotReceiver receiver;
   private final UploadCoordinator uploads;
   private final BlobReconciler reconciler;
@@ -48,15 +50,15 @@ public final class RetentionService implements ReplicaService {
   private long spareCheckNanos;
   private boolean inputsChanged;
 
-  public RetentionService(ReplicaContext context, SpaceService space) {
+  public RetentionService(ReplicaContext context, SpaceService space, ArchiveAccess archive) {
     replica = new ReplicaAccess(context);
     TransferPacer pacer = new TransferPacer(replica, appendRate);
     appendTimeLoader = new AppendTimeLoader(replica, appendTimes);
-    BlobVerifier verifier = new BlobVerifier(replica);
+    verifier = new BlobVerifier(replica);
     receiver = new SnapshotReceiver(replica, verifier);
     uploads = new UploadCoordinator(replica, receiver, pacer);
     planner = new PlannerDriver(replica, uploads);
-    reconciler = new BlobReconciler(replica, verifier, receiver, space);
+    reconciler = new BlobReconciler(replica, verifier, receiver, space, archive);
     scrubber = new BlobScrubber(replica, reconciler);
     blobReads = new BlobReads(replica, verifier, reconciler, pacer);
     decisions = new DecisionQueries(replica, verifier, reconciler);
@@ -145,6 +147,10 @@ public final class RetentionService implements ReplicaService {
     uploads.cancelUploads();
   }
 
+  public boolean isBlobVerified(String name) {
+    return verifier.isVerified(name);
+  }
+
   private void checkSpares() {
     if (replica.getNanoTime() - spareCheckNanos >= SPARE_CHECK_INTERVAL_NANOS) {
       spareCheckNanos = replica.getNanoTime();
@@ -167,8 +173,9 @@ public final class RetentionService implements ReplicaService {
       case Query.ListSnapshots _ ->
           responder.respond(new SnapshotResponse.SnapshotList(state.getSnapshots().listSnapshots()));
       case Query.PreviewEviction preview -> responder.respond(explainer.previewEviction(preview.name()));
-      case Query.ExplainRetention _ ->
-          responder.respond(new RetentionResponse.Explanation(explainer.explainRetention()));
+      case Query.ExplainRetention explain -> responder.respond(new RetentionResponse.Explanation(
+          explain.knowsArchiveHolder() ? explainer.explainRetention()
+              : explainer.explainRetention().withoutArchiveHolder()));
       case Query.FindStart find -> responder.respond(state.findStart(find.consumerName(), replica.getExtent()));
       case Query.GetUsage _ -> responder.respond(explainer.describeUsage());
       case Query.ListDecisions list -> decisions.listDecisions(list.fromId(), responder);

@@ -1,5 +1,6 @@
 package io.tidemark.server.runtime;
 
+import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.protocol.FormatVersion;
@@ -8,6 +9,7 @@ import io.tidemark.storage.marker.PersistentMarkerStore;
 import io.tidemark.transport.Network;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 
@@ -17,6 +19,7 @@ import java.util.random.RandomGenerator;
  * @param durabilityMarkerStores opens the durability marker of a log, by log id
  * @param random used only during {@code Node.start}, to seed other generators
  * @param onFatalError stops the process; called after a failed flush or a violated invariant
+ * @param objectStores opens the store of an archive, by URI
  * @param computeExecutor runs rare, long computations, which must wait neither for an event loop nor for a disk
  * @param formatVersion the newest format that the node announces; the simulator lowers it to imitate an older release
  */
@@ -24,16 +27,21 @@ public record NodeEnvironment(Network network, StorageContext storage,
     LongFunction<DurabilityMarkerStore> durabilityMarkerStores,
     RandomGenerator random, Consumer<Throwable> onFatalError, Consumer<ReplicaEvent> onReplicaEvent,
     WarmUpControl warmUp, Executor computeExecutor, int formatVersion, ResourceLimits limits,
-    PersistentMarkerStore markerStore) {
+    PersistentMarkerStore markerStore, Function<String, ObjectStore> objectStores) {
   /** Starts a thread for each task, so that a node keeps none for this purpose. */
   public static final Executor THREAD_PER_TASK =
       task -> Thread.ofPlatform().name("tidemark-compute").daemon().start(task);
+
+  /** For a node that hosts no log with an archive. */
+  public static final Function<String, ObjectStore> NO_OBJECT_STORES = uri -> {
+    throw new IllegalArgumentException("this node has no object store for " + uri);
+  };
 
   /** Creates an environment in which replica events are only logged, without a warm-up or a marker. */
   public NodeEnvironment(Network network, StorageContext storage,
       LongFunction<DurabilityMarkerStore> durabilityMarkerStores,
       RandomGenerator random, Consumer<Throwable> onFatalError) {
     this(network, storage, durabilityMarkerStores, random, onFatalError, _ -> {}, WarmUpControl.NONE, THREAD_PER_TASK,
-        FormatVersion.CURRENT, ResourceLimits.UNLIMITED, PersistentMarkerStore.NONE);
+        FormatVersion.CURRENT, ResourceLimits.UNLIMITED, PersistentMarkerStore.NONE, NO_OBJECT_STORES);
   }
 }

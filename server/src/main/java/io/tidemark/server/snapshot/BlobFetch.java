@@ -9,6 +9,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.archive.ArchiveAccess;
 import io.tidemark.server.service.ReplicaAccess;
 import io.tidemark.storage.blob.BlobStore;
 import java.io.ByteArrayOutputStream;
@@ -24,13 +25,15 @@ import java.util.function.Consumer;
 /**
  * Copies one blob from the peers to this replica. After a failure it continues at the same position on the next peer,
  * and succeeds even if each peer's copy is damaged in a different range. A peer may hold a blob of another history
- * under the same name, so after a hash mismatch it restarts at position 0, once for each peer.
+ * under the same name, so after a hash mismatch it restarts at position 0, once for each peer. The last source of a
+ * restored log is the archive from which it was restored.
  */
 final class BlobFetch {
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(5);
   private static final long OVERLOAD_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
   private final ReplicaAccess replica;
+  private final ArchiveAccess archive;
   private final String name;
   private final BlobVerifier verifier;
   private final OptionalLong pageIndex;
@@ -50,10 +53,11 @@ final class BlobFetch {
    * Begins at {@code preferredPeerId}, if that is a peer. Once the blob is durable here, {@code onDone} gets the peer
    * that supplied its end; after a failure it gets nothing. If the disk had no room, {@code onDiskFull} runs first.
    */
-  BlobFetch(ReplicaAccess replica, BlobVerifier verifier, String name, int preferredPeerId, Runnable onDiskFull,
+  BlobFetch(ArchiveAccess archive, BlobVerifier verifier, String name, int preferredPeerId, Runnable onDiskFull,
       Consumer<OptionalInt> onDone) {
     this.onDiskFull = onDiskFull;
-    this.replica = replica;
+    this.archive = archive;
+    replica = archive.replica();
     this.name = name;
     this.onDone = onDone;
     this.verifier = verifier;
@@ -68,9 +72,13 @@ final class BlobFetch {
   }
 
   void requestChunk() {
-    if (consecutiveFailureCount >= peers.size() || replica.isBlobObsolete(name)) {
+    if (consecutiveFailureCount >= countSources() || replica.isBlobObsolete(name)) {
       writer.abort();
       onDone.accept(OptionalInt.empty());
+      return;
+    }
+    if (peerIndex == peers.size()) {
+      archive.readOriginalBlob(name, expectedHash, position, this::handleResponse);
       return;
     }
     replica.callPeer(peers.get(peerIndex), new SnapshotRequest.ReadBlobChunk(replica.getLogId(), name, position),
@@ -78,12 +86,16 @@ final class BlobFetch {
         CHUNK_TIMEOUT, this::handleResponse);
   }
 
+  private int countSources() {
+    return peers.size() + (archive.findRestoreSource().isPresent() ? 1 : 0);
+  }
+
   private void handleResponse(Response response, byte[] chunk) {
     if (response instanceof Failure failure) {
       // An overloaded peer has the blob, so the bytes that are already here stay.
       boolean isOverloaded = failure.code() == ErrorCode.OVERLOADED;
       consecutiveFailureCount = isOverloaded ? 0 : consecutiveFailureCount + 1;
-      peerIndex = (peerIndex + 1) % peers.size();
+      peerIndex = (peerIndex + 1) % countSources();
       replica.scheduleTask(isOverloaded ? OVERLOAD_DELAY_NANOS : 0, this::requestChunk);
       return;
     }
@@ -113,7 +125,7 @@ final class BlobFetch {
       switch (result) {
         case COMMITTED -> {
           verifier.setIdentity(name, identity.get());
-          onDone.accept(OptionalInt.of(peers.get(peerIndex).nodeId()));
+          onDone.accept(OptionalInt.of(peerIndex < peers.size() ? peers.get(peerIndex).nodeId() : 0));
         }
         case DIGEST_MISMATCH -> restartAtNextPeer();
         case DISK_FULL -> {
@@ -126,7 +138,7 @@ final class BlobFetch {
 
   private void restartAtNextPeer() {
     mismatchCount++;
-    if (mismatchCount == peers.size()) {
+    if (mismatchCount == countSources()) {
       onDone.accept(OptionalInt.empty());
       return;
     }

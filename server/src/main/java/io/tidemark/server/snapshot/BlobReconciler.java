@@ -6,6 +6,7 @@ import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.server.archive.ArchiveAccess;
 import io.tidemark.server.repair.SpaceService;
 import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.service.ReplicaAccess;
@@ -38,6 +39,7 @@ public final class BlobReconciler {
   private final BlobVerifier verifier;
   private final SnapshotReceiver receiver;
   private final SpaceService space;
+  private final ArchiveAccess archive;
   /** Required blobs that are absent, damaged or of another history, in the order in which they will be fetched. */
   private final Set<String> fetchQueue = new LinkedHashSet<>();
   private final Set<String> damagedNames = new TreeSet<>();
@@ -53,7 +55,9 @@ public final class BlobReconciler {
   /** The peer that supplied the last blob. The next fetch begins there, so that a dead peer costs only one timeout. */
   private int sourceNodeId;
 
-  public BlobReconciler(ReplicaAccess replica, BlobVerifier verifier, SnapshotReceiver receiver, SpaceService space) {
+  public BlobReconciler(ReplicaAccess replica, BlobVerifier verifier, SnapshotReceiver receiver, SpaceService space,
+      ArchiveAccess archive) {
+    this.archive = archive;
     this.space = space;
     this.replica = replica;
     this.verifier = verifier;
@@ -206,7 +210,7 @@ public final class BlobReconciler {
     }
     fetchQueue.stream().filter(name -> !isArriving(name) && canStoreFetchedBlob(name)).findFirst().ifPresent(name -> {
       fetching = true;
-      new BlobFetch(replica, verifier, name, sourceNodeId, () -> reportFullDisk(name), source -> {
+      new BlobFetch(archive, verifier, name, sourceNodeId, () -> reportFullDisk(name), source -> {
         fetching = false;
         sourceNodeId = source.orElse(0);
         if (source.isPresent()) {

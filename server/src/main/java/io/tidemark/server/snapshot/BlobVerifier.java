@@ -132,6 +132,12 @@ public final class BlobVerifier {
     return identity != null && !identity.hash().equals(expectedHash);
   }
 
+  /** Returns whether {@code name} is known to have the content that the applied state requires. */
+  public boolean isVerified(String name) {
+    Identity identity = identitiesByName.get(name);
+    return identity != null && findExpectedHash(name).filter(identity.hash()::equals).isPresent();
+  }
+
   /** Returns whether {@code name} is known to belong to another history than the applied state. */
   boolean isMismatched(String name) {
     return findExpectedHash(name).filter(hash -> hasOtherHash(name, hash)).isPresent();

@@ -9,10 +9,12 @@ import io.tidemark.simulation.fault.FaultGenerator;
 import io.tidemark.simulation.fault.FaultParameters;
 import io.tidemark.simulation.network.NetworkConditions;
 import io.tidemark.simulation.runtime.SeededRandom;
+import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import io.tidemark.simulation.workload.Workload;
 import io.tidemark.simulation.workload.WorkloadParameters;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,9 @@ public final class SimulationRun {
     try {
       WorkloadParameters parameters = WorkloadParameters.draw(random);
       cluster.getTrace().writeLine(() -> parameters + " " + faultParameters);
+      if (seed % 11 < 3 && initialFormat == FormatVersion.CURRENT) {
+        parameters.logSettings().putAll(drawArchive(cluster.getObjectStore(), random));
+      }
       Response.LogLocation log = cluster.createLog("events", parameters.logSettings(),
           seed % 5 == 0 ? Optional.of(LARGE_FIRST_OFFSET) : Optional.empty());
       // Every cluster starts with a unanimous election, which would hide how often the faults cause one.
@@ -78,6 +83,7 @@ public final class SimulationRun {
           Duration.ofNanos(random.drawChance(isManaged ? 0.3 : 0.03) ? random.drawNanos(6000, 20_000)
               : random.drawNanos(1000, 5000)));
       workload.stop();
+      cluster.getObjectStore().setFailureProbability(0);
       RecoveryCheck recovery = new RecoveryCheck(cluster, log);
       if (!isManaged && cluster.getNodes().size() == log.replicas().size() && random.drawChance(0.9)) {
         List<SimulatedNode> majority = random.drawElements(cluster.getNodes(), cluster.getNodes().size() / 2 + 1);
@@ -99,6 +105,14 @@ public final class SimulationRun {
     return new RunResult(seed, Optional.ofNullable(failure), cluster.getTrace().getFingerprint(),
         cluster.getScheduler().getStepCount(), cluster.getScheduler().getNowNanos(), committedRecordCount,
         cluster.getCoverage());
+  }
+
+  /** Sets the faults of {@code store}, and returns the settings of a log that uses it. */
+  private static Map<String, String> drawArchive(SimulatedObjectStore store, SeededRandom random) {
+    store.setLatency(Duration.ZERO, Duration.ofNanos(random.drawNanos(1, 200)));
+    store.setFailureProbability(random.drawElement(List.of(0.0, 0.02, 0.2)));
+    return Map.of("archive-uri", SimulatedObjectStore.URI, "archive-interval",
+        random.drawElement(List.of("50ms", "500ms")), "archive-retain", random.drawElement(List.of("forever", "1s")));
   }
 
   private static ClusterBuilder drawCluster(FaultParameters faults, SeededRandom random) {

@@ -14,6 +14,7 @@ import io.tidemark.simulation.invariant.InvariantChecker;
 import io.tidemark.simulation.invariant.InvariantViolation;
 import io.tidemark.simulation.network.SimulatedNetwork;
 import io.tidemark.simulation.runtime.Scheduler;
+import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import io.tidemark.simulation.runtime.Trace;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,7 +40,8 @@ public final class SimulatedCluster {
   private static final int FIRST_PROXY_HOST_ID = 100_001;
   private static final int RACK_COUNT = 3;
   private static final Map<String, String> COMMON_SETTINGS =
-      Map.of("cluster-id", "simulation", "data-directory", "/data", "insecure", "true");
+      Map.of("cluster-id", "simulation", "data-directory", "/data", "insecure", "true", "archive-roots",
+          SimulatedObjectStore.URI);
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
   private final World world;
@@ -52,9 +54,10 @@ public final class SimulatedCluster {
     Scheduler scheduler = new Scheduler(parameters.seed);
     Trace trace = new Trace(scheduler, parameters.traceOutput);
     Coverage coverage = new Coverage();
+    var objectStore = new SimulatedObjectStore(scheduler, parameters.seed);
     world =
         new World(parameters, scheduler, trace, new SimulatedNetwork(scheduler, trace, parameters.networkConditions),
-            new InvariantChecker(scheduler, nodes, coverage), coverage);
+            new InvariantChecker(scheduler, nodes, coverage, objectStore), coverage, objectStore);
     world.network().addObserver(world.checker()::recordFrame);
     Map<String, String> settings = new TreeMap<>(parameters.nodeSettings);
     settings.putAll(COMMON_SETTINGS);
@@ -139,6 +142,10 @@ public final class SimulatedCluster {
 
   public SimulatedNetwork getNetwork() {
     return world.network();
+  }
+
+  public SimulatedObjectStore getObjectStore() {
+    return world.objectStore();
   }
 
   public Scheduler getScheduler() {

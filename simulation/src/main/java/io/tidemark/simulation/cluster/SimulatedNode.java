@@ -217,7 +217,7 @@ public final class SimulatedNode implements NodeDisk {
         random.createChild(),
         error -> fatalError = Objects.requireNonNullElse(fatalError, error), world.coverage()::recordEvent,
         WarmUpControl.NONE, new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos), formatVersion,
-        resourceLimits, markerStore);
+        resourceLimits, markerStore, _ -> world.objectStore().connectProcess(started));
     runTask(() -> {
       try {
         node = Node.start(config, environment);

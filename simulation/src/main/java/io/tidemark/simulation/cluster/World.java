@@ -8,6 +8,7 @@ import io.tidemark.simulation.network.SimulatedNetwork;
 import io.tidemark.simulation.runtime.Scheduler;
 import io.tidemark.simulation.runtime.SeededRandom;
 import io.tidemark.simulation.runtime.SimulatedClock;
+import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import io.tidemark.simulation.runtime.SimulatedProcess;
 import io.tidemark.simulation.runtime.Trace;
 import io.tidemark.simulation.runtime.TraceLoggerProvider;
@@ -23,11 +24,12 @@ import java.util.function.BiConsumer;
  * @param taskRunner gets the host's name and each task, which it must run; a measurement can time it
  */
 record World(ClusterBuilder parameters, Scheduler scheduler, Trace trace, SimulatedNetwork network,
-    InvariantChecker checker, Coverage coverage, BiConsumer<String, Runnable> taskRunner) {
+    InvariantChecker checker, Coverage coverage, SimulatedObjectStore objectStore,
+    BiConsumer<String, Runnable> taskRunner) {
 
   World(ClusterBuilder parameters, Scheduler scheduler, Trace trace, SimulatedNetwork network, InvariantChecker checker,
-      Coverage coverage) {
-    this(parameters, scheduler, trace, network, checker, coverage, (_, task) -> task.run());
+      Coverage coverage, SimulatedObjectStore objectStore) {
+    this(parameters, scheduler, trace, network, checker, coverage, objectStore, (_, task) -> task.run());
   }
   /** Returns clocks with a random drift. The monotonic one may start just before it overflows. */
   SimulatedClock createClock() {

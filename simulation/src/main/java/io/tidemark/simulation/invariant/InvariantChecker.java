@@ -7,6 +7,7 @@ import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.network.Envelope;
 import io.tidemark.simulation.runtime.Scheduler;
+import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,12 +35,13 @@ public final class InvariantChecker {
   private final Map<RequestId, SentRequest> requests = new HashMap<>();
   private final List<Envelope> uncheckedFrames = new ArrayList<>();
 
-  public InvariantChecker(Scheduler scheduler, List<? extends NodeDisk> disks, Coverage coverage) {
+  public InvariantChecker(Scheduler scheduler, List<? extends NodeDisk> disks, Coverage coverage,
+      SimulatedObjectStore objectStore) {
     this.scheduler = scheduler;
     invariants = List.of(new OneLeaderPerTerm(), new OrderedWatermarks(disks), new CommitIsDurable(disks),
         new MembershipIsSafe(disks), new RecoveryKeepsDurable(disks), new IntactDiskIsNotRolledBack(disks),
         new AcknowledgedIsCommitted(), new ConditionsHold(), new ReadsAreCommitted(), new ReadsAreCurrent(), sessions,
-        new FloorIsSafe(),
+        new FloorIsSafe(), new ArchiveIsComplete(objectStore),
         new BelowFloorNamesSnapshot(), new DecisionsAreRecorded(), new EvictionsAreJustified(), new NoInternalErrors(),
         new SuspensionsAreEnforced(), new CoverageRecorder(coverage));
     history = new SingleHistory(invariants);

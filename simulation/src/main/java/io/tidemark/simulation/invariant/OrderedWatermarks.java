@@ -3,7 +3,9 @@ package io.tidemark.simulation.invariant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Floor, visible point and commit point are in that order and only rise, and nothing above the floor is deleted. */
+/**
+ * Floor, visible point and commit point are in that order and only rise, and nothing above the local floor is deleted.
+ */
 final class OrderedWatermarks extends Invariant {
   private final List<? extends NodeDisk> disks;
 
@@ -20,8 +22,9 @@ final class OrderedWatermarks extends Invariant {
     boolean mayHaveDeleted = previous == null
         ? disks.get(current.nodeId() - 1).getLastDamageNanos() < 0
         : !previous.firstStored().equals(current.firstStored());
-    require(!mayHaveDeleted || current.firstStored().getEndOffset() <= log.getRetention().floorOffset(),
-        "%s has deleted records at or above the committed floor %s", current, log.getRetention().floorOffset());
+    require(!mayHaveDeleted || current.firstStored().getEndOffset() <= log.getRetention().getLocalFloorOffset(),
+        "%s has deleted records at or above the committed local floor %s", current,
+        log.getRetention().getLocalFloorOffset());
     require(previous == null || previous.term() <= current.term()
         && previous.floor().offset() <= current.floor().offset()
         && previous.visible().getIndex() <= current.visible().getIndex()

@@ -3,6 +3,7 @@ package io.tidemark.simulation.invariant;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.core.retention.AppendTimes;
+import io.tidemark.core.retention.ArchiveState;
 import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.core.retention.LogExtent;
 import io.tidemark.core.retention.RetentionExplainer;
@@ -16,7 +17,8 @@ import java.util.Set;
 
 /** The part of a log's retention state that must be the same on every replica that has applied the same commands. */
 public record RetentionView(long floorOffset, List<ConsumerView> consumers, List<SnapshotInfo> snapshots,
-    List<String> requiredKinds, Set<String> requiredBlobNames, long decisionCount, int formatVersion) {
+    List<String> requiredKinds, Set<String> requiredBlobNames, long decisionCount, int formatVersion,
+    Optional<ArchiveState> archive) {
   /** A consumer, without the estimates that differ between replicas. */
   public record ConsumerView(String name, long checkpointOffset, long epoch, boolean evictable, String snapshotKind,
       long evictionDecisionId) {
@@ -26,7 +28,8 @@ public record RetentionView(long floorOffset, List<ConsumerView> consumers, List
   }
 
   static RetentionView createEmpty(long firstOffset) {
-    return new RetentionView(firstOffset, List.of(), List.of(), List.of(), Set.of(), 0, FormatVersion.V1);
+    return new RetentionView(firstOffset, List.of(), List.of(), List.of(), Set.of(), 0, FormatVersion.V1,
+        Optional.empty());
   }
 
   static RetentionView capture(Replica replica) {
@@ -42,7 +45,11 @@ public record RetentionView(long floorOffset, List<ConsumerView> consumers, List
     return new RetentionView(state.getFloor().offset(), consumers, state.getSnapshots().listSnapshots(),
         state.getSettings().snapshotKinds(), state.getRequiredBlobNames(),
         decisions.getNextPageIndex() * DecisionLog.DECISIONS_PER_PAGE + decisions.listRecent().size(),
-        state.getFormatVersion());
+        state.getFormatVersion(), state.findArchive());
+  }
+
+  public long getLocalFloorOffset() {
+    return Math.max(floorOffset, archive.map(ArchiveState::localFloorOffset).orElse(0L));
   }
 
   /** Returns the file of a blob, relative to the directory of its replica. */

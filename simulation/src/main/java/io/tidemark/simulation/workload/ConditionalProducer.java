@@ -51,7 +51,7 @@ final class ConditionalProducer extends Actor {
       context.cluster().getCoverage().recordEvent(RarePath.CONDITION_FAILED);
     }
     if (failure.getCode() == ErrorCode.CONDITION_TOO_OLD
-        && keyOffset >= context.getCommittedLog().getRetention().floorOffset()) {
+        && keyOffset >= context.getCommittedLog().getRetention().getLocalFloorOffset()) {
       throw new InvariantViolation("ConditionsHold", "the leader did not load readable keys: " + failure, null);
     }
   }

@@ -15,6 +15,7 @@ import io.tidemark.simulation.invariant.InvariantChecker;
 import io.tidemark.simulation.network.Envelope;
 import io.tidemark.simulation.network.SimulatedNetwork;
 import io.tidemark.simulation.runtime.Scheduler;
+import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import io.tidemark.simulation.runtime.Trace;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -68,9 +69,10 @@ final class LargeCluster {
     Scheduler scheduler = new Scheduler(1);
     Trace trace = new Trace(scheduler, Boolean.getBoolean("scenario.trace") ? System.out::println : null);
     Coverage coverage = new Coverage();
+    var objectStore = new SimulatedObjectStore(scheduler, 1);
     world = new World(parameters, scheduler, trace,
         new SimulatedNetwork(scheduler, trace, parameters.networkConditions),
-        new InvariantChecker(scheduler, nodes, coverage), coverage, this::runTask);
+        new InvariantChecker(scheduler, nodes, coverage, objectStore), coverage, objectStore, this::runTask);
     world.network().addObserver(this::countFrame);
     settings = new TreeMap<>(Map.of("cluster-id", "large", "data-directory", "/data", "insecure", "true",
         "event-loops", "1", "disk-capacity", "1GiB"));

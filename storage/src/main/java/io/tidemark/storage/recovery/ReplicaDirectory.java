@@ -30,15 +30,19 @@ public record ReplicaDirectory(StorageContext context, Path path) {
     return DESCRIPTOR_FORMAT.readFile(context.fileSystem(), getDescriptorPath());
   }
 
-  /** Atomically and durably creates the directory of a replica with an empty log. */
+  /** Creates a replica with an empty log. */
   public void createFiles(LogDescriptor descriptor, HardState hardState) throws IOException {
+    createFiles(descriptor, hardState, RaftSnapshot.createInitial(descriptor.firstOffset()));
+  }
+
+  /** Atomically and durably creates the directory of a replica whose log ends at {@code initial}. */
+  public void createFiles(LogDescriptor descriptor, HardState hardState, RaftSnapshot initial) throws IOException {
     FileSystem fileSystem = context.fileSystem();
     ReplicaDirectory temporary = new ReplicaDirectory(context, FileOperations.getTemporaryPath(path));
     FileOperations.deleteRecursively(fileSystem, temporary.path);
     fileSystem.createDirectory(temporary.path);
     fileSystem.createDirectory(temporary.getBlobPath());
     temporary.getHardStateFile().writeValue(hardState);
-    RaftSnapshot initial = RaftSnapshot.createInitial(descriptor.firstOffset());
     new LogDirectory(fileSystem, temporary.path, 0, 0, initial).createFiles(initial);
     DESCRIPTOR_FORMAT.writeFile(fileSystem, temporary.getDescriptorPath(), descriptor);
     FileOperations.renameDurably(fileSystem, temporary.path, path);

@@ -1,0 +1,122 @@
+package io.tidemark.archive;
+
+import io.tidemark.archive.store.ArchiveException;
+import io.tidemark.archive.store.ObjectStore;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.RaftSnapshot;
+import io.tidemark.protocol.Names;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Reads an archive without a cluster. Its methods block, and throw {@link ArchiveException}. */
+public final class ArchiveReader {
+  private static final long CACHE_BYTES = 48 << 20;
+
+  private final ObjectStore store;
+  private final SliceCache cache = new SliceCache(CACHE_BYTES);
+
+  public ArchiveReader(ObjectStore store) {
+    this.store = store;
+  }
+
+  public List<String> listLogNames() {
+    return awaitResult(store.listNames("", "", Integer.MAX_VALUE));
+  }
+
+  /** Returns the newest manifest of each instance of a log. */
+  public List<Manifest> listManifests(String logName) {
+    return awaitResult(store.listNames(logName + "/", "", Integer.MAX_VALUE)).stream()
+        .flatMap(instance -> findManifest(new ArchiveKeys(logName, instance)).stream()).toList();
+  }
+
+  /**
+   * Returns the newest manifest of {@code instance}. If that is empty, it selects the only instance that no other one
+   * continues from its end.
+   *
+   * @throws IllegalArgumentException if there is no such instance, or more than one
+   */
+  public Manifest selectManifest(String logName, String instance) {
+    List<Manifest> all = listManifests(logName);
+    List<Manifest> candidates = all.stream().filter(manifest -> instance.isEmpty()
+        ? all.stream().noneMatch(other -> continuesFrom(other, manifest))
+        : manifest.keys().instance().equals(instance)).toList();
+    if (candidates.size() == 1) {
+      return candidates.getFirst();
+    }
+    String subject = "the archive at " + store.getUri();
+    throw new IllegalArgumentException(all.isEmpty()
+        ? subject + " has no log " + Names.quote(logName)
+        : "pass --instance with one of the instances of log " + Names.quote(logName) + " in " + subject + ": "
+            + all.stream()
+                .map(manifest -> manifest.keys().instance() + " (end offset " + manifest.getRange().endOffset()
+                    + ", written " + Instant.ofEpochMilli(manifest.timeMillis()) + ")")
+                .collect(Collectors.joining(", ")));
+  }
+
+  /** Passes the entries from the one with {@code fromOffset} on to {@code visitor}, until it returns false. */
+  public void visitEntries(Manifest manifest, long fromOffset, Predicate<Entry> visitor) {
+    awaitResult(createTree(manifest).findBlock(range -> range.endOffset() > fromOffset))
+        .ifPresent(block -> visitFromIndex(manifest, block.range().firstIndex(),
+            entry -> entry.header().getEndOffset() <= fromOffset || visitor.test(entry)));
+  }
+
+  ObjectStore getStore() {
+    return store;
+  }
+
+  Optional<Manifest> findManifest(ArchiveKeys keys) {
+    return awaitResult(Manifest.readNewest(store, keys));
+  }
+
+  /** Returns the checkpoint before the segment that holds {@code offset}, or else before the last segment. */
+  RaftSnapshot readCheckpoint(Manifest manifest, long offset) {
+    long lastIndex = manifest.getRange().lastIndex();
+    return readCheckpointAt(manifest, awaitResult(createTree(manifest)
+        .readObjectNode(range -> range.endOffset() > offset || range.lastIndex() == lastIndex)).checkpointIndex());
+  }
+
+  RaftSnapshot readCheckpointAt(Manifest manifest, long index) {
+    return awaitResult(createTree(manifest).readObjectNode(range -> range.lastIndex() > index)
+        .thenCompose(node -> SliceCache.loadSlice(store, node.checkpoint().orElseThrow()))
+        .thenApply(RaftSnapshot.CODEC::decode));
+  }
+
+  void visitFromIndex(Manifest manifest, long firstIndex, Predicate<Entry> visitor) {
+    ArchiveTree tree = createTree(manifest);
+    for (long index = firstIndex, lastIndex = manifest.getRange().lastIndex(); index <= lastIndex;) {
+      List<Entry> entries = awaitResult(tree.readFromIndex(index));
+      if (entries.isEmpty()) {
+        throw new ArchiveException(ArchiveException.Kind.DAMAGED, store.getUri(), manifest.keys().getEntryDirectory(),
+            "its index lacks entry " + index);
+      }
+      if (!entries.stream().allMatch(visitor)) {
+        return;
+      }
+      index += entries.size();
+    }
+  }
+
+  static <T> T awaitResult(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private ArchiveTree createTree(Manifest manifest) {
+    return new ArchiveTree(store, cache, manifest.roots());
+  }
+
+  private boolean continuesFrom(Manifest restored, Manifest source) {
+    String origin = restored.descriptor().initialSettings().archiveOrigin();
+    return RestorePoint.parseSource(origin).filter(source.keys()::equals).isPresent()
+        && awaitResult(RestorePoint.readPoint(store, origin)).checkpoint().tail().getEndOffset() == source.getRange()
+            .endOffset();
+  }
+}

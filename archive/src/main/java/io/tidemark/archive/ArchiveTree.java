@@ -1,0 +1,108 @@
+package io.tidemark.archive;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidemark.archive.store.ObjectStore;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.protocol.model.ArchiveRange;
+import io.tidemark.protocol.model.ArchiveRef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Reads the entries under an index's {@code roots}. Thread-safe; futures complete on any thread. */
+public record ArchiveTree(ObjectStore store, SliceCache cache, List<ArchiveRef> roots) {
+  /** How many blocks a sequential reader loads in parallel. */
+  private static final int PREFETCH_BLOCK_COUNT = 16;
+
+  /**
+   * Follows the first subtree of each level that {@code selects} accepts, down to {@code minLevel}. The path is shorter
+   * if a level has none.
+   */
+  public CompletableFuture<List<ArchiveRef>> findPath(Predicate<ArchiveRange> selects, int minLevel) {
+    return extendPath(new ArrayList<>(), roots, selects, minLevel);
+  }
+
+  /** Returns the first block that {@code selects} accepts, which must also accept every range that contains it. */
+  public CompletableFuture<Optional<ArchiveRef>> findBlock(Predicate<ArchiveRange> selects) {
+    return findPath(selects, 0).thenCompose(path -> {
+      if (path.isEmpty() || path.getLast().level() == 0) {
+        return CompletableFuture.completedFuture(path.reversed().stream().findFirst());
+      }
+      // A subtree can match without any of its blocks, as when a restore has ended the log within it.
+      long lastIndex = path.getLast().range().lastIndex();
+      return findBlock(selects.and(range -> range.lastIndex() > lastIndex));
+    });
+  }
+
+  /** Returns the node of the first object that {@code selects} accepts, which must exist. */
+  public CompletableFuture<IndexNode> readObjectNode(Predicate<ArchiveRange> selects) {
+    return findPath(selects, 1).thenCompose(path -> readNode(path.getLast()));
+  }
+
+  /** Returns the entries of a block. They are on the heap, and need no release. */
+  public CompletableFuture<List<Entry>> readBlock(ArchiveRef block) {
+    return cache.readSlice(store, block.slice()).thenApply(bytes -> {
+      // The block's checksum covers the payloads, so only the headers are verified again.
+      ByteBuf frames = Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(bytes));
+      List<Entry> entries = new ArrayList<>();
+      while (entries.size() <= block.range().lastIndex() - block.range().firstIndex()) {
+        EntryHeader header = EntryHeader.read(frames, frames.readerIndex());
+        entries.add(new Entry(header, frames.readSlice(header.getFrameBytes())));
+      }
+      return entries;
+    });
+  }
+
+  /** Returns the entries from the one with {@code offset} to the end of its block; none if it is not archived. */
+  public CompletableFuture<List<Entry>> readFromOffset(long offset) {
+    return readAhead(range -> range.firstOffset() <= offset && offset < range.endOffset())
+        .thenApply(entries -> entries.stream().dropWhile(entry -> entry.header().getEndOffset() <= offset).toList());
+  }
+
+  /** Like {@link #readFromOffset}, by index. */
+  CompletableFuture<List<Entry>> readFromIndex(long index) {
+    return readAhead(range -> range.firstIndex() <= index && index <= range.lastIndex())
+        .thenApply(entries -> entries.stream().dropWhile(entry -> entry.getIndex() < index).toList());
+  }
+
+  private CompletableFuture<List<Entry>> readAhead(Predicate<ArchiveRange> selects) {
+    return findBlock(selects).thenCompose(block -> {
+      if (block.isEmpty()) {
+        return CompletableFuture.completedFuture(List.of());
+      }
+      CompletableFuture<List<Entry>> entries = readBlock(block.get());
+      prefetchAfter(block.get(), PREFETCH_BLOCK_COUNT);
+      return entries;
+    });
+  }
+
+  /** A failure is left to the read that needs the block. */
+  private void prefetchAfter(ArchiveRef block, int blockCount) {
+    if (blockCount > 0) {
+      findBlock(range -> range.lastIndex() > block.range().lastIndex()).thenAccept(next -> next.ifPresent(found -> {
+        cache.prefetchSlice(store, found.slice());
+        prefetchAfter(found, blockCount - 1);
+      }));
+    }
+  }
+
+  private CompletableFuture<List<ArchiveRef>> extendPath(List<ArchiveRef> path, List<ArchiveRef> candidates,
+      Predicate<ArchiveRange> selects, int minLevel) {
+    Optional<ArchiveRef> selected = candidates.stream()
+        .map(child -> path.isEmpty() ? child : child.limitTo(path.getLast().range()))
+        .filter(child -> child.range().firstIndex() <= child.range().lastIndex() && selects.test(child.range()))
+        .findFirst();
+    selected.ifPresent(path::add);
+    return selected.isEmpty() || selected.get().level() <= minLevel
+        ? CompletableFuture.completedFuture(path)
+        : readNode(selected.get()).thenCompose(node -> extendPath(path, node.children(), selects, minLevel));
+  }
+
+  private CompletableFuture<IndexNode> readNode(ArchiveRef ref) {
+    return cache.readSlice(store, ref.slice()).thenApply(IndexNode.CODEC::decode);
+  }
+}

@@ -1,0 +1,53 @@
+package io.tidemark.archive;
+
+import io.tidemark.archive.store.ArchiveException;
+import io.tidemark.archive.store.ObjectStore;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.codec.Codec;
+import io.tidemark.protocol.model.ArchiveRange;
+import io.tidemark.protocol.model.ArchiveRef;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The entry point to an instance's objects, which needs no cluster. It is stored after all that it refers to, and
+ * before the entry that moves the archived point, so the newest one always covers that point.
+ *
+ * @param floorOffset the log's floor when the manifest was written, which the archived entries may not have reached
+ * @param snapshotIds the archived stored snapshots; one that was replaced before its upload is not among them
+ */
+public record Manifest(ArchiveKeys keys, LogDescriptor descriptor, List<ArchiveRef> roots, long floorOffset,
+    List<Long> snapshotIds, long timeMillis) {
+  private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
+
+  /** Returns the newest manifest of an instance, if it has one. */
+  public static CompletableFuture<Optional<Manifest>> readNewest(ObjectStore store, ArchiveKeys keys) {
+    return readNewest(store, keys, "");
+  }
+
+  public CompletableFuture<Void> putManifest(ObjectStore store, String name) {
+    return SealedObjects.putValue(store, keys.getManifestDirectory() + name, CODEC, this);
+  }
+
+  public ArchiveRange getRange() {
+    return roots.stream().map(ArchiveRef::range).reduce(ArchiveRange::concat).orElseThrow();
+  }
+
+  /** A running log may replace the listed manifest before it is read. */
+  private static CompletableFuture<Optional<Manifest>> readNewest(ObjectStore store, ArchiveKeys keys,
+      String missingName) {
+    return store.listNames(keys.getManifestDirectory(), "", Integer.MAX_VALUE).thenApply(ArchiveKeys::parseNames)
+        .thenCompose(names -> {
+          if (names.isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+          }
+          String name = names.getLast().text();
+          return SealedObjects.readValue(store, keys.getManifestDirectory() + name, CODEC).thenApply(Optional::of)
+              .exceptionallyCompose(
+                  error -> ArchiveException.hasKind(error, ArchiveException.Kind.MISSING) && !name.equals(missingName)
+                      ? readNewest(store, keys, name)
+                      : CompletableFuture.failedFuture(error));
+        });
+  }
+}

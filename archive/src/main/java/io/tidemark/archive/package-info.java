@@ -1,0 +1,5 @@
+/** The objects of a log's archive, and reading, verifying and restoring them. See docs/archive.md. */
+@NullMarked
+package io.tidemark.archive;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,40 @@
+package io.tidemark.archive.store;
+
+import java.util.Locale;
+import java.util.concurrent.CompletionException;
+
+/** A failed operation on an archive. Its message names the object, and holds no credentials. */
+public final class ArchiveException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** What a caller can do about the failure. */
+  public enum Kind {
+    /** A retry may succeed. */
+    UNAVAILABLE,
+    MISSING,
+    DAMAGED
+  }
+
+  private final Kind kind;
+
+  /** {@code detail} may be empty. */
+  public ArchiveException(Kind kind, String storeUri, String key, String detail) {
+    super("archive object " + storeUri + "/" + key + " is " + kind.name().toLowerCase(Locale.ROOT)
+        + (detail.isEmpty() ? "" : ": " + detail));
+    this.kind = kind;
+  }
+
+  public Kind getKind() {
+    return kind;
+  }
+
+  /** Returns the exception that failed a future. */
+  public static Throwable unwrapCause(Throwable error) {
+    return error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
+  }
+
+  /** Returns whether a future failed for the reason {@code expectedKind}. */
+  public static boolean hasKind(Throwable error, Kind expectedKind) {
+    return unwrapCause(error) instanceof ArchiveException failure && failure.kind == expectedKind;
+  }
+}

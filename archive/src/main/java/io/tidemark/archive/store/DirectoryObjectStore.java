@@ -1,0 +1,127 @@
+package io.tidemark.archive.store;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+
+/** Objects as files below a directory, which all nodes must share. */
+final class DirectoryObjectStore extends PooledObjectStore {
+  private static final String TEMPORARY_PREFIX = ".";
+
+  /** The JDK copies a heap buffer through a direct one of the same size, which it keeps for each thread. */
+  private static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+  private final Path root;
+
+  DirectoryObjectStore(String uri, Executor executor) {
+    super(uri, executor);
+    root = Path.of(URI.create(uri));
+  }
+
+  @Override
+  public CompletableFuture<Void> putObject(String key, List<byte[]> parts) {
+    return submitWrite(key, () -> {
+      Path file = root.resolve(key);
+      Path directory = Objects.requireNonNull(file.getParent());
+      createDirectories(directory);
+      Path temporary = directory.resolve(TEMPORARY_PREFIX + UUID.randomUUID());
+      try {
+        writeFile(temporary, parts);
+        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(temporary);
+      }
+      flushDirectory(directory);
+    });
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readObject(String key, int position, int maxBytes) {
+    return submitCall(key, () -> {
+      try (FileChannel channel = FileChannel.open(root.resolve(key))) {
+        ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(channel.size() - position, 0, maxBytes));
+        while (buffer.position() < buffer.capacity()) {
+          buffer.limit(Math.min(buffer.capacity(), buffer.position() + MAX_TRANSFER_BYTES));
+          if (channel.read(buffer, (long) position + buffer.position()) < 0) {
+            throw new IOException("the file was truncated during the read");
+          }
+        }
+        return buffer.array();
+      }
+    });
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listNames(String directory, String afterName, int maxCount) {
+    return submitCall(directory, () -> {
+      TreeSet<String> names = new TreeSet<>();
+      try (Stream<Path> paths = Files.list(root.resolve(directory))) {
+        paths.map(path -> String.valueOf(path.getFileName()))
+            .filter(name -> !name.startsWith(TEMPORARY_PREFIX) && name.compareTo(afterName) > 0).forEach(name -> {
+              names.add(name);
+              if (names.size() > maxCount) {
+                names.pollLast();
+              }
+            });
+      } catch (NoSuchFileException | NotDirectoryException _) {
+        return List.of();
+      }
+      return List.copyOf(names);
+    });
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteObject(String key) {
+    return submitWrite(key, () -> Files.deleteIfExists(root.resolve(key)));
+  }
+
+  /** Without the root, the file system is probably not mounted, which says nothing about the object. */
+  @Override
+  ArchiveException translateFailure(String key, Exception cause) {
+    return cause instanceof NoSuchFileException && Files.isDirectory(root)
+        ? new ArchiveException(ArchiveException.Kind.MISSING, getUri(), key, "")
+        : new ArchiveException(ArchiveException.Kind.UNAVAILABLE, getUri(), key, cause.toString());
+  }
+
+  private static void writeFile(Path file, List<byte[]> parts) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      for (byte[] part : parts) {
+        for (int position = 0; position < part.length;) {
+          position +=
+              channel.write(ByteBuffer.wrap(part, position, Math.min(MAX_TRANSFER_BYTES, part.length - position)));
+        }
+      }
+      channel.force(false);
+    }
+  }
+
+  /** Synchronized, so that no thread uses a directory before its creator has flushed the parent. */
+  private static synchronized void createDirectories(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      flushDirectory(parent);
+    }
+  }
+
+  private static void flushDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+}

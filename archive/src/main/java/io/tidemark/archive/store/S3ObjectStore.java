@@ -1,0 +1,111 @@
+package io.tidemark.archive.store;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.SequenceInputStream;
+import java.net.URI;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** Objects below a prefix of a bucket. It uses only the calls and the checksum that every S3-compatible store has. */
+final class S3ObjectStore extends PooledObjectStore {
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final int MAX_PAGE_SIZE = 1000;
+
+  private final Supplier<S3Client> client;
+  private final String bucket;
+  private final String prefix;
+
+  S3ObjectStore(String uri, Executor executor, Supplier<S3Client> client) {
+    super(uri, executor);
+    this.client = client;
+    bucket = URI.create(uri).getAuthority();
+    prefix = (URI.create(uri).getPath() + "/").substring(1);
+  }
+
+  @Override
+  public CompletableFuture<Void> putObject(String key, List<byte[]> parts) {
+    return submitWrite(key, () -> {
+      RequestBody body = RequestBody.fromContentProvider(
+          () -> new SequenceInputStream(
+              Collections.enumeration(parts.stream().map(ByteArrayInputStream::new).toList())),
+          parts.stream().mapToLong(part -> part.length).sum(), "application/octet-stream");
+      client.get().putObject(request -> request.bucket(bucket).key(prefix + key).contentMD5(computeMd5(parts)), body);
+    });
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readObject(String key, int position, int maxBytes) {
+    String range = "bytes=" + position + "-" + (position + (maxBytes - 1L));
+    return submitCall(key, () -> {
+      try {
+        return client.get().getObject(request -> request.bucket(bucket).key(prefix + key).range(range),
+            (response, input) -> {
+              byte[] bytes = new byte[Math.clamp(response.contentLength(), 0, maxBytes)];
+              if (input.readNBytes(bytes, 0, bytes.length) < bytes.length) {
+                throw new IOException("the response ended before its Content-Length");
+              }
+              return bytes;
+            });
+      } catch (S3Exception e) {
+        if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+          return new byte[0];
+        }
+        throw e;
+      }
+    });
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listNames(String directory, String afterName, int maxCount) {
+    String start = prefix + directory;
+    return submitCall(directory, () -> client.get()
+        .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(start).delimiter("/")
+            .startAfter(afterName.isEmpty() ? null : start + afterName).maxKeys(Math.min(maxCount, MAX_PAGE_SIZE)))
+        .stream()
+        .flatMap(page -> Stream.concat(page.contents().stream().map(S3Object::key),
+            page.commonPrefixes().stream().map(CommonPrefix::prefix)))
+        .map(key -> key.substring(start.length()).replace("/", "")).filter(name -> !name.isEmpty()).limit(maxCount)
+        .sorted().toList());
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteObject(String key) {
+    return submitWrite(key, () -> client.get().deleteObject(request -> request.bucket(bucket).key(prefix + key)));
+  }
+
+  /** A server's message can quote the access key, so only its status and code are kept. */
+  @Override
+  ArchiveException translateFailure(String key, Exception cause) {
+    if (cause instanceof NoSuchKeyException) {
+      return new ArchiveException(ArchiveException.Kind.MISSING, getUri(), key, "");
+    }
+    return new ArchiveException(ArchiveException.Kind.UNAVAILABLE, getUri(), key,
+        cause instanceof S3Exception refusal
+            ? "HTTP " + refusal.statusCode() + " " + refusal.awsErrorDetails().errorCode()
+            : String.valueOf(cause.getMessage()));
+  }
+
+  private static String computeMd5(List<byte[]> parts) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("MD5");
+      parts.forEach(digest::update);
+      return Base64.getEncoder().encodeToString(digest.digest());
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("this Java platform lacks MD5", e);
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Object stores: an asynchronous interface, a directory and S3. */
+@NullMarked
+package io.tidemark.archive.store;
+
+import org.jspecify.annotations.NullMarked;

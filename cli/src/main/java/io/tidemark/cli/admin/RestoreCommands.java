@@ -1,0 +1,113 @@
+package io.tidemark.cli.admin;
+
+import io.tidemark.api.Results;
+import io.tidemark.archive.ArchiveKeys;
+import io.tidemark.archive.ArchiveReader;
+import io.tidemark.archive.ArchiveRestore;
+import io.tidemark.cli.command.ArchiveOptions;
+import io.tidemark.cli.command.ClientCommand;
+import io.tidemark.cli.command.CommandFailure;
+import io.tidemark.cli.command.Converters;
+import io.tidemark.cli.command.Formats;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.core.retention.PendingRestore;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.LogSettings;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tidemark log restore} and {@code tidemark cluster restore}. */
+public final class RestoreCommands {
+  private RestoreCommands() {}
+
+  /** Prepares each restore in the archive, and completes it by creating the log. */
+  abstract static class RestoreCommand extends ClientCommand {
+    @Mixin
+    ArchiveOptions archive = new ArchiveOptions();
+
+    @Option(names = "--reason", required = true, paramLabel = "TEXT", converter = Converters.ReasonConverter.class,
+        description = "Why, for the decision record.")
+    private String reason = "";
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE",
+        description = "Replaces an archived log setting, such as max-bytes on smaller disks. Repeatable.")
+    private List<String> assignments = new ArrayList<>();
+
+    final void restoreLog(TidemarkClient client, ArchiveReader reader, ArchiveKeys source, long toOffset) {
+      Map<String, String> changes = parseAssignments(assignments);
+      if (changes.containsKey("archive-uri") || changes.containsKey("archive-origin")) {
+        throw createUsageError("--set cannot change archive-uri or archive-origin of a restored log");
+      }
+      LogSettings.DEFAULTS.withChanges(changes);
+      Identity identity = client.getAccess().listAccess().identity();
+      String actor = identity.kind() == Identity.Kind.UNRESTRICTED ? ClientOptions.builder().build().getActor()
+          : identity.getActor();
+      ArchiveRestore restore =
+          ArchiveRestore.prepareRestore(reader, source, toOffset, new PendingRestore(actor, reason),
+              new SecureRandom().nextLong());
+      restore.settings().forEach(changes::putIfAbsent);
+      client.getAdmin().createLog(source.logName(), changes, restore.firstOffset());
+      getOutput().printResult(
+          Results.createLogResult(source.logName()).put("restored", true).put("instance", source.instance())
+              .put("end_offset", restore.endOffset()).put("lost_snapshots", restore.lostSnapshots()),
+          "Restored log " + source.logName() + " up to offset " + restore.endOffset() + "." + restore.lostSnapshots()
+              .stream().map(lost -> "\nThe archive lacks " + Formats.describeSnapshot(lost) + ".")
+              .collect(Collectors.joining()));
+      getOutput().flush();
+    }
+
+    static Set<String> listExistingNames(TidemarkClient client) {
+      return client.getAdmin().listLogs().stream().map(Response.LogLocation::name).collect(Collectors.toSet());
+    }
+  }
+
+  @Command(name = "restore", description = "Create a log from its archive, with its offsets, sessions, consumers, "
+      + "snapshots, decisions and settings. Its records stay in the archive.")
+  static final class RestoreLog extends RestoreCommand {
+    @Parameters(paramLabel = "LOG", converter = Converters.LogNameConverter.class, description = "The log's name.")
+    private String logName = "";
+
+    @Option(names = "--to", paramLabel = "OFFSET", converter = Converters.NonNegativeConverter.class,
+        description = "End at the last entry boundary at or before this offset. Default: the archive's end.")
+    private long toOffset = Long.MAX_VALUE;
+
+    @Override
+    protected void run(TidemarkClient client) {
+      if (listExistingNames(client).contains(logName)) {
+        throw new CommandFailure(ErrorCode.LOG_EXISTS.name(),
+            "log '" + logName + "' exists; delete it, or restore into another cluster");
+      }
+      archive.useArchive(
+          reader -> restoreLog(client, reader, reader.selectManifest(logName, archive.getInstance()).keys(), toOffset));
+    }
+  }
+
+  /** Can be repeated after a failure. */
+  @Command(name = "restore", description = "Restore every log of an archive that the selected, running cluster lacks.")
+  public static final class RestoreCluster extends RestoreCommand {
+    @Override
+    protected void run(TidemarkClient client) {
+      Set<String> existingNames = listExistingNames(client);
+      archive.useArchive(reader -> archive.listManifests(reader, reader.listLogNames()).stream()
+          .map(manifest -> manifest.keys().logName()).distinct().forEach(name -> {
+            if (existingNames.contains(name)) {
+              getOutput().printResult(Results.createLogResult(name).put("restored", false),
+                  "Skipped log " + name + ", which exists.");
+            } else {
+              restoreLog(client, reader, reader.selectManifest(name, archive.getInstance()).keys(), Long.MAX_VALUE);
+            }
+          }));
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.tidemark.cli.command;
+
+import io.tidemark.archive.ArchiveReader;
+import io.tidemark.archive.Manifest;
+import io.tidemark.archive.store.ArchiveException;
+import io.tidemark.archive.store.ObjectStores;
+import io.tidemark.archive.store.S3Options;
+import io.tidemark.protocol.ErrorCode;
+import java.util.List;
+import java.util.function.Consumer;
+import picocli.CommandLine.Option;
+
+/** The options that select an archive. Credentials come from the AWS SDK's sources, never from an argument. */
+public final class ArchiveOptions {
+  @Option(names = "--uri", required = true, paramLabel = "URI",
+      description = "The log setting archive-uri: s3://BUCKET/PREFIX or file:///PATH. For S3, set AWS_ACCESS_KEY_ID "
+          + "and AWS_SECRET_ACCESS_KEY, or use a profile or an instance role.")
+  private String uri = "";
+
+  @Option(names = "--endpoint", paramLabel = "URL", description = "The address of an S3-compatible store.")
+  private String endpoint = "";
+
+  @Option(names = "--region", paramLabel = "NAME", description = "The bucket's region.")
+  private String region = "";
+
+  @Option(names = "--instance", paramLabel = "NAME",
+      description = "Selects among several logs that have had the same name, which the error without it lists.")
+  private String instance = "";
+
+  /** Runs {@code action} with a reader that is closed afterwards. */
+  public void useArchive(Consumer<ArchiveReader> action) {
+    try (var stores = new ObjectStores(new S3Options(endpoint, region, "", ""))) {
+      action.accept(new ArchiveReader(stores.openStore(uri)));
+    } catch (ArchiveException e) {
+      throw new CommandFailure(
+          e.getKind() == ArchiveException.Kind.UNAVAILABLE ? "IO_ERROR" : ErrorCode.CORRUPT_DATA.name(),
+          String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Returns the value of {@code --instance}, or the empty string. */
+  public String getInstance() {
+    return instance;
+  }
+
+  /** Returns the newest manifest of each selected instance of each log, and fails if there is none. */
+  public List<Manifest> listManifests(ArchiveReader reader, List<String> logNames) {
+    List<Manifest> manifests = logNames.stream().flatMap(name -> reader.listManifests(name).stream())
+        .filter(manifest -> instance.isEmpty() || manifest.keys().instance().equals(instance)).toList();
+    if (manifests.isEmpty()) {
+      throw new CommandFailure(ErrorCode.UNKNOWN_LOG.name(), "the archive at " + uri + " has no matching log");
+    }
+    return manifests;
+  }
+}

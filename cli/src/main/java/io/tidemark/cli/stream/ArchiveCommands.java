@@ -1,0 +1,112 @@
+package io.tidemark.cli.stream;
+
+import io.tidemark.api.JsonObject;
+import io.tidemark.archive.ArchiveVerifier;
+import io.tidemark.archive.Manifest;
+import io.tidemark.cli.command.ArchiveOptions;
+import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.cli.command.CommandFailure;
+import io.tidemark.cli.command.Converters;
+import io.tidemark.client.LogRecord;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.state.DataEntries;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Units;
+import io.tidemark.protocol.record.RecordCursor;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tidemark archive}. */
+@Command(name = "archive", description = "Verify and read an archive, without a cluster.",
+    subcommands = {ArchiveCommands.Verify.class, ArchiveCommands.Read.class})
+public final class ArchiveCommands {
+  private ArchiveCommands() {}
+
+  @Command(name = "verify", description = "Read every entry, state checkpoint, stored snapshot and decision that a "
+      + "reader or a restore needs, and check them. Fails at the first object that is missing or damaged.")
+  static final class Verify extends BaseCommand {
+    @Parameters(arity = "0..1", paramLabel = "LOG", converter = Converters.LogNameConverter.class,
+        description = "The log's name. Default: all.")
+    private @Nullable String logName;
+
+    @Mixin
+    private ArchiveOptions archive = new ArchiveOptions();
+
+    @Override
+    protected void run() {
+      archive.useArchive(reader -> {
+        for (Manifest manifest : archive.listManifests(reader,
+            logName == null ? reader.listLogNames() : List.of(logName))) {
+          ArchiveVerifier.Report report = ArchiveVerifier.verifyInstance(reader, manifest);
+          getOutput().printResult(JsonObject.fromRecord(report).put("valid", true),
+              "Verified " + report.log() + " (instance " + report.instance() + "): offsets [" + report.floorOffset()
+                  + ", "
+                  + report.endOffset() + "), " + Units.formatSize(report.entryBytes()) + ", " + report.snapshotCount()
+                  + " stored snapshot(s), " + report.decisionCount() + " decision(s).");
+          getOutput().flush();
+        }
+      });
+    }
+  }
+
+  @Command(name = "read", description = "Print archived records, in the format of 'tidemark read'.")
+  static final class Read extends BaseCommand {
+    @Parameters(paramLabel = "LOG", converter = Converters.LogNameConverter.class, description = "The log's name.")
+    private String logName = "";
+
+    @Mixin
+    private ArchiveOptions archive = new ArchiveOptions();
+
+    @Option(names = "--from", paramLabel = "OFFSET", converter = Converters.NonNegativeConverter.class,
+        description = "The first offset. Default: the floor.")
+    private @Nullable Long fromOffset;
+
+    @Option(names = "--limit", paramLabel = "COUNT", converter = Converters.NonNegativeConverter.class,
+        description = "Stop after this many records.")
+    private long remainingCount = Long.MAX_VALUE;
+
+    @Option(names = "--base64", description = "Print keys and values in Base64.")
+    private boolean base64;
+
+    @Option(names = "--values-only", description = "Without --json: print only the values.")
+    private boolean valuesOnly;
+
+    @Override
+    protected void run() {
+      var printer = new RecordPrinter(getOutput(), base64, valuesOnly);
+      archive.useArchive(reader -> {
+        Manifest manifest = reader.selectManifest(logName, archive.getInstance());
+        long startOffset = Objects.requireNonNullElse(fromOffset, manifest.floorOffset());
+        long endOffset = manifest.getRange().endOffset();
+        if (startOffset < manifest.floorOffset() || startOffset > endOffset) {
+          throw new CommandFailure(
+              (startOffset > endOffset ? ErrorCode.OFFSET_OUT_OF_RANGE : ErrorCode.BELOW_FLOOR).name(),
+              "offset " + startOffset + " is outside the archived offsets [" + manifest.floorOffset() + ", " + endOffset
+                  + "]");
+        }
+        reader.visitEntries(manifest, startOffset, entry -> {
+          if (entry.header().recordCount() > 0) {
+            printRecords(entry, startOffset, printer);
+          }
+          return remainingCount > 0;
+        });
+      });
+    }
+
+    private void printRecords(Entry entry, long startOffset, RecordPrinter printer) {
+      var cursor = new RecordCursor(DataEntries.retainBatches(entry, startOffset).nioBuffer());
+      while (remainingCount > 0 && cursor.advance()) {
+        if (cursor.getOffset() >= startOffset) {
+          printer.printRecord(new LogRecord(cursor.getOffset(), cursor.getTimestamp(), cursor.copyKey(),
+              cursor.copyValue(), cursor.copyHeaders()), "");
+          remainingCount--;
+        }
+      }
+    }
+  }
+}

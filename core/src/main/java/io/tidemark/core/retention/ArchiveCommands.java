@@ -1,0 +1,84 @@
+package io.tidemark.core.retention;
+
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.watermark.ArchivedPoint;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ArchiveRange;
+import io.tidemark.protocol.model.ArchiveRef;
+import io.tidemark.protocol.model.LogSettings;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Applies the commands that concern the archive. No other code moves the archived point or the local floor. */
+record ArchiveCommands(RetentionData data, EntryHeader entry) {
+  Response commitArchive(LeaderCommand.CommitArchive command) {
+    ArchiveState archive = requireEpoch(command.epoch());
+    if (archive.archived().index() != command.previousIndex()) {
+      throw new RefusedException(ErrorCode.CONDITION_FAILED,
+          "the archive ends at index " + archive.archived().index() + ", not at " + command.previousIndex());
+    }
+    List<ArchiveRef> roots =
+        Stream.concat(archive.roots().stream().limit(command.keptRootCount()), command.addedRoots().stream()).toList();
+    if (!extendsArchive(archive, roots)) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT,
+          "the uploaded entries do not continue the archive at index " + archive.archived().index());
+    }
+    ArchiveRange last = roots.getLast().range();
+    boolean isFloorArchived = archive.pendingFloor().index() <= last.lastIndex();
+    data.archive = Optional.of(new ArchiveState(archive.epoch(), new ArchivedPoint(last.lastIndex(), last.endOffset()),
+        roots, archive.localFloorOffset(), isFloorArchived ? archive.pendingFloor().offset() : archive.expiredOffset(),
+        isFloorArchived ? new ArchivedPoint(entry.index(), data.floorOffset) : archive.pendingFloor(),
+        command.snapshotIds(), command.nextPageIndex(), "", entry.index()));
+    return Response.DONE;
+  }
+
+  Response advanceLocalFloor(LeaderCommand.AdvanceLocalFloor command) {
+    data.archive = data.archive.map(archive -> archive.withProgress(
+        Math.clamp(command.toOffset(), archive.localFloorOffset(), archive.archived().offset()), archive.problem(),
+        entry.index()));
+    return Response.DONE;
+  }
+
+  Response recordProblem(LeaderCommand.RecordArchiveProblem command) {
+    ArchiveState archive = requireEpoch(command.epoch());
+    data.archive = Optional.of(archive.withProgress(archive.localFloorOffset(), command.problem(), entry.index()));
+    return Response.DONE;
+  }
+
+  /** Starts, ends or replaces the archive. It throws before any change, and precedes the change of the settings. */
+  void applySettings(LogSettings settings) {
+    LogSettings previous = data.budget.settings();
+    if (!settings.archiveOrigin().equals(previous.archiveOrigin())) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "only 'tidemark log restore' sets archive-origin");
+    }
+    if (settings.archiveUri().equals(previous.archiveUri())) {
+      return;
+    }
+    if (data.getLocalFloorOffset() > data.floorOffset) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT,
+          "offsets [" + data.floorOffset + ", " + data.getLocalFloorOffset() + ") of log '" + data.getLogName()
+              + "' are only in its archive; to change archive-uri, first trim the log to offset "
+              + data.getLocalFloorOffset());
+    }
+    data.archive = settings.archiveUri().isEmpty()
+        ? Optional.empty()
+        : Optional.of(ArchiveState.createEmpty(entry.index(), data.floorOffset));
+  }
+
+  private boolean extendsArchive(ArchiveState archive, List<ArchiveRef> roots) {
+    return !roots.isEmpty() && roots.getFirst().range().firstOffset() <= data.floorOffset
+        && IntStream.range(1, roots.size())
+            .allMatch(index -> roots.get(index - 1).range().isFollowedBy(roots.get(index).range()))
+        && roots.getLast().range().lastIndex() > archive.archived().index()
+        && roots.getLast().range().endOffset() >= archive.archived().offset()
+        && roots.getLast().range().lastIndex() < entry.index();
+  }
+
+  private ArchiveState requireEpoch(long epoch) {
+    return data.archive.filter(archive -> archive.epoch() == epoch).orElseThrow(
+        () -> new RefusedException(ErrorCode.CONDITION_FAILED, "archive-uri has changed since entry " + epoch));
+  }
+}

@@ -1,0 +1,41 @@
+package io.tidemark.core.retention;
+
+import io.tidemark.core.watermark.ArchivedPoint;
+import io.tidemark.protocol.model.ArchiveRange;
+import io.tidemark.protocol.model.ArchiveRef;
+import java.util.List;
+
+/**
+ * The replicated state of a log's archive. Its size is logarithmic in the number of objects. Invariant: floor &lt;=
+ * local floor &lt;= archived offset.
+ *
+ * @param epoch the index of the entry that set {@code archive-uri}, or 0 from the log's creation
+ * @param roots consecutive subtrees of the index that cover the archived entries; empty before the first commit
+ * @param localFloorOffset lags behind the floor after a trim
+ * @param expiredOffset a floor whose entry is archived, so that no restore needs the records below it
+ * @param pendingFloor the next {@code expiredOffset}, and an index at or after the entry that moved the floor there
+ * @param snapshotIds the retained stored snapshots that are archived
+ * @param nextPageIndex the decision pages below it are archived
+ * @param problem why uploads fail, or empty
+ * @param commandIndex the index of the last entry that changed nothing but this state
+ */
+public record ArchiveState(long epoch, ArchivedPoint archived, List<ArchiveRef> roots, long localFloorOffset,
+    long expiredOffset, ArchivedPoint pendingFloor, List<Long> snapshotIds, long nextPageIndex, String problem,
+    long commandIndex) {
+  static ArchiveState createEmpty(long epoch, long floorOffset) {
+    ArchivedPoint start = new ArchivedPoint(0, floorOffset);
+    return new ArchiveState(epoch, start, List.of(), floorOffset, floorOffset, start, List.of(), 0, "", 0);
+  }
+
+  /** Returns the state of a restored log, whose disks hold none of the entries under {@code roots}. */
+  static ArchiveState createRestored(List<ArchiveRef> roots, long floorOffset) {
+    ArchiveRange last = roots.getLast().range();
+    return new ArchiveState(0, new ArchivedPoint(last.lastIndex(), last.endOffset()), roots, last.endOffset(),
+        floorOffset, new ArchivedPoint(0, floorOffset), List.of(), 0, "", 0);
+  }
+
+  ArchiveState withProgress(long newLocalFloorOffset, String newProblem, long entryIndex) {
+    return new ArchiveState(epoch, archived, roots, newLocalFloorOffset, expiredOffset, pendingFloor, snapshotIds,
+        nextPageIndex, newProblem, entryIndex);
+  }
+}

@@ -1,0 +1,36 @@
+package io.tidemark.core.retention;
+
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.protocol.model.ArchiveRef;
+import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.List;
+import java.util.Optional;
+
+/** A restore from an archive, which the first entry of the new log records as a decision. */
+public record PendingRestore(String actor, String reason) {
+  /** Turns the state after the entries under {@code roots} into the one with which the new log starts. */
+  public void prepareState(RetentionState state, List<ArchiveRef> roots, List<SnapshotInfo> lostSnapshots) {
+    RetentionData data = state.getData();
+    data.pendingRestore = Optional.of(this);
+    data.archive = Optional.of(ArchiveState.createRestored(roots, data.floorOffset));
+    data.snapshots.removeSnapshots(lostSnapshots);
+    data.fencingToken = 0;
+    data.extraUploadBytes = 0;
+    data.canGrow = false;
+    data.deleted = false;
+  }
+
+  /** Applies the first entry of a term, and returns whether it is the first of a restored log. */
+  public static boolean completeRestore(RetentionState state, EntryHeader entry) {
+    RetentionData data = state.getData();
+    Optional<PendingRestore> restore = data.pendingRestore;
+    restore.ifPresent(found -> {
+      data.pendingRestore = Optional.empty();
+      new DecisionWriter(data, entry, found.actor).addDecision(Decision.Type.POLICY_CHANGE, data.getLogName(),
+          found.reason);
+      new PolicyCommands(data, entry, found.actor).endRefusal(new LeaderCommand.EndRefusal("the log was restored"));
+    });
+    return restore.isPresent();
+  }
+}

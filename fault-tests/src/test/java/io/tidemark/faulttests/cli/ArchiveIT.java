@@ -1,0 +1,238 @@
+package io.tidemark.faulttests.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.tidemark.archive.store.ObjectStore;
+import io.tidemark.archive.store.ObjectStores;
+import io.tidemark.archive.store.S3Options;
+import io.tidemark.client.AppendSession;
+import io.tidemark.client.LogRecord;
+import io.tidemark.client.LogStatus;
+import io.tidemark.client.Projection;
+import io.tidemark.client.ProjectionOptions;
+import io.tidemark.client.ProjectionRunner;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real processes with a directory or MinIO as their archive. */
+@Tag("long")
+class ArchiveIT {
+  private static final String LOG_NAME = "orders";
+  private static final int RECORD_COUNT = 12_000;
+  private static final int LOST_END_OFFSET = RECORD_COUNT + 200;
+  private static final String PADDING = " ".repeat(1000);
+
+  @Test
+  void outboxAndProjectionContinueExactlyOnceAfterAllDisksAreLost(@TempDir Path directory) throws IOException {
+    String uri = directory.toUri().toString();
+    String options = "--set archive-roots=" + uri + " --base-port " + TestCluster.findBasePort();
+    String lostToken;
+    try (var original = new TestCluster(options)) {
+      fillLog(original, uri);
+      assertThat(runProjection(original, "ledger").recordCount).isEqualTo(RECORD_COUNT);
+      relayOutbox(original, RECORD_COUNT + 100);
+      awaitArchive(original);
+      original.getClient().getAdmin().updateSettings(LOG_NAME, Map.of("archive-interval", "1h", "max-bytes", "256MiB"));
+      // With this budget, the next records complete no segment.
+      waitUntil(() -> original.getClient().getAdmin().getSettings(LOG_NAME).budgetBytes() == 256 << 20);
+      relayOutbox(original, LOST_END_OFFSET);
+      lostToken = original.runCommand("read orders --json --from", LOST_END_OFFSET - 1).expectObject()
+          .path("position_token").asString();
+    }
+
+    try (var restored = new TestCluster(options)) {
+      long endOffset =
+          restored.runCommand("cluster restore --json --reason fire --set archive-interval=200ms --uri", uri)
+              .expectObject().path("end_offset").asLong();
+      assertThat(endOffset).isBetween(RECORD_COUNT + 100L, LOST_END_OFFSET - 1L);
+      relayOutbox(restored, 3 * RECORD_COUNT);
+
+      Counter ledger = runProjection(restored, "ledger");
+      assertThat(List.of(ledger.restoredCount, ledger.recordCount)).containsExactly(RECORD_COUNT, 3 * RECORD_COUNT);
+      assertThat(runProjection(restored, "ledger-v2").recordCount).isEqualTo(3 * RECORD_COUNT);
+      restored.runCommand("read orders --json --from", LOST_END_OFFSET, "--position-token", lostToken)
+          .expectError("HISTORY_DIVERGED");
+      assertThat(restored.runCommand("retention decisions orders --json").expectSuccess())
+          .contains("at offset " + endOffset + ": fire");
+      restored.runCommand("log restore orders --json --reason again --uri", uri).expectError("LOG_EXISTS");
+      awaitArchive(restored);
+      assertThat(restored.runCommand("archive verify --json --uri", uri).expectObjects())
+          .extracting(report -> report.path("end_offset").asLong())
+          .containsExactlyInAnyOrder(endOffset, 3L * RECORD_COUNT);
+    }
+  }
+
+  @Test
+  void logInS3IsReadVerifiedAndRestoredToAnOffset(@TempDir Path directory) throws IOException {
+    String uri = MinioServer.BUCKET_URI + "/site-a";
+    try (var minio = new MinioServer(directory);
+        var cluster = new TestCluster("--nodes 1 --racks 1 --base-port " + TestCluster.findBasePort()
+            + " --set archive-roots=" + uri + " --set archive-endpoint=" + minio.getEndpoint()
+            + " --set archive-access-key-id=" + MinioServer.ACCESS_KEY_ID + " --set archive-secret-access-key="
+            + MinioServer.SECRET_ACCESS_KEY)) {
+      waitUntil(minio::isReady);
+      String archive = " --json --uri " + uri + " --endpoint " + minio.getEndpoint();
+      fillLog(cluster, uri);
+
+      assertThat(
+          cluster.runCommand("read orders --json --from-time 1h --limit 1").expectObject().path("offset").asLong(-1))
+          .isZero();
+      assertThat(cluster.runCommand("archive read orders --from 777 --limit 1" + archive).expectObject().path("value")
+          .asString()).isEqualTo(777 + PADDING);
+      cluster.getClient().getAdmin().deleteLog(LOG_NAME);
+      long endOffset =
+          cluster.runCommand("log restore orders --reason test --to 5000" + archive).expectObject().path("end_offset")
+              .asLong();
+      assertThat(endOffset).isBetween(4000L, 5000L);
+      cluster.getLocalCluster().getNode(1).kill();
+      cluster.getLocalCluster().getNode(1).start(TestCluster.TIMEOUT);
+      relayOutbox(cluster, RECORD_COUNT);
+      assertThat(runProjection(cluster, "ledger").recordCount).isEqualTo(RECORD_COUNT);
+      awaitArchive(cluster);
+      assertThat(cluster.runCommand("archive verify" + archive).expectObjects()).hasSize(2);
+    }
+  }
+
+  @Test
+  void directoryKeepsTheContractOfAStore(@TempDir Path directory) {
+    try (var stores = new ObjectStores(new S3Options("", "", "", ""))) {
+      checkContract(stores.openStore(directory.toUri().toString()));
+    }
+  }
+
+  @Test
+  void s3KeepsTheContractOfAStoreAndItsErrorsHoldNoCredentials(@TempDir Path directory) throws IOException {
+    try (var minio = new MinioServer(directory);
+        var stores = new ObjectStores(
+            new S3Options(minio.getEndpoint(), "", MinioServer.ACCESS_KEY_ID, MinioServer.SECRET_ACCESS_KEY));
+        var refused =
+            new ObjectStores(new S3Options(minio.getEndpoint(), "", MinioServer.ACCESS_KEY_ID, "wrong-secret"))) {
+      waitUntil(minio::isReady);
+      checkContract(stores.openStore(MinioServer.BUCKET_URI));
+      assertThatThrownBy(() -> refused.openStore(MinioServer.BUCKET_URI).readObject("log/a", 0, 1).join())
+          .hasMessageContaining("HTTP 403").hasMessageNotContainingAny(MinioServer.ACCESS_KEY_ID, "wrong-secret");
+    }
+  }
+
+  @Test
+  void s3RequestsUseNoneOfTheNewerChecksums() throws IOException {
+    Set<String> headerNames = ConcurrentHashMap.newKeySet();
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", exchange -> {
+      exchange.getRequestHeaders().keySet().forEach(name -> headerNames.add(name.toLowerCase(Locale.ROOT)));
+      exchange.getRequestBody().readAllBytes();
+      exchange.sendResponseHeaders(200, -1);
+      exchange.close();
+    });
+    server.start();
+    try (var stores =
+        new ObjectStores(new S3Options("http://127.0.0.1:" + server.getAddress().getPort(), "", "id", "secret"))) {
+      ObjectStore store = stores.openStore(MinioServer.BUCKET_URI);
+      store.putObject("key", List.of(new byte[10])).thenCompose(_ -> store.deleteObject("key")).join();
+    } finally {
+      server.stop(0);
+    }
+
+    assertThat(headerNames).contains("content-md5")
+        .noneMatch(name -> name.contains("checksum") || name.contains("trailer"));
+  }
+
+  private static void checkContract(ObjectStore store) {
+    for (String name : List.of("c", "a", "b")) {
+      store.putObject("log/" + name, List.of(new byte[]{1, 2}, new byte[]{3})).join();
+    }
+    store.putObject("log/empty", List.of(new byte[0])).join();
+    store.deleteObject("log/b").thenCompose(_ -> store.deleteObject("log/b")).join();
+
+    assertThat(store.readObject("log/a", 1, 10).join()).containsExactly(2, 3);
+    assertThat(store.readObject("log/a", 1, 1).join()).containsExactly(2);
+    assertThat(store.readObject("log/empty", 0, 10).join()).isEmpty();
+    assertThat(store.listNames("", "", 10).join()).containsExactly("log");
+    assertThat(store.listNames("log/", "a", 1).join()).containsExactly("c");
+    assertThat(store.listNames("other/", "", 1).join()).isEmpty();
+    assertThatThrownBy(() -> store.readObject("log/b", 0, 1).join()).hasMessageEndingWith("/log/b is missing");
+    assertThatThrownBy(() -> store.readObject("log/../log/a", 0, 1).join()).hasMessageContaining("leaves the archive");
+  }
+
+  /** Appends three times the log's budget. */
+  private static void fillLog(TestCluster cluster, String uri) {
+    cluster.getClient().getAdmin().createLog(LOG_NAME,
+        Map.of("archive-uri", uri, "archive-interval", "200ms", "max-bytes", "4MiB"));
+    relayOutbox(cluster, RECORD_COUNT);
+    awaitArchive(cluster);
+    assertThat(cluster.getClient().getAdmin().getLogStatus(LOG_NAME).getLocalFloorOffset())
+        .isGreaterThan(RECORD_COUNT / 2);
+  }
+
+  /** Sends the rows of an outbox that the log lacks. The value of each row is its number. */
+  private static void relayOutbox(TestCluster cluster, int rowCount) {
+    try (AppendSession session = cluster.getClient().openSession(LOG_NAME, "outbox")) {
+      for (long number = session.getLastNumber() + 1; number < rowCount; number++) {
+        session.append(number, null, (number + PADDING).getBytes(UTF_8));
+      }
+      session.flush();
+    }
+  }
+
+  private static Counter runProjection(TestCluster cluster, String name) {
+    Counter counter = new Counter();
+    new ProjectionRunner(cluster.getClient(), ProjectionOptions.of(LOG_NAME, name, name), counter).runToEnd();
+    return counter;
+  }
+
+  private static void awaitArchive(TestCluster cluster) {
+    waitUntil(() -> {
+      LogStatus status = cluster.getClient().getAdmin().getLogStatus(LOG_NAME);
+      return status.findArchivedOffset().equals(Optional.of(status.commitOffset()));
+    });
+  }
+
+  private static void waitUntil(BooleanSupplier condition) {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TestCluster.TIMEOUT);
+      LockSupport.parkNanos(20_000_000);
+    }
+  }
+
+  /** Fails unless it gets each row once and in order. */
+  private static final class Counter implements Projection {
+    private int recordCount;
+    private int restoredCount;
+
+    @Override
+    public void applyRecord(LogRecord record) {
+      assertThat(new String(record.value(), UTF_8)).isEqualTo(recordCount++ + PADDING);
+    }
+
+    @Override
+    public void writeSnapshot(OutputStream output) throws IOException {
+      output.write(Integer.toString(recordCount).getBytes(UTF_8));
+    }
+
+    @Override
+    public void restoreSnapshot(long offset, InputStream input) throws IOException {
+      recordCount = Integer.parseInt(new String(input.readAllBytes(), UTF_8));
+      restoredCount = recordCount;
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.tidemark.server.archive;
+
+import io.tidemark.archive.ArchiveKeys;
+import io.tidemark.archive.ArchiveTree;
+import io.tidemark.archive.ArchivedBlob;
+import io.tidemark.archive.RestorePoint;
+import io.tidemark.archive.store.ArchiveException;
+import io.tidemark.archive.store.ObjectStore;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.retention.ArchiveState;
+import io.tidemark.core.retention.BlobNames;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotRequest;
+import io.tidemark.protocol.model.ArchiveRef;
+import io.tidemark.server.runtime.ArchiveResources;
+import io.tidemark.server.service.ReplicaAccess;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** A replica's view of its log's archive. Used on the replica's event loop. */
+public record ArchiveAccess(ReplicaAccess replica, ArchiveResources resources, RandomGenerator random) {
+  /** Returns whether a read of {@code offset} needs the archive. */
+  public boolean isArchiveOnly(long offset) {
+    return findState().isPresent() && offset < replica.getState().getLocalFloor().offset();
+  }
+
+  /** Calls back with entries from the one that holds {@code offset}. Only that one may exceed {@code maxBytes}. */
+  public void readEntries(long offset, int maxBytes, Consumer<List<Entry>> onRead, Consumer<Failure> onFailure) {
+    runOnTree(tree -> tree.readFromOffset(offset), entries -> {
+      long startPosition = entries.isEmpty() ? 0 : entries.getFirst().header().bytePosition();
+      onRead.accept(entries.stream().takeWhile(entry -> entry.header().bytePosition() == startPosition
+          || entry.header().getTailAfter().bytePosition() - startPosition <= maxBytes).toList());
+    }, onFailure);
+  }
+
+  /** Returns the instance from which the log was restored. */
+  public Optional<ArchiveKeys> findRestoreSource() {
+    return RestorePoint.parseSource(replica.context().descriptor().initialSettings().archiveOrigin());
+  }
+
+  /** Answers as a peer answers {@link SnapshotRequest.ReadBlobChunk}, from {@link #findRestoreSource}. */
+  public void readOriginalBlob(String name, Optional<String> hash, long position, BiConsumer<Response, byte[]> onRead) {
+    ArchiveKeys keys = findRestoreSource().orElseThrow();
+    OptionalLong pageIndex = BlobNames.parsePageIndex(name);
+    Optional<String> key = pageIndex.isPresent()
+        ? hash.map(known -> keys.formatDecisionKey(pageIndex.getAsLong(), known))
+        : replica.getState().getSnapshots().findSnapshot(BlobNames.parseSnapshotId(name).orElse(0))
+            .map(keys::formatSnapshotKey);
+    runOnStore(replica.context().descriptor().initialSettings().archiveUri(),
+        store -> key.map(known -> CompletableFuture.completedFuture(new ArchivedBlob(store, known)))
+            .orElseGet(() -> ArchivedBlob.findDecisionPage(store, keys, pageIndex.orElseThrow()))
+            .thenCompose(blob -> blob.readBytes(position, Limits.MAX_SNAPSHOT_CHUNK_BYTES)),
+        chunk -> onRead.accept(Response.DONE, chunk), failure -> onRead.accept(failure, new byte[0]));
+  }
+
+  Optional<ArchiveState> findState() {
+    return replica.getState().findArchive();
+  }
+
+  ArchiveKeys getKeys() {
+    return ArchiveKeys.create(replica.context().descriptor().name(), replica.context().config().clusterId(),
+        replica.getLogId(), findState().orElseThrow().epoch());
+  }
+
+  /** Starts an operation on the applied archive. One callback runs in a later task, unless the replica has stopped. */
+  <T> void runOnTree(Function<ArchiveTree, CompletableFuture<T>> operation, Consumer<T> onSuccess,
+      Consumer<Failure> onFailure) {
+    List<ArchiveRef> roots = findState().orElseThrow().roots();
+    runOnStore(replica.getState().getSettings().archiveUri(),
+        store -> operation.apply(new ArchiveTree(store, resources.getCache(), roots)), onSuccess, onFailure);
+  }
+
+  /** Like {@link #runOnTree}, for any store. */
+  <T> void runOnStore(String uri, Function<ObjectStore, CompletableFuture<T>> operation, Consumer<T> onSuccess,
+      Consumer<Failure> onFailure) {
+    CompletableFuture.completedFuture(uri).thenApply(resources::openStore).thenCompose(operation)
+        .whenComplete((result, error) -> replica.context().guardedExecutor().execute(
+            error == null ? () -> onSuccess.accept(result) : () -> onFailure.accept(translateFailure(error))));
+  }
+
+  /** Every replica reads the same objects, so a reader gains nothing by asking another for a damaged one. */
+  private Failure translateFailure(Throwable error) {
+    Throwable cause = ArchiveException.unwrapCause(error);
+    String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    return cause instanceof ArchiveException failure && failure.getKind() != ArchiveException.Kind.UNAVAILABLE
+        ? replica.createFailure(ErrorCode.CORRUPT_DATA, message).toConclusive()
+        : replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE, message);
+  }
+}

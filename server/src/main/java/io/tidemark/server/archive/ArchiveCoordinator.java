@@ -1,0 +1,250 @@
+package io.tidemark.server.archive;
+
+import io.tidemark.archive.ArchiveKeys;
+import io.tidemark.archive.IndexExtension;
+import io.tidemark.archive.Manifest;
+import io.tidemark.core.consensus.Leader;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.EntryType;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.SegmentTable;
+import io.tidemark.core.retention.ArchiveState;
+import io.tidemark.core.retention.BlobNames;
+import io.tidemark.core.retention.DecisionLog;
+import io.tidemark.core.retention.LeaderCommand;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.message.ArchiveMessage;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.model.ArchiveRef;
+import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.server.runtime.Deadlines;
+import io.tidemark.server.service.ReplicaAccess;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the archived point during one leadership. It divides the committed entries into uploads, then stores the index
+ * and a manifest, and only then proposes the commit. A new leader continues from the committed point alone.
+ */
+final class ArchiveCoordinator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveCoordinator.class);
+  private static final int MAX_ENTRY_TASK_COUNT = 16;
+  private static final int MAX_ACTIVE_BLOB_COUNT = 4;
+
+  /** Failures are recorded in the log once no commit has succeeded for this long. */
+  private static final long PROBLEM_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final ArchiveAccess archive;
+  private final ReplicaAccess replica;
+  private final Leader leader;
+  private final long term;
+  private final long epoch;
+  private final UploadDispatcher dispatcher;
+  private final ArchiveCleaner cleaner;
+  private final Deque<UploadDispatcher.Task> entryTasks = new ArrayDeque<>();
+  private final Map<String, UploadDispatcher.Task> blobTasks = new TreeMap<>();
+  private long plannedIndex;
+
+  /** The last entry that is a reason to upload. The archive's own commands are none, or no log would be idle. */
+  private long dueIndex;
+  private long intervalStartNanos;
+  private long manifestCount;
+  private boolean committing;
+  private int commitFailureCount;
+  private long commitRetryNanos;
+  private OptionalLong firstFailureNanos = OptionalLong.empty();
+  private boolean problemReported;
+
+  ArchiveCoordinator(ArchiveAccess archive, Leader leader) {
+    this.archive = archive;
+    this.leader = leader;
+    replica = archive.replica();
+    term = replica.getRaft().getTerm();
+    ArchiveState state = archive.findState().orElseThrow();
+    epoch = state.epoch();
+    dispatcher = new UploadDispatcher(archive, leader, this::continueUploads, this::recordFailure);
+    cleaner = new ArchiveCleaner(archive, this::isCurrent);
+    plannedIndex = state.roots().isEmpty()
+        ? replica.getExtent().findSegmentStart(state.archived().offset()).getIndex()
+        : state.archived().index();
+    dueIndex = replica.getVisibleTail().getIndex();
+    // The previous leader may have waited for most of an interval.
+    intervalStartNanos = replica.getNanoTime() - getIntervalNanos();
+    commitRetryNanos = replica.getNanoTime();
+  }
+
+  /** Returns false once the leadership, the archive or the log has ended. */
+  boolean isCurrent() {
+    return replica.findReadyLeader() == leader && !replica.getState().isDeleted()
+        && archive.findState().filter(state -> state.epoch() == epoch).isPresent();
+  }
+
+  void onEntryApplied(EntryHeader header) {
+    if (header.type() != EntryType.LEADER_COMMAND
+        || archive.findState().filter(state -> state.commandIndex() == header.index()).isEmpty()) {
+      markDue(header.index());
+    }
+  }
+
+  OptionalLong getDeadlineNanos() {
+    if (!entryTasks.isEmpty() || replica.getRaft().getSegments().getLastStart().getIndex() > plannedIndex) {
+      return OptionalLong.of(replica.getNanoTime());
+    }
+    return Deadlines.findEarliest(cleaner.getDeadlineNanos(),
+        Deadlines.createIf(dueIndex > plannedIndex, intervalStartNanos + getIntervalNanos()));
+  }
+
+  void continueUploads() {
+    if (!isCurrent()) {
+      return;
+    }
+    planEntryTasks();
+    entryTasks.forEach(dispatcher::continueTask);
+    if (!entryTasks.isEmpty() && continueBlobTasks() && !committing && replica.getNanoTime() - commitRetryNanos >= 0) {
+      commitUploads();
+    }
+    cleaner.runDueWork();
+  }
+
+  private void markDue(long index) {
+    if (dueIndex <= plannedIndex) {
+      intervalStartNanos = replica.getNanoTime();
+    }
+    dueIndex = index;
+  }
+
+  private long getIntervalNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(replica.getState().getSettings().archiveIntervalMillis());
+  }
+
+  /** A task ends with its segment, or with the applied entries once the interval has passed. */
+  private void planEntryTasks() {
+    SegmentTable segments = replica.getRaft().getSegments();
+    while (entryTasks.size() < MAX_ENTRY_TASK_COUNT) {
+      int segmentIndex = segments.findSegmentAfterIndex(plannedIndex);
+      boolean isComplete = segmentIndex + 1 < segments.getStarts().size();
+      if (!isComplete
+          && (dueIndex <= plannedIndex || replica.getNanoTime() - intervalStartNanos < getIntervalNanos())) {
+        return;
+      }
+      LogTail start = segments.getStarts().get(segmentIndex);
+      LogTail end = isComplete ? segments.getStarts().get(segmentIndex + 1) : replica.getVisibleTail();
+      if (start.getIndex() > plannedIndex) {
+        recordFailure(
+            "the leader, node " + replica.getNodeId() + ", has lost the segment of entry " + (plannedIndex + 1)
+                + "; transfer the leadership");
+        return;
+      }
+      entryTasks.add(new UploadDispatcher.Task(new ArchiveMessage.UploadEntries(replica.getLogId(), term, epoch,
+          start.getIndex(), plannedIndex + 1, end.getIndex()), end.bytePosition() - start.bytePosition()));
+      plannedIndex = end.getIndex();
+      intervalStartNanos = replica.getNanoTime();
+    }
+  }
+
+  /** Returns whether the archive has every retained snapshot and decision page that the planned entries introduce. */
+  private boolean continueBlobTasks() {
+    ArchiveState state = archive.findState().orElseThrow();
+    Map<String, Long> sizesByName = new LinkedHashMap<>();
+    listPlannedSnapshots().stream().filter(snapshot -> !state.snapshotIds().contains(snapshot.snapshotId()))
+        .forEach(
+            snapshot -> sizesByName.put(BlobNames.formatSnapshotName(snapshot.snapshotId()), snapshot.sizeBytes()));
+    DecisionLog decisions = replica.getState().getDecisions();
+    LongStream.range(Math.max(state.nextPageIndex(), decisions.getFirstPageIndex()), decisions.getNextPageIndex())
+        .forEach(pageIndex -> sizesByName.put(BlobNames.formatPageName(pageIndex), 0L));
+    blobTasks.keySet().retainAll(sizesByName.keySet());
+    sizesByName.forEach((name, sizeBytes) -> blobTasks.computeIfAbsent(name,
+        _ -> new UploadDispatcher.Task(new ArchiveMessage.UploadBlob(replica.getLogId(), term, epoch, name),
+            sizeBytes)));
+    List<UploadDispatcher.Task> unfinished =
+        blobTasks.values().stream().filter(task -> task.objects.isEmpty()).limit(MAX_ACTIVE_BLOB_COUNT).toList();
+    unfinished.forEach(dispatcher::continueTask);
+    return unfinished.isEmpty();
+  }
+
+  private List<SnapshotInfo> listPlannedSnapshots() {
+    return replica.getState().getSnapshots().listSnapshots().stream()
+        .filter(snapshot -> snapshot.form() == SnapshotInfo.Form.STORED && snapshot.snapshotId() <= plannedIndex)
+        .toList();
+  }
+
+  private void commitUploads() {
+    ArchiveState state = archive.findState().orElseThrow();
+    List<UploadDispatcher.Task> finished = entryTasks.stream().takeWhile(task -> task.objects.isPresent()).toList();
+    if (finished.isEmpty()) {
+      return;
+    }
+    List<ArchiveRef> objects = finished.stream().flatMap(task -> task.objects.orElseThrow().stream()).toList();
+    ArchiveKeys keys = archive.getKeys();
+    var index = IndexExtension.appendObjects(state.roots(), objects, keys, term, archive.random().nextLong());
+    List<Long> snapshotIds = listPlannedSnapshots().stream().map(SnapshotInfo::snapshotId).toList();
+    var manifest = new Manifest(keys, replica.context().descriptor(), index.roots(),
+        replica.getState().getFloor().offset(), snapshotIds, replica.context().replica().getTimeMillis());
+    String manifestName = ArchiveKeys.formatName(term, ++manifestCount);
+    var command = new LeaderCommand.CommitArchive(epoch, state.archived().index(), index.keptRootCount(),
+        index.listAddedRoots(), snapshotIds,
+        replica.getState().getDecisions().getNextPageIndex());
+    committing = true;
+    archive.runOnTree(
+        tree -> index.putNodes(tree.store()).thenCompose(_ -> manifest.putManifest(tree.store(), manifestName)),
+        _ -> proposeCommit(command, finished, manifestName), this::failCommit);
+  }
+
+  /** A later leader may have stored a newer manifest, so this one must be committed within its term or never. */
+  private void proposeCommit(LeaderCommand command, List<UploadDispatcher.Task> finished, String manifestName) {
+    if (!isCurrent()) {
+      return;
+    }
+    replica.proposeCommand(command, response -> replica.scheduleTask(0, () -> {
+      if (response instanceof Failure failure) {
+        failCommit(failure);
+      } else if (isCurrent()) {
+        entryTasks.removeAll(finished);
+        completeCommit(manifestName);
+      }
+    }));
+  }
+
+  private void completeCommit(String manifestName) {
+    if (problemReported) {
+      LOGGER.info("log {}: uploads to the archive succeed again", replica.context().descriptor().name());
+    }
+    committing = false;
+    commitFailureCount = 0;
+    firstFailureNanos = OptionalLong.empty();
+    problemReported = false;
+    ArchiveState state = archive.findState().orElseThrow();
+    if (state.expiredOffset() < replica.getState().getFloor().offset()) {
+      markDue(replica.getVisibleTail().getIndex());
+    }
+    cleaner.onCommit(manifestName);
+    continueUploads();
+  }
+
+  private void failCommit(Failure failure) {
+    committing = false;
+    commitRetryNanos = replica.getNanoTime() + UploadDispatcher.computeRetryDelayNanos(++commitFailureCount);
+    recordFailure(failure.message());
+  }
+
+  private void recordFailure(String problem) {
+    long nowNanos = replica.getNanoTime();
+    firstFailureNanos = OptionalLong.of(firstFailureNanos.orElse(nowNanos));
+    if (!problemReported && nowNanos - firstFailureNanos.getAsLong() >= PROBLEM_DELAY_NANOS && isCurrent()) {
+      problemReported = true;
+      LOGGER.warn("log {}: uploads to the archive fail, and are retried: {}", replica.context().descriptor().name(),
+          problem);
+      replica.proposeCommand(new LeaderCommand.RecordArchiveProblem(epoch,
+          problem.substring(0, Math.min(problem.length(), Limits.MAX_TEXT_LENGTH))), _ -> {});
+    }
+  }
+}

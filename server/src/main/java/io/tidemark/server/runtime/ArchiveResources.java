@@ -1,0 +1,41 @@
+package io.tidemark.server.runtime;
+
+import io.tidemark.archive.AsyncSemaphore;
+import io.tidemark.archive.SliceCache;
+import io.tidemark.archive.store.ObjectStore;
+import io.tidemark.server.config.ArchiveConfig;
+import java.util.function.Function;
+
+/** The stores of a node, and the memory that the archives of all its logs share. Thread-safe. */
+public final class ArchiveResources {
+  private static final long MAX_SHARE_BYTES = 64 << 20;
+  private static final int HEAP_DIVISOR = 8;
+
+  private final ArchiveConfig config;
+  private final Function<String, ObjectStore> stores;
+  private final SliceCache cache;
+  private final AsyncSemaphore uploadMemory;
+
+  public ArchiveResources(ArchiveConfig config, NodeEnvironment environment) {
+    this.config = config;
+    stores = environment.objectStores();
+    long shareBytes = Math.min(MAX_SHARE_BYTES, environment.limits().heapBytes() / HEAP_DIVISOR);
+    cache = new SliceCache(shareBytes);
+    uploadMemory = new AsyncSemaphore(shareBytes);
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code uri} is not under this node's {@code archive-roots}. */
+  public ObjectStore openStore(String uri) {
+    config.checkUri(uri);
+    return stores.apply(uri);
+  }
+
+  public SliceCache getCache() {
+    return cache;
+  }
+
+  /** Returns the limit on the bytes of the uploads in progress. */
+  public AsyncSemaphore getUploadMemory() {
+    return uploadMemory;
+  }
+}
