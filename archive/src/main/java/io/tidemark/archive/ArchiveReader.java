@@ -41,7 +41,13 @@ public final class ArchiveReader {
    * @throws IllegalArgumentException if there is no such instance, or more than one
    */
   public Manifest selectManifest(String logName, String instance) {
-    List<Manifest> all = listManifests(logName);
+    return selectManifest(List.of(logName), instance);
+  }
+
+  /** Like {@link #selectManifest(String, String)}, among the instances of all {@code logNames}. */
+  public Manifest selectManifest(List<String> logNames, String instance) {
+    String logName = logNames.getFirst();
+    List<Manifest> all = logNames.stream().flatMap(name -> listManifests(name).stream()).toList();
     List<Manifest> candidates = all.stream().filter(manifest -> instance.isEmpty()
         ? all.stream().noneMatch(other -> continuesFrom(other, manifest))
         : manifest.keys().instance().equals(instance)).toList();
@@ -114,9 +120,11 @@ public final class ArchiveReader {
   }
 
   private boolean continuesFrom(Manifest restored, Manifest source) {
-    String origin = restored.descriptor().initialSettings().archiveOrigin();
-    return RestorePoint.parseSource(origin).filter(source.keys()::equals).isPresent()
-        && awaitResult(RestorePoint.readPoint(store, origin)).checkpoint().tail().getEndOffset() == source.getRange()
-            .endOffset();
+    if (restored.descriptor().initialSettings().archiveOrigin().isEmpty()) {
+      return false;
+    }
+    RestorePoint point = awaitResult(RestorePoint.readPoint(store, restored.descriptor()));
+    return point.source().equals(source.keys())
+        && point.checkpoint().tail().getEndOffset() == source.getRange().endOffset();
   }
 }

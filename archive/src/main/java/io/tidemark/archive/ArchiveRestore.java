@@ -10,8 +10,10 @@ import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.model.ArchiveRange;
 import io.tidemark.protocol.model.ArchiveRef;
 import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * A prepared restore. Creating a log with these settings and this first offset completes it, and copies no record.
@@ -39,6 +41,17 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
     } finally {
       ArchiveReader.awaitResult(store.deleteObject(temporaryKey));
     }
+  }
+
+  /** Returns the settings that create a partitioned log from the restores of all its partitions, in order. Blocks. */
+  public static Map<String, String> combinePartitions(ArchiveReader reader, String logName,
+      List<ArchiveRestore> partitions, long attemptId) {
+    String origin = formatPinKey(new ArchiveKeys(logName, "partitions"), 0, attemptId);
+    ArchiveReader.awaitResult(RestorePoint.putPartitionKeys(reader.getStore(), origin,
+        partitions.stream().map(restore -> Objects.requireNonNull(restore.settings.get("archive-origin"))).toList()));
+    Map<String, String> settings = new LinkedHashMap<>(partitions.getFirst().settings);
+    settings.put("archive-origin", origin);
+    return settings;
   }
 
   private static ArchiveRestore storePoint(ArchiveReader reader, Manifest manifest, long toOffset,

@@ -6,6 +6,7 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.model.ArchiveRange;
 import io.tidemark.protocol.model.ArchiveRef;
+import io.tidemark.protocol.model.Grant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * @param snapshotIds the archived stored snapshots; one that was replaced before its upload is not among them
  */
 public record Manifest(ArchiveKeys keys, LogDescriptor descriptor, List<ArchiveRef> roots, long floorOffset,
-    List<Long> snapshotIds, long timeMillis) {
+    List<Long> snapshotIds, long timeMillis, List<Grant> grants) {
   private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
 
   /** Returns the newest manifest of an instance, if it has one. */

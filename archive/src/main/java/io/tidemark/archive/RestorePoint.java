@@ -1,9 +1,13 @@
 package io.tidemark.archive;
 
 import io.tidemark.archive.store.ObjectStore;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.RaftSnapshot;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.codec.Codec;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -12,9 +16,27 @@ import java.util.concurrent.CompletableFuture;
  */
 public record RestorePoint(ArchiveKeys source, long firstOffset, RaftSnapshot checkpoint) {
   private static final Codec<RestorePoint> CODEC = Codec.of(RestorePoint.class);
+  private static final Codec<PartitionKeys> PARTITIONS_CODEC = Codec.of(PartitionKeys.class);
 
-  public static CompletableFuture<RestorePoint> readPoint(ObjectStore store, String key) {
-    return SealedObjects.readValue(store, key, CODEC);
+  /** What {@code archive-origin} names in a partitioned log, whose partitions share their initial settings. */
+  private record PartitionKeys(List<String> keys) {}
+
+  /** Returns the key of the point from which the log or partition {@code descriptor} was restored. */
+  public static CompletableFuture<String> resolveKey(ObjectStore store, LogDescriptor descriptor) {
+    String origin = descriptor.initialSettings().archiveOrigin();
+    OptionalInt partition = Partitions.findIndex(descriptor.name());
+    return partition.isEmpty()
+        ? CompletableFuture.completedFuture(origin)
+        : SealedObjects.readValue(store, origin, PARTITIONS_CODEC)
+            .thenApply(all -> all.keys().get(partition.getAsInt()));
+  }
+
+  public static CompletableFuture<RestorePoint> readPoint(ObjectStore store, LogDescriptor descriptor) {
+    return resolveKey(store, descriptor).thenCompose(key -> SealedObjects.readValue(store, key, CODEC));
+  }
+
+  static CompletableFuture<Void> putPartitionKeys(ObjectStore store, String origin, List<String> keys) {
+    return SealedObjects.putValue(store, origin, PARTITIONS_CODEC, new PartitionKeys(keys));
   }
 
   /** Returns the instance whose {@link ArchiveKeys#getRestoreDirectory} holds {@code key}; empty for any other key. */

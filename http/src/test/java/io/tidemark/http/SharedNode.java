@@ -33,7 +33,8 @@ final class SharedNode implements BeforeAllCallback {
     resources = context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL).computeIfAbsent(Resources.class, _ -> {
       try {
         Path directory = Files.createTempDirectory("tidemark-http");
-        var node = new TestNode(directory, Map.of("archive-roots", directory.resolve("archive").toUri().toString()), true);
+        var node =
+            new TestNode(directory, Map.of("archive-roots", directory.resolve("archive").toUri().toString()), true);
         return new Resources(directory, node, node.createApiClient());
       } catch (IOException e) {
         throw new UncheckedIOException(e);

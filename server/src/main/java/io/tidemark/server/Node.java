@@ -17,6 +17,7 @@ import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.replica.ShutdownHandover;
 import io.tidemark.server.request.MetadataService;
 import io.tidemark.server.request.RequestRouter;
+import io.tidemark.server.runtime.ArchiveResources;
 import io.tidemark.server.runtime.FetchRanges;
 import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.server.runtime.NodeResources;
@@ -53,6 +54,8 @@ public final class Node {
     replicas = new ReplicaManager(config, environment, dataDirectory, services);
     metadata = new MetadataService(replicas, environment, dataDirectory, storedLogs);
     router = new RequestRouter(replicas, metadata);
+    services.archives().setGrantSource(new ArchiveResources.GrantSource(metadata.getAccessStore()::getVersion,
+        metadata.getAccessStore()::listGrantsOn));
     network = environment.network();
     security = new NodeSecurity(config, network, metadata.getAccessStore(), router.createMetadataPort(),
         services.resources(), services.clock()::getTimeMillis);

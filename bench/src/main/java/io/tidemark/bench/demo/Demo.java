@@ -53,7 +53,8 @@ public final class Demo {
   /** Starts {@code cluster}, which the caller closes or keeps, and returns whether every check passed. */
   public boolean run(TemporaryCluster cluster, int basePort) throws IOException, InterruptedException {
     ClusterOptions options = ClusterOptions.DEFAULTS.withBasePort(basePort)
-        .withSettings(Map.of(NodeSetting.DISK_CAPACITY.getKey(), "1GiB"));
+        .withSettings(Map.of(NodeSetting.DISK_CAPACITY.getKey(), "1GiB", NodeSetting.ARCHIVE_ROOTS.getKey(),
+            cluster.getArchiveUri()));
     narrator.beginStep("Start five nodes in three racks");
     boolean canStall = enableFlushStalls(cluster, options.nodeCount());
     cluster.start(options, false, timeout);
@@ -67,7 +68,8 @@ public final class Demo {
       TaskGroup statusTask = TaskGroup.ofPlatformThreads("status", run::recordFailure);
       statusTask.start(() -> printStatusLines(run));
       try {
-        new DemoScenario(run, cluster.getFaults(), narrator, bootstrap, timeout).runSteps(canStall);
+        new DemoScenario(run, cluster.getFaults(), narrator, bootstrap, timeout).runSteps(canStall,
+            cluster.getArchiveUri());
       } catch (TimeoutException | TidemarkException e) {
         run.recordFailure("the scenario stopped: " + e.getMessage());
       }

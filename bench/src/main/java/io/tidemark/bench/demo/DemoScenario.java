@@ -3,8 +3,13 @@ package io.tidemark.bench.demo;
 import io.tidemark.bench.fault.FaultInjector;
 import io.tidemark.bench.load.LoadRun;
 import io.tidemark.bench.load.TaskGroup;
+import io.tidemark.client.AppendSession;
 import io.tidemark.client.ClientOptions;
+import io.tidemark.client.ConsumerRegistration;
+import io.tidemark.client.LogReader;
+import io.tidemark.client.LogRecord;
 import io.tidemark.client.LogStatus;
+import io.tidemark.client.ReadOptions;
 import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
@@ -15,9 +20,12 @@ import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -32,6 +40,8 @@ final class DemoScenario {
   private static final Duration OUTAGE_TIME = Duration.ofSeconds(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int MAJORITY = 3;
+  private static final String ARCHIVED_LOG_NAME = "history";
+  private static final int ARCHIVED_RECORD_COUNT = 24 << 10;
 
   private final LoadRun run;
   private final FaultInjector faults;
@@ -51,7 +61,7 @@ final class DemoScenario {
     logName = run.getFirstLogName();
   }
 
-  void runSteps(boolean canStall) throws IOException, InterruptedException, TimeoutException {
+  void runSteps(boolean canStall, String archiveUri) throws IOException, InterruptedException, TimeoutException {
     narrator.beginStep("Six producers append 2,000 records/s to '" + logName + "'; five consumers read and checkpoint");
     narrator.addNote("A snapshot is published every second, and the log keeps " + Units.formatSize(Demo.RETAIN_BYTES)
         + ". Every answer is verified.");
@@ -66,6 +76,7 @@ final class DemoScenario {
     cutLog(killedEndOffset);
     restartReplicaBehindFloor(killedId, killedEndOffset);
     killMajority();
+    readFromArchive(archiveUri);
   }
 
   private void stallLeaderDisk() throws IOException, InterruptedException, TimeoutException {
@@ -174,6 +185,33 @@ final class DemoScenario {
     narrator.addNote("Three nodes are a majority: the pending appends are acknowledged.");
     TaskGroup.runForEach(nodeIds.subList(1, nodeIds.size()), nodeId -> () -> faults.restartNode(nodeId));
     Thread.sleep(DISPLAY_TIME);
+  }
+
+  private void readFromArchive(String archiveUri) {
+    narrator
+        .beginStep("Log '" + ARCHIVED_LOG_NAME + "' has 8 MiB of disk and an archive; its indexer falls 24 MiB behind");
+    admin.createLog(ARCHIVED_LOG_NAME, Map.of("max-bytes", "8MiB", "archive-uri", archiveUri));
+    admin.registerConsumer(ARCHIVED_LOG_NAME, ConsumerRegistration.fromFloor(Demo.INDEXER_GROUP).withEvictable(true));
+    try (AppendSession session = run.getClient().openSession(ARCHIVED_LOG_NAME)) {
+      for (int index = 0; index < ARCHIVED_RECORD_COUNT; index++) {
+        session.append(null, ByteBuffer.allocate(1024).putInt(index).array());
+      }
+      session.flush();
+    }
+    long localFloorOffset = admin.getLogStatus(ARCHIVED_LOG_NAME).getLocalFloorOffset();
+    int matchCount = 0;
+    try (LogReader reader =
+        run.getClient().openReader(ARCHIVED_LOG_NAME, ReadOptions.fromCheckpoint(Demo.INDEXER_GROUP).follow(false))) {
+      while (!reader.isAtEnd()) {
+        for (LogRecord record : reader.poll(timeout)) {
+          matchCount += ByteBuffer.wrap(Objects.requireNonNull(record.value())).getInt() == matchCount ? 1 : 0;
+        }
+      }
+    }
+    narrator.check(Guarantee.RETENTION, localFloorOffset > 0 && matchCount == ARCHIVED_RECORD_COUNT,
+        "The disks begin at offset "
+            + localFloorOffset + ". The indexer read " + matchCount + " of " + ARCHIVED_RECORD_COUNT
+            + " records in order, the older ones from the archive.");
   }
 
   private void checkNothingCommittedSince(long startNanos) {

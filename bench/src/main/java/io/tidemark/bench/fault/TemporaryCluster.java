@@ -95,6 +95,11 @@ public final class TemporaryCluster implements AutoCloseable {
     faults = new FaultInjector(created, shim, proxies, timeout);
   }
 
+  /** Returns the URI of a directory for archives, which is removed with the cluster. */
+  public String getArchiveUri() {
+    return directory.resolve("archive").toUri().toString();
+  }
+
   public synchronized LocalCluster getCluster() {
     return Objects.requireNonNull(cluster, "the cluster has not been started");
   }

@@ -4,6 +4,7 @@ import io.tidemark.api.Results;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveRestore;
+import io.tidemark.archive.Manifest;
 import io.tidemark.cli.command.ArchiveOptions;
 import io.tidemark.cli.command.ClientCommand;
 import io.tidemark.cli.command.CommandFailure;
@@ -13,13 +14,18 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.core.retention.PendingRestore;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.LogSettings;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -29,6 +35,8 @@ import picocli.CommandLine.Parameters;
 
 /** {@code tidemark log restore} and {@code tidemark cluster restore}. */
 public final class RestoreCommands {
+  private static final SecureRandom RANDOM = new SecureRandom();
+
   private RestoreCommands() {}
 
   /** Prepares each restore in the archive, and completes it by creating the log. */
@@ -44,7 +52,8 @@ public final class RestoreCommands {
         description = "Replaces an archived log setting, such as max-bytes on smaller disks. Repeatable.")
     private List<String> assignments = new ArrayList<>();
 
-    final void restoreLog(TidemarkClient client, ArchiveReader reader, ArchiveKeys source, long toOffset) {
+    /** Returns the log's archived grants. */
+    final List<Grant> restoreLog(TidemarkClient client, ArchiveReader reader, String logName, long toOffset) {
       Map<String, String> changes = parseAssignments(assignments);
       if (changes.containsKey("archive-uri") || changes.containsKey("archive-origin")) {
         throw createUsageError("--set cannot change archive-uri or archive-origin of a restored log");
@@ -53,11 +62,45 @@ public final class RestoreCommands {
       Identity identity = client.getAccess().listAccess().identity();
       String actor = identity.kind() == Identity.Kind.UNRESTRICTED ? ClientOptions.builder().build().getActor()
           : identity.getActor();
-      ArchiveRestore restore =
-          ArchiveRestore.prepareRestore(reader, source, toOffset, new PendingRestore(actor, reason),
-              new SecureRandom().nextLong());
-      restore.settings().forEach(changes::putIfAbsent);
-      client.getAdmin().createLog(source.logName(), changes, restore.firstOffset());
+      List<Manifest> manifests = selectPartitions(reader, logName);
+      int partitionCount = manifests.getFirst().descriptor().partitionCount();
+      if (partitionCount > 0 && toOffset != Long.MAX_VALUE) {
+        throw createUsageError("--to does not apply to a partitioned log");
+      }
+      long attemptId = RANDOM.nextLong();
+      List<ArchiveRestore> restores = manifests.stream().map(manifest -> ArchiveRestore.prepareRestore(reader,
+          manifest.keys(), toOffset, new PendingRestore(actor, reason), attemptId)).toList();
+      long firstOffset = restores.getFirst().firstOffset();
+      if (partitionCount == 0) {
+        restores.getFirst().settings().forEach(changes::putIfAbsent);
+        client.getAdmin().createLog(logName, changes, firstOffset);
+      } else {
+        ArchiveRestore.combinePartitions(reader, logName, restores, attemptId).forEach(changes::putIfAbsent);
+        client.getAdmin().createPartitionedLog(logName, partitionCount, changes, Optional.of(firstOffset));
+      }
+      for (int index = 0; index < restores.size(); index++) {
+        printRestore(manifests.get(index).keys(), restores.get(index));
+      }
+      return manifests.getFirst().grants();
+    }
+
+    /** Returns the manifest of an unpartitioned log, or those of all partitions, whose log ids are consecutive. */
+    private List<Manifest> selectPartitions(ArchiveReader reader, String logName) {
+      Manifest first =
+          reader.selectManifest(List.of(logName, Partitions.formatName(logName, 0)), archive.getInstance());
+      List<Manifest> manifests = new ArrayList<>(List.of(first));
+      while (manifests.size() < first.descriptor().partitionCount()) {
+        String name = Partitions.formatName(logName, manifests.size());
+        long logId = first.descriptor().logId() + manifests.size();
+        manifests.add(reader.listManifests(name).stream().filter(manifest -> manifest.descriptor().logId() == logId)
+            .max(Comparator.comparingLong(manifest -> manifest.getRange().lastIndex()))
+            .orElseThrow(
+                () -> new CommandFailure(ErrorCode.UNKNOWN_LOG.name(), "the archive lacks partition " + name)));
+      }
+      return manifests;
+    }
+
+    private void printRestore(ArchiveKeys source, ArchiveRestore restore) {
       getOutput().printResult(
           Results.createLogResult(source.logName()).put("restored", true).put("instance", source.instance())
               .put("end_offset", restore.endOffset()).put("lost_snapshots", restore.lostSnapshots()),
@@ -68,12 +111,13 @@ public final class RestoreCommands {
     }
 
     static Set<String> listExistingNames(TidemarkClient client) {
-      return client.getAdmin().listLogs().stream().map(Response.LogLocation::name).collect(Collectors.toSet());
+      return client.getAdmin().listLogs().stream().map(Response.LogLocation::name).map(Partitions::getLogName)
+          .collect(Collectors.toSet());
     }
   }
 
   @Command(name = "restore", description = "Create a log from its archive, with its offsets, sessions, consumers, "
-      + "snapshots, decisions and settings. Its records stay in the archive.")
+      + "snapshots, decisions, settings and grants. Its records stay in the archive.")
   static final class RestoreLog extends RestoreCommand {
     @Parameters(paramLabel = "LOG", converter = Converters.LogNameConverter.class, description = "The log's name.")
     private String logName = "";
@@ -89,7 +133,9 @@ public final class RestoreCommands {
             "log '" + logName + "' exists; delete it, or restore into another cluster");
       }
       archive.useArchive(
-          reader -> restoreLog(client, reader, reader.selectManifest(logName, archive.getInstance()).keys(), toOffset));
+          reader -> restoreLog(client, reader, Names.requireValidLogName("log name", logName), toOffset)
+              .forEach(grant -> client.getAccess()
+                  .addGrant(new Grant(grant.user(), grant.right(), logName, grant.consumerPattern()))));
     }
   }
 
@@ -100,12 +146,12 @@ public final class RestoreCommands {
     protected void run(TidemarkClient client) {
       Set<String> existingNames = listExistingNames(client);
       archive.useArchive(reader -> archive.listManifests(reader, reader.listLogNames()).stream()
-          .map(manifest -> manifest.keys().logName()).distinct().forEach(name -> {
+          .map(manifest -> Partitions.getLogName(manifest.keys().logName())).distinct().forEach(name -> {
             if (existingNames.contains(name)) {
               getOutput().printResult(Results.createLogResult(name).put("restored", false),
                   "Skipped log " + name + ", which exists.");
             } else {
-              restoreLog(client, reader, reader.selectManifest(name, archive.getInstance()).keys(), Long.MAX_VALUE);
+              restoreLog(client, reader, name, Long.MAX_VALUE).forEach(client.getAccess()::addGrant);
             }
           }));
     }

@@ -5,15 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.tidemark.archive.ArchiveReader;
+import io.tidemark.archive.ArchiveVerifier;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.archive.store.ObjectStores;
 import io.tidemark.archive.store.S3Options;
 import io.tidemark.client.AppendSession;
+import io.tidemark.client.ClientOptions;
 import io.tidemark.client.LogRecord;
 import io.tidemark.client.LogStatus;
 import io.tidemark.client.Projection;
 import io.tidemark.client.ProjectionOptions;
 import io.tidemark.client.ProjectionRunner;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.transport.tls.TlsContext;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -29,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,6 +115,43 @@ class ArchiveIT {
       assertThat(runProjection(cluster, "ledger").recordCount).isEqualTo(RECORD_COUNT);
       awaitArchive(cluster);
       assertThat(cluster.runCommand("archive verify" + archive).expectObjects()).hasSize(2);
+    }
+  }
+
+  @Test
+  void partitionedLogIsRestoredWithItsGrantsAndDecisionPages(@TempDir Path directory) throws IOException {
+    String uri = directory.toUri().toString();
+    String options =
+        "--tls --nodes 1 --racks 1 --set archive-roots=" + uri + " --base-port " + TestCluster.findBasePort();
+    List<String> records;
+    try (var original = new TestCluster(options); var stores = new ObjectStores(new S3Options("", "", "", ""))) {
+      original.runCommand("log create orders --partitions 2 --set archive-interval=200ms --set archive-uri=" + uri)
+          .expectSuccess();
+      original.runCommand("a=1\nb=2\nc=3\nd=4\ne=5\n".getBytes(UTF_8), "append orders --key-separator =")
+          .expectSuccess();
+      records = original.runCommand("read orders").expectSuccess().lines().toList();
+      try (var client = TidemarkClient.connect(original.getLocalCluster().getBootstrap(),
+          ClientOptions.builder()
+              .tls(TlsContext.loadForClient(original.getLocalCluster().findAdminFiles().orElseThrow())).build())) {
+        for (int count = 10; count < 80; count++) {
+          client.getAdmin().updateSettings("orders:0", Map.of("snapshots-per-kind", Integer.toString(count)));
+        }
+      }
+      var reader = new ArchiveReader(stores.openStore(uri));
+      waitUntil(() -> reader.listManifests("orders:0").stream()
+          .anyMatch(manifest -> ArchiveVerifier.verifyInstance(reader, manifest).decisionCount() == 70));
+      original.runCommand("access grant auditor read *").expectSuccess();
+      waitUntil(() -> Stream.of("orders:0", "orders:1")
+          .allMatch(name -> reader.listManifests(name).stream().anyMatch(manifest -> !manifest.grants().isEmpty())));
+    }
+
+    try (var restored = new TestCluster(options)) {
+      assertThat(restored.runCommand("log restore orders --json --reason fire --uri", uri).expectObjects()).hasSize(2);
+
+      assertThat(restored.runCommand("read orders").expectSuccess().lines()).hasSize(5).hasSameElementsAs(records);
+      assertThat(restored.runCommand("access list --json").expectObject().path("log_pattern").asString())
+          .isEqualTo(LOG_NAME);
+      assertThat(restored.runCommand("retention export orders:0").expectObjects()).hasSize(71);
     }
   }
 

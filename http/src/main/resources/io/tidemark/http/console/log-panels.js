@@ -11,6 +11,7 @@ const DECISION_SEVERITIES = { eviction: 'warning', refusal_start: 'critical', di
 
 export function getSeverity(retention) {
   if (retention.refusing_appends) return 'critical';
+  if (retention.archive?.problem) return 'warning';
   const millis = Math.min(retention.millis_until_refusal ?? Infinity, retention.millis_until_eviction ?? Infinity);
   return millis < WARNING_MILLIS ? 'warning' : 'good';
 }
@@ -34,7 +35,13 @@ export function renderForecast(retention) {
       thresholds.map(([, bytes]) => createSvg('line', { x1: getPercentage(bytes), x2: getPercentage(bytes), y2: 20 }))),
     createTable(['Action', 'At#', 'When#'],
       thresholds.map(([action, bytes, millis]) => [action, formatSize(bytes), formatTimeUntil(millis)])),
+    retention.archive && renderArchive(retention.archive),
     createNote(retention.next_action)];
+}
+
+function renderArchive(archive) {
+  return createTable(['Archive', 'Up to#', 'Lag#'],
+    [[createClippedText(archive.uri), formatInteger(archive.archived_offset), formatDuration(archive.lag_millis)]]);
 }
 
 export function renderHolders({ holders, retain_bytes: retainBytes }) {

@@ -7,6 +7,7 @@ import io.tidemark.archive.RestorePoint;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.retention.ArchiveState;
 import io.tidemark.core.retention.BlobNames;
 import io.tidemark.protocol.ErrorCode;
@@ -15,12 +16,12 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.model.ArchiveRef;
+import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.server.runtime.ArchiveResources;
 import io.tidemark.server.service.ReplicaAccess;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -43,23 +44,27 @@ public record ArchiveAccess(ReplicaAccess replica, ArchiveResources resources, R
     }, onFailure);
   }
 
-  /** Returns the instance from which the log was restored. */
-  public Optional<ArchiveKeys> findRestoreSource() {
-    return RestorePoint.parseSource(replica.context().descriptor().initialSettings().archiveOrigin());
+  /** Returns whether the log was restored from an archive. */
+  public boolean isRestored() {
+    return !replica.context().descriptor().initialSettings().archiveOrigin().isEmpty();
   }
 
-  /** Answers as a peer answers {@link SnapshotRequest.ReadBlobChunk}, from {@link #findRestoreSource}. */
+  /**
+   * Answers as a peer answers {@link SnapshotRequest.ReadBlobChunk}, from the instance that the log was restored from.
+   */
   public void readOriginalBlob(String name, Optional<String> hash, long position, BiConsumer<Response, byte[]> onRead) {
-    ArchiveKeys keys = findRestoreSource().orElseThrow();
-    OptionalLong pageIndex = BlobNames.parsePageIndex(name);
-    Optional<String> key = pageIndex.isPresent()
-        ? hash.map(known -> keys.formatDecisionKey(pageIndex.getAsLong(), known))
-        : replica.getState().getSnapshots().findSnapshot(BlobNames.parseSnapshotId(name).orElse(0))
-            .map(keys::formatSnapshotKey);
-    runOnStore(replica.context().descriptor().initialSettings().archiveUri(),
-        store -> key.map(known -> CompletableFuture.completedFuture(new ArchivedBlob(store, known)))
-            .orElseGet(() -> ArchivedBlob.findDecisionPage(store, keys, pageIndex.orElseThrow()))
-            .thenCompose(blob -> blob.readBytes(position, Limits.MAX_SNAPSHOT_CHUNK_BYTES)),
+    LogDescriptor descriptor = replica.context().descriptor();
+    Optional<SnapshotInfo> snapshot =
+        replica.getState().getSnapshots().findSnapshot(BlobNames.parseSnapshotId(name).orElse(0));
+    runOnStore(descriptor.initialSettings().archiveUri(),
+        store -> RestorePoint.resolveKey(store, descriptor).thenCompose(pointKey -> {
+          ArchiveKeys keys = RestorePoint.parseSource(pointKey).orElseThrow();
+          long pageIndex = BlobNames.parsePageIndex(name).orElse(0);
+          return snapshot.map(keys::formatSnapshotKey)
+              .or(() -> hash.map(known -> keys.formatDecisionKey(pageIndex, known)))
+              .map(key -> CompletableFuture.completedFuture(new ArchivedBlob(store, key)))
+              .orElseGet(() -> ArchivedBlob.findDecisionPage(store, keys, pageIndex));
+        }).thenCompose(blob -> blob.readBytes(position, Limits.MAX_SNAPSHOT_CHUNK_BYTES)),
         chunk -> onRead.accept(Response.DONE, chunk), failure -> onRead.accept(failure, new byte[0]));
   }
 

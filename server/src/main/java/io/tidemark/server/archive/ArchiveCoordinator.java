@@ -16,7 +16,9 @@ import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.ArchiveMessage;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.ArchiveRef;
+import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.server.runtime.ArchiveResources;
 import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.service.ReplicaAccess;
 import java.util.ArrayDeque;
@@ -25,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -63,6 +66,9 @@ final class ArchiveCoordinator {
   private long commitRetryNanos;
   private OptionalLong firstFailureNanos = OptionalLong.empty();
   private boolean problemReported;
+  private List<Grant> grants = List.of();
+  private long grantVersion;
+  private long grantCheckNanos;
 
   ArchiveCoordinator(ArchiveAccess archive, Leader leader) {
     this.archive = archive;
@@ -80,6 +86,7 @@ final class ArchiveCoordinator {
     // The previous leader may have waited for most of an interval.
     intervalStartNanos = replica.getNanoTime() - getIntervalNanos();
     commitRetryNanos = replica.getNanoTime();
+    grantCheckNanos = replica.getNanoTime();
   }
 
   /** Returns false once the leadership, the archive or the log has ended. */
@@ -100,6 +107,8 @@ final class ArchiveCoordinator {
       return OptionalLong.of(replica.getNanoTime());
     }
     return Deadlines.findEarliest(cleaner.getDeadlineNanos(),
+        Deadlines.createIf(replica.context().config().security().tlsFiles().isPresent(),
+            grantCheckNanos + getIntervalNanos()),
         Deadlines.createIf(dueIndex > plannedIndex, intervalStartNanos + getIntervalNanos()));
   }
 
@@ -107,12 +116,28 @@ final class ArchiveCoordinator {
     if (!isCurrent()) {
       return;
     }
+    refreshGrants();
     planEntryTasks();
     entryTasks.forEach(dispatcher::continueTask);
     if (!entryTasks.isEmpty() && continueBlobTasks() && !committing && replica.getNanoTime() - commitRetryNanos >= 0) {
       commitUploads();
     }
     cleaner.runDueWork();
+  }
+
+  /** Grants are not entries of this log, so a change causes an upload of the last commit's own entry. */
+  private void refreshGrants() {
+    grantCheckNanos = replica.getNanoTime();
+    ArchiveResources.GrantSource source = archive.resources().getGrantSource();
+    long version = source.getVersion().getAsLong();
+    if (version != grantVersion && !committing) {
+      grantVersion = version;
+      List<Grant> current = source.listGrants().apply(replica.context().descriptor().name());
+      if (!Set.copyOf(current).equals(Set.copyOf(grants))) {
+        grants = current;
+        markDue(replica.getVisibleTail().getIndex());
+      }
+    }
   }
 
   private void markDue(long index) {
@@ -188,7 +213,7 @@ final class ArchiveCoordinator {
     var index = IndexExtension.appendObjects(state.roots(), objects, keys, term, archive.random().nextLong());
     List<Long> snapshotIds = listPlannedSnapshots().stream().map(SnapshotInfo::snapshotId).toList();
     var manifest = new Manifest(keys, replica.context().descriptor(), index.roots(),
-        replica.getState().getFloor().offset(), snapshotIds, replica.context().replica().getTimeMillis());
+        replica.getState().getFloor().offset(), snapshotIds, replica.context().replica().getTimeMillis(), grants);
     String manifestName = ArchiveKeys.formatName(term, ++manifestCount);
     var command = new LeaderCommand.CommitArchive(epoch, state.archived().index(), index.keptRootCount(),
         index.listAddedRoots(), snapshotIds,

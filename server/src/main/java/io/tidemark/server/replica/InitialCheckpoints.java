@@ -21,7 +21,7 @@ final class InitialCheckpoints {
   static CompletableFuture<RaftSnapshot> loadCheckpoint(LogDescriptor descriptor, ArchiveResources archives) {
     LogSettings settings = descriptor.initialSettings();
     return CompletableFuture.completedFuture(settings.archiveUri()).thenApply(archives::openStore)
-        .thenCompose(store -> RestorePoint.readPoint(store, settings.archiveOrigin())).thenApply(point -> {
+        .thenCompose(store -> RestorePoint.readPoint(store, descriptor)).thenApply(point -> {
           if (point.firstOffset() != descriptor.firstOffset()) {
             throw new IllegalArgumentException(
                 "the archived log starts at offset " + point.firstOffset() + ", not at " + descriptor.firstOffset());

@@ -3,18 +3,25 @@ package io.tidemark.server.runtime;
 import io.tidemark.archive.AsyncSemaphore;
 import io.tidemark.archive.SliceCache;
 import io.tidemark.archive.store.ObjectStore;
+import io.tidemark.protocol.model.Grant;
 import io.tidemark.server.config.ArchiveConfig;
+import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** The stores of a node, and the memory that the archives of all its logs share. Thread-safe. */
 public final class ArchiveResources {
   private static final long MAX_SHARE_BYTES = 64 << 20;
   private static final int HEAP_DIVISOR = 8;
 
+  /** The node's copy of the grants, by log name, and a number that changes with it. */
+  public record GrantSource(LongSupplier getVersion, Function<String, List<Grant>> listGrants) {}
+
   private final ArchiveConfig config;
   private final Function<String, ObjectStore> stores;
   private final SliceCache cache;
   private final AsyncSemaphore uploadMemory;
+  private volatile GrantSource grantSource = new GrantSource(() -> 0, _ -> List.of());
 
   public ArchiveResources(ArchiveConfig config, NodeEnvironment environment) {
     this.config = config;
@@ -37,5 +44,13 @@ public final class ArchiveResources {
   /** Returns the limit on the bytes of the uploads in progress. */
   public AsyncSemaphore getUploadMemory() {
     return uploadMemory;
+  }
+
+  public GrantSource getGrantSource() {
+    return grantSource;
+  }
+
+  public void setGrantSource(GrantSource source) {
+    grantSource = source;
   }
 }

@@ -1,12 +1,15 @@
 package io.tidemark.server.security;
 
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.AccessChange;
+import io.tidemark.protocol.model.Grant;
 import io.tidemark.storage.io.StorageContext;
 import io.tidemark.storage.io.ValueFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +98,17 @@ public final class AccessStore {
       policy.restoreImage(image);
       modified = true;
     }
+  }
+
+  /** Returns a number that changes with the result of {@link #listGrantsOn}. */
+  public long getVersion() {
+    return complete ? policy.getNextOffset() : 0;
+  }
+
+  /** Returns the grants that apply to a log or partition; none until the copy is complete. */
+  public List<Grant> listGrantsOn(String name) {
+    return policy.createImage().grants().stream()
+        .filter(grant -> complete && Grant.matchesPattern(grant.logPattern(), Partitions.getLogName(name))).toList();
   }
 
   /** Returns whether this process has read the metadata log to its end. */

@@ -87,7 +87,7 @@ final class BlobFetch {
   }
 
   private int countSources() {
-    return peers.size() + (archive.findRestoreSource().isPresent() ? 1 : 0);
+    return peers.size() + (archive.isRestored() ? 1 : 0);
   }
 
   private void handleResponse(Response response, byte[] chunk) {

@@ -63,7 +63,8 @@ final class ArchiveIsComplete extends Invariant {
     require(log.getRetention().snapshots().stream().map(SnapshotInfo::snapshotId).noneMatch(lostIds::contains),
         "the archive lacks a retained snapshot among %s", lostIds);
     long floorOffset = log.getRetention().floorOffset();
-    reader.visitEntries(new Manifest(newest.keys(), newest.descriptor(), archive.roots(), floorOffset, List.of(), 0),
+    reader.visitEntries(
+        new Manifest(newest.keys(), newest.descriptor(), archive.roots(), floorOffset, List.of(), 0, List.of()),
         floorOffset, entry -> {
           require(ByteBufUtil.equals(entry.frame(), log.getEntry(entry.getIndex()).frame()),
               "the archive has %s, which is not committed", entry.header());
