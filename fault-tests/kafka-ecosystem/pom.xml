@@ -9,16 +9,17 @@
   <version>0</version>
   <packaging>pom</packaging>
 
+  <!-- This release of Debezium needs a class that Kafka 4.4 lacks. -->
   <dependencies>
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-tools</artifactId>
-      <version>4.4.0</version>
+      <version>4.1.0</version>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-streams</artifactId>
-      <version>4.4.0</version>
+      <version>4.1.0</version>
     </dependency>
     <dependency>
       <groupId>io.debezium</groupId>
