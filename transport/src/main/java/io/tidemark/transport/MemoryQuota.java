@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemoryQuota {
   /** The number of consecutive checks without progress, one second apart, after which a holder is stalled. */
-  static final int STALL_CHECK_COUNT = 10;
+  public static final int STALL_CHECK_COUNT = 10;
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_SMALL_BYTES = 2 << 20;
 
@@ -30,12 +30,19 @@ public final class MemoryQuota {
 
   private final long classCapacityBytes;
   private final EventLoop timerLoop;
+  private final int stallCheckCount;
   private final SizeClass small = new SizeClass();
   private final SizeClass large = new SizeClass();
   private boolean checkScheduled;
 
   /** {@code timerLoop} runs the checks for stalled holders. */
   public MemoryQuota(long capacityBytes, EventLoop timerLoop) {
+    this(capacityBytes, timerLoop, STALL_CHECK_COUNT);
+  }
+
+  /** Creates a quota whose holders are stalled after {@code stallCheckCount} seconds without progress. */
+  public MemoryQuota(long capacityBytes, EventLoop timerLoop, int stallCheckCount) {
+    this.stallCheckCount = stallCheckCount;
     classCapacityBytes = capacityBytes / 2;
     this.timerLoop = timerLoop;
   }
@@ -135,7 +142,7 @@ public final class MemoryQuota {
     }
 
     /**
-     * Runs {@code stallAction} if {@code progress} does not increase for 10 s while others wait. Both are called on the
+     * Runs {@code stallAction} if {@code progress} stops increasing while others wait. Both are called on the
      * quota's loop. Call it once the reservation is granted.
      */
     public void watchProgress(LongSupplier progress, Runnable stallAction) {
@@ -207,7 +214,7 @@ public final class MemoryQuota {
       long progress = getProgress.getAsLong();
       idleCheckCount = progress > lastProgress ? 0 : idleCheckCount + 1;
       lastProgress = progress;
-      return idleCheckCount >= STALL_CHECK_COUNT;
+      return idleCheckCount >= stallCheckCount;
     }
   }
 }

@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReadProxy {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReadProxy.class);
+  /** A proxy has a seventh of a node's memory for readers, so far fewer paused ones use it up. */
+  private static final int READ_STALL_SECONDS = 2;
   private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   /** Stripes get twice this, which covers 200 ms of a 150 MB/s log. */
   private static final int UPSTREAM_WINDOW_BYTES = 16 << 20;
@@ -47,7 +49,7 @@ public final class ReadProxy {
     // It has its own connections, so that new records never wait behind old ones.
     backlogClient = new AsyncClient(network, loop, config.bootstrap(),
         options.readWindowBytes(BacklogCursors.WINDOW_BYTES).build(), new SplittableRandom(random.nextLong()));
-    resources = new NodeResources(limits, loop);
+    resources = new NodeResources(limits, loop, READ_STALL_SECONDS);
     security = new ProxySecurity(config, network.getCredentials().tls(), client, resources);
     announcer = new Announcer(client);
     context = new ProxyContext(config, client, new TailCache.Budget(config.tailCacheBytes()),

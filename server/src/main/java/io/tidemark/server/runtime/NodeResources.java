@@ -30,10 +30,15 @@ public final class NodeResources {
   private final Map<EventLoop, DecompressionScheduler> schedulersByLoop = new ConcurrentHashMap<>();
 
   public NodeResources(ResourceLimits limits, EventLoop timerLoop) {
+    this(limits, timerLoop, MemoryQuota.STALL_CHECK_COUNT);
+  }
+
+  /** A reader that holds memory for which others wait is disconnected after {@code readStallSeconds}. */
+  public NodeResources(ResourceLimits limits, EventLoop timerLoop, int readStallSeconds) {
     this.limits = limits;
     replicationMemory = new AtomicReplicationMemory(limits.directBytes() / 8, limits.heapBytes() / 8);
     requestQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop);
-    readQuota = new MemoryQuota(limits.directBytes() / 4, timerLoop);
+    readQuota = new MemoryQuota(limits.directBytes() / 4, timerLoop, readStallSeconds);
     catalogReadQuota = new MemoryQuota(Long.MAX_VALUE, timerLoop);
     httpReceiveQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop);
     httpRecordQuota = new MemoryQuota(limits.heapBytes() / 4, timerLoop);
