@@ -2,6 +2,7 @@ package io.tidemark.bench.load;
 
 import io.tidemark.bench.workload.WeightedSampler;
 import io.tidemark.bench.workload.Workload;
+import io.tidemark.protocol.Partitions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -80,9 +81,15 @@ final class Pacer {
         if (!parkUntil((long) timeNanos)) {
           return;
         }
-        producers.get(sampler.drawIndex(random)).appendRecord(logs.drawIndex(random), key, value, (long) timeNanos);
+        producers.get(sampler.drawIndex(random)).appendRecord(selectLog(key), key, value, (long) timeNanos);
       }
     }
+  }
+
+  private int selectLog(byte[] key) {
+    return context.workload.partitioned()
+        ? Partitions.computePartition(key, context.logs.size())
+        : logs.drawIndex(random);
   }
 
   /** Returns false if the load stopped before {@code timeNanos}. */

@@ -6,6 +6,7 @@ import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.LogSettings;
@@ -52,7 +53,9 @@ final class RunLogs {
     LogSettings settings = LogSettings.DEFAULTS.withChanges(context.options.logSettings());
     RandomGenerator random = new SplittableRandom(identity.tagSeed);
     for (int index = 0; index < context.workload.logs().count(); index++) {
-      String name = identity.logPrefix + "-" + index;
+      String name = context.workload.partitioned()
+ ? Partitions.formatName(identity.logPrefix, index)
+ : identity.logPrefix + "-" + index;
       LogVerifier history = new LogVerifier(name, random.nextInt(), context.violations);
       context.logs.add(new BenchLog(name, history,
           new RetentionVerifier(history,
@@ -123,7 +126,10 @@ final class RunLogs {
     ignoreIfRemoved(() -> {
       admin.listConsumers(name)
           .forEach(consumer -> ignoreIfRemoved(() -> admin.unregisterConsumer(name, consumer.name())));
-      admin.deleteLog(name);
+      // A partitioned log is deleted once its last partition has no consumers.
+      if (!context.workload.partitioned() || name.equals(context.logs.getLast().name())) {
+        admin.deleteLog(Partitions.getLogName(name));
+      }
     });
   }
 
@@ -141,6 +147,11 @@ final class RunLogs {
   private synchronized void createLogs(List<String> names) {
     if (deleted) {
       throw TidemarkException.of(ErrorCode.CLOSED, "the run was cancelled");
+    }
+    if (context.workload.partitioned()) {
+      admin.createPartitionedLog(Partitions.getLogName(names.getFirst()), names.size(), context.options.logSettings());
+      createdNames.addAll(names);
+      return;
     }
     try {
       admin.createLogs(names, context.options.logSettings());

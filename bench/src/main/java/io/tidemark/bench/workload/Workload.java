@@ -16,11 +16,12 @@ import java.util.stream.Stream;
  * @param rateSteps in the order of their start times
  * @param diskCapacityBytes the capacity of each node of a local cluster, if the file sets it
  * @param snapshots absent if the file does not set it
+ * @param partitioned whether {@code logs} are the partitions of one log, which the keys select
  */
 public record Workload(long seed, long durationNanos, long warmupNanos, PayloadKind payload, Compression compression,
     Population logs, Population producers, Population keys, List<RateStep> rateSteps, List<RecordSize> recordSizes,
     List<ReaderGroup> readerGroups, Optional<Long> diskCapacityBytes, Optional<Snapshots> snapshots,
-    List<Fault> faults) {
+    List<Fault> faults, boolean partitioned) {
   /** The content of record values. */
   public enum PayloadKind {
     RANDOM, JSON
@@ -95,7 +96,7 @@ public record Workload(long seed, long durationNanos, long warmupNanos, PayloadK
   /** Returns this workload with snapshots, so that retention runs even if the file does not set them. */
   public Workload withDefaultSnapshots() {
     return new Workload(seed, durationNanos, warmupNanos, payload, compression, logs, producers, keys, rateSteps,
-        recordSizes, readerGroups, diskCapacityBytes, snapshots.or(() -> Optional.of(Snapshots.DEFAULTS)), faults);
+        recordSizes, readerGroups, diskCapacityBytes, snapshots.or(() -> Optional.of(Snapshots.DEFAULTS)), faults, partitioned);
   }
 
   public boolean hasFault(Fault.Kind kind) {

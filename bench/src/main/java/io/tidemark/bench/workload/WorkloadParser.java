@@ -11,6 +11,7 @@ import io.tidemark.bench.workload.Workload.Snapshots;
 import io.tidemark.bench.workload.Workload.StartPosition;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.record.Compression;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -54,16 +55,21 @@ public final class WorkloadParser {
     if (warmupNanos >= durationNanos) {
       throw root.createException("warmup_s", "less than duration_s=" + durationNanos / 1e9);
     }
+    int partitionCount = (int) root.getLong("partitions", 0, 1, Partitions.MAX_COUNT);
+    Population logs = parsePopulation(root.getObject("logs"), 1, MAX_LOGS, 0);
+    if (partitionCount > 0 && logs.count() > 1) {
+      throw root.createException("partitions", "absent with logs.count=" + logs.count());
+    }
     JsonFields disk = root.getObject("disk");
     Workload workload = new Workload(root.getLong("seed", 1, Long.MIN_VALUE, Long.MAX_VALUE), durationNanos,
         warmupNanos, root.getEnum("payload", PayloadKind.RANDOM), root.getEnum("compression", Compression.NONE),
-        parsePopulation(root.getObject("logs"), 1, MAX_LOGS, 0),
+        partitionCount == 0 ? logs : new Population(partitionCount, 0),
         parsePopulation(root.getObject("producers"), 60, MAX_CLIENTS, 1),
         parsePopulation(root.getObject("keys"), 100_000, MAX_KEYS, 1),
         parseRateSteps(root), parseRecordSizes(root), parseReaderGroups(root),
         Optional.of(disk.getLong("capacity_bytes", 0, 1 << 20, 1L << 50)).filter(bytes -> bytes > 0),
         root.has("snapshots") ? Optional.of(parseSnapshots(root.getObject("snapshots"))) : Optional.empty(),
-        root.getList("faults", WorkloadParser::parseFault));
+        root.getList("faults", WorkloadParser::parseFault), partitionCount > 0);
     root.findUnreadPaths().forEach(path -> warnings.accept("the workload field " + Names.quote(path) + " is ignored"));
     workload.faults().stream().filter(fault -> fault.startNanos() >= durationNanos).forEach(fault -> warnings
         .accept("the fault with at_s=" + fault.startNanos() / 1e9 + " is ignored: duration_s=" + durationNanos / 1e9));
