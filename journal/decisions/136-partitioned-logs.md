@@ -23,3 +23,14 @@ Only the chosen designs were built; the others were rejected by reasoning.
 
 - The deletion entry of later partitions ignores consumers. At first any log accepted that flag; `HostileRequestTest` deleted an
   ordinary log with it.
+- The record of 4,096 partitions has 147,662 bytes, and the metadata log refused values above 128 KiB. Each retry then restarted the
+  controller. The limit is now 256 KiB.
+
+## Measurements
+
+One run each on a loaded machine, with five nodes and 100,000 keyed records. Times are in seconds, and include the start of the command.
+
+| Partitions | `log create` | `append` | `read` | HTTP read | kcat read | `log delete` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 | 1.3 | 1.4 | 1.2 | 1.3 | 1.3 | 0.5 |
+| 500 | 4.9 | 1.2 | 1.9 | 0.4 | 1.2 | 0.6 |

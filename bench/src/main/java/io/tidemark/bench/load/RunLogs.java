@@ -54,8 +54,8 @@ final class RunLogs {
     RandomGenerator random = new SplittableRandom(identity.tagSeed);
     for (int index = 0; index < context.workload.logs().count(); index++) {
       String name = context.workload.partitioned()
- ? Partitions.formatName(identity.logPrefix, index)
- : identity.logPrefix + "-" + index;
+          ? Partitions.formatName(identity.logPrefix, index)
+          : identity.logPrefix + "-" + index;
       LogVerifier history = new LogVerifier(name, random.nextInt(), context.violations);
       context.logs.add(new BenchLog(name, history,
           new RetentionVerifier(history,

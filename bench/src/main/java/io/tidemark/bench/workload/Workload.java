@@ -96,7 +96,8 @@ public record Workload(long seed, long durationNanos, long warmupNanos, PayloadK
   /** Returns this workload with snapshots, so that retention runs even if the file does not set them. */
   public Workload withDefaultSnapshots() {
     return new Workload(seed, durationNanos, warmupNanos, payload, compression, logs, producers, keys, rateSteps,
-        recordSizes, readerGroups, diskCapacityBytes, snapshots.or(() -> Optional.of(Snapshots.DEFAULTS)), faults, partitioned);
+        recordSizes, readerGroups, diskCapacityBytes, snapshots.or(() -> Optional.of(Snapshots.DEFAULTS)), faults,
+        partitioned);
   }
 
   public boolean hasFault(Fault.Kind kind) {

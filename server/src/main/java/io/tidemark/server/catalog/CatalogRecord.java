@@ -15,6 +15,8 @@ import java.util.Optional;
 /** The value of a record in the metadata log. Its encoding is a disk format. */
 public sealed interface CatalogRecord {
   Codec<CatalogRecord> CODEC = Codec.of(CatalogRecord.class);
+  /** Bounds the memory for decoding. The largest record, a creation of 4,096 partitions, has 144 KiB plus nonces. */
+  int MAX_ENCODED_BYTES = 256 << 10;
 
   /**
    * Creates a log whose id is the record's offset plus 1 plus {@code idBase}, unless the name is taken.

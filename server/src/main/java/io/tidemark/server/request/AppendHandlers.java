@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.state.Proposal;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -90,7 +89,7 @@ final class AppendHandlers {
    */
   private static void validateCatalogRecords(ByteBuf batch) {
     for (RecordCursor cursor = new RecordCursor(batch.nioBuffer()); cursor.advance();) {
-      if (cursor.getValueLength() < 0 || cursor.getValueLength() > Limits.MAX_REQUEST_MESSAGE_BYTES) {
+      if (cursor.getValueLength() < 0 || cursor.getValueLength() > CatalogRecord.MAX_ENCODED_BYTES) {
         throw new MalformedDataException("a value of length " + cursor.getValueLength() + " is not a record of log "
             + MetadataLogDefinition.NAME);
       }
