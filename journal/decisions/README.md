@@ -67,3 +67,4 @@
 | [127 A node's failure as one event](127-node-failure-as-one-event.md) | Designated successors, shared vote flushes, and leader discovery |
 | [136 Partitioned logs](136-partitioned-logs.md) | Addressing, atomic creation and deletion, and compacted topics |
 | [140 Snapshot quota](140-snapshot-quota.md) | Space that records cannot use, and max-min fairness between logs |
+| [141 Archive](141-archive.md) | Objects, the index tree, the order of manifest and commit, and restores |

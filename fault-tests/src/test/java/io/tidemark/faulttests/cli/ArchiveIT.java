@@ -134,7 +134,7 @@ class ArchiveIT {
           ClientOptions.builder()
               .tls(TlsContext.loadForClient(original.getLocalCluster().findAdminFiles().orElseThrow())).build())) {
         for (int count = 10; count < 80; count++) {
-          client.getAdmin().updateSettings("orders:0", Map.of("snapshots-per-kind", Integer.toString(count)));
+          client.getAdmin().updateSettings(LOG_NAME, Map.of("snapshots-per-kind", Integer.toString(count)));
         }
       }
       var reader = new ArchiveReader(stores.openStore(uri));

@@ -267,6 +267,8 @@ class ArchiveTest extends Scenario {
 
   @Test
   void lookupByTimeReadsOnePathOfTheIndexAndNothingAfterTheLastRecord() {
+    // The archive then begins with a segment that has no record, and so expires at once.
+    cluster.runFor(ofSeconds(1));
     appendAndArchive(20);
     cluster.runFor(ofSeconds(1));
     long timeMillis = nodeA.findReplica(logId).orElseThrow().getTimeMillis();
