@@ -38,6 +38,17 @@ public interface EventLoop extends Executor {
    */
   default void setMinIterationInterval(long intervalNanos) {}
 
+  /**
+   * Tells the loop whether a reply is expected soon. If so, it may poll for a bounded time instead of sleeping. The
+   * latest call counts. Call it on this loop.
+   */
+  default void setReplyDue(boolean isDue) {}
+
+  /** Returns the fraction of the recent time in which this loop worked. May be called from any thread. */
+  default double getUtilization() {
+    return 0;
+  }
+
   /** Runs a task now if the caller is on this loop, and queues it otherwise. */
   default void dispatch(Runnable task) {
     if (inEventLoop()) {

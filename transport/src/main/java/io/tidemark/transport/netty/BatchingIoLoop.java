@@ -20,6 +20,8 @@ final class BatchingIoLoop extends SingleThreadIoEventLoop {
   private static final long TASK_PHASE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
+  private final BusyPolling polling = new BusyPolling();
+  private final LoadMeter loadMeter = new LoadMeter(System.nanoTime());
   private int remainingInitialTaskCount;
   private long taskPhaseStartNanos;
   private long minIterationNanos;
@@ -39,6 +41,26 @@ final class BatchingIoLoop extends SingleThreadIoEventLoop {
     minIterationNanos = intervalNanos;
   }
 
+  /** Call it on this loop. */
+  void setReplyDue(boolean isDue) {
+    polling.setReplyDue(isDue, System.nanoTime());
+  }
+
+  /** Call it on this loop. */
+  void recordInput() {
+    loadMeter.startWork(System.nanoTime());
+  }
+
+  double getUtilization() {
+    return loadMeter.getUtilization();
+  }
+
+  /** Netty polls the sockets without blocking while this returns true. */
+  @Override
+  protected boolean hasTasks() {
+    return super.hasTasks() || polling.shouldPoll(System.nanoTime());
+  }
+
   @Override
   protected int runIo() {
     if (minIterationNanos > 0) {
@@ -53,7 +75,9 @@ final class BatchingIoLoop extends SingleThreadIoEventLoop {
   protected boolean runAllTasks(long timeoutNanos) {
     remainingInitialTaskCount = pendingTasks();
     taskPhaseStartNanos = System.nanoTime();
-    return super.runAllTasks(timeoutNanos);
+    boolean hasRunTasks = super.runAllTasks(timeoutNanos);
+    loadMeter.finishIteration(System.nanoTime());
+    return hasRunTasks;
   }
 
   @Override
@@ -63,7 +87,11 @@ final class BatchingIoLoop extends SingleThreadIoEventLoop {
     } else if (System.nanoTime() - taskPhaseStartNanos > Math.max(TASK_PHASE_NANOS, minIterationNanos)) {
       return null;
     }
-    return super.pollTask();
+    Runnable task = super.pollTask();
+    if (task != null) {
+      loadMeter.startWork(taskPhaseStartNanos);
+    }
+    return task;
   }
 
   @Override

@@ -405,6 +405,7 @@ final class NettyConnection implements Connection {
   private final class ChannelEventHandler extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object input) {
+      eventLoop.recordInput();
       if (isClosing()) {
         ((ByteBuf) input).release();
       } else {

@@ -60,6 +60,21 @@ final class NettyEventLoop implements EventLoop {
     ioLoop.setMinIterationInterval(intervalNanos);
   }
 
+  @Override
+  public void setReplyDue(boolean isDue) {
+    ioLoop.setReplyDue(isDue);
+  }
+
+  @Override
+  public double getUtilization() {
+    return ioLoop.getUtilization();
+  }
+
+  /** Counts the rest of the current iteration as work. */
+  void recordInput() {
+    ioLoop.recordInput();
+  }
+
   /** Queues a task, and returns false if the task was dropped because the loop has stopped. */
   boolean tryExecute(Runnable task) {
     if (stopped) {
