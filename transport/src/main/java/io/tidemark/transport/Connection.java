@@ -12,6 +12,16 @@ public interface Connection {
   /** Returns the loop on which the connection's listener is called. */
   EventLoop getEventLoop();
 
+  /** Runs a task on the connection's loop, even if that changes meanwhile: at once if the caller is on it. */
+  default void dispatch(Runnable task) {
+    EventLoop eventLoop = getEventLoop();
+    if (eventLoop.inEventLoop()) {
+      task.run();
+    } else {
+      eventLoop.execute(() -> dispatch(task));
+    }
+  }
+
   /**
    * Sends a frame whose payload is the readable bytes of {@code payload}, and takes over one reference to each buffer.
    * Frames are queued until the connection is established, and dropped once it is closed. The listener is never called

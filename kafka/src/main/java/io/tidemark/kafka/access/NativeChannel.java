@@ -23,7 +23,7 @@ import java.util.function.BooleanSupplier;
 /**
  * An in-process native connection that stands for one Kafka connection. The server handles its messages as it does a
  * native client's, on the Kafka connection's event loop, but nothing is encoded or copied. As an {@link Executor} it
- * runs tasks on that loop, which may change once.
+ * runs tasks on that loop, which may change.
  */
 public final class NativeChannel implements Connection, Executor, ForwardingPolicy {
   /** Receives the messages with one request id, and one reference to each payload buffer. */

@@ -39,7 +39,7 @@ final class AppendHandlers {
     ClientState client = context.client();
     Connection connection = context.connection();
     client.getRouter().routeRequest(request, context, replica -> {
-      client.moveToIngestLoop(connection, request.logId());
+      client.placeProducer(connection, request.logId(), RecordBatches.isCompressed(context.payload()));
       client.getValidationQueue().submitBatch(connection::getEventLoop, context.payload(), context.responder(),
           connection::close, () -> validateAndSubmit.accept(replica));
     });

@@ -2,6 +2,8 @@ package io.tidemark.server.request;
 
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.transport.Connection;
+import io.tidemark.transport.EventLoop;
+import org.jspecify.annotations.Nullable;
 
 /** The state that handlers keep for one connection, owned by its event loop. */
 final class ClientState {
@@ -9,7 +11,7 @@ final class ClientState {
   private final ClientSubscriptions subscriptions = new ClientSubscriptions();
   private final ValidationQueue validationQueue;
   private final ReplicaRouter router;
-  private boolean moveRequested;
+  private @Nullable IngestPlacement placement;
 
   ClientState(ReplicaManager replicas, MetadataService metadata) {
     this.replicas = replicas;
@@ -29,11 +31,17 @@ final class ClientState {
     return router;
   }
 
-  /** A subscription belongs to the loop on which it was opened, so a connection that has one stays there. */
-  void moveToIngestLoop(Connection connection, long logId) {
-    if (!moveRequested) {
-      moveRequested = true;
-      connection.moveTo(replicas.chooseIngestLoop(logId), () -> !subscriptions.hasLocalSubscriptions());
+  /**
+   * Moves the connection to the best loop for the first log that it has appended to. A subscription belongs to the loop
+   * on which it was opened, so a connection that has one stays there.
+   */
+  void placeProducer(Connection connection, long logId, boolean isCompressed) {
+    if (placement == null) {
+      placement = new IngestPlacement(replicas.getLoopContext(logId).eventLoop(), replicas.chooseIngestLoop(logId));
+    }
+    EventLoop target = placement.chooseLoop(isCompressed);
+    if (!target.equals(connection.getEventLoop()) && subscriptions.isEmpty()) {
+      connection.moveTo(target, subscriptions::isEmpty);
     }
   }
 

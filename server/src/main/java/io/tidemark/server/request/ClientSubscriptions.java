@@ -21,9 +21,8 @@ public final class ClientSubscriptions {
   private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
   private final Map<Long, ForwardedSubscription> forwardedSubscriptions = new LinkedHashMap<>();
 
-  /** Returns whether a replica of this node serves any of them. */
-  boolean hasLocalSubscriptions() {
-    return !subscriptions.isEmpty();
+  boolean isEmpty() {
+    return subscriptions.isEmpty() && forwardedSubscriptions.isEmpty();
   }
 
   /** Creates a subscription and passes it to {@code source}, unless the connection may not have it. */

@@ -14,8 +14,8 @@ public record LoopLayout(int loopCount) {
   }
 
   /**
-   * Returns the loop for a connection that appends to the log. The log's own loop is the busiest, so it is spared; few
-   * others are used, so that one wakeup serves the acknowledgements of many connections.
+   * Returns the loop for a connection that appends to the log while the log's own loop is busy. Few
+   * are used, so that one wakeup serves the acknowledgements of many connections.
    */
   public int getIngestLoopIndex(long logId, int connectionNumber) {
     int distance = 1 + Math.floorMod(connectionNumber, limitToOtherLoops(MAX_INGEST_LOOPS));

@@ -105,7 +105,7 @@ final class RequestGuard implements ConnectionListener {
       metadata.explainMissingReplica(logId.orElseThrow(), responder);
     } else {
       Permission permission = Permissions.forMessage(message, logName.get());
-      Consumer<Message> passOnLater = allowed -> connection.getEventLoop().dispatch(() -> {
+      Consumer<Message> passOnLater = allowed -> connection.dispatch(() -> {
         if (!closed) {
           target.onMessage(connection, requestId, Actors.replaceActor(allowed, identity.getActor()),
               Unpooled.EMPTY_BUFFER);
@@ -250,7 +250,7 @@ final class RequestGuard implements ConnectionListener {
     if (subscriptionPermissions.stream().anyMatch(needed -> security.checkAccess(identity, needed).isPresent())) {
       connection.close();
     } else {
-      connection.getEventLoop().schedule(SUBSCRIPTION_CHECK_NANOS, () -> checkSubscriptions(connection));
+      connection.getEventLoop().schedule(SUBSCRIPTION_CHECK_NANOS, () -> connection.dispatch(() -> checkSubscriptions(connection)));
     }
   }
 }
