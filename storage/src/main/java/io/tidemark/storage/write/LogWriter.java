@@ -42,6 +42,7 @@ public final class LogWriter implements Closeable {
 
   private final StorageContext context;
   private final TaskScope scope;
+  private final SegmentFlusher flusher;
   private final LogMaintenance maintenance;
   private final SparePool spares;
   private final SegmentSpace space;
@@ -59,6 +60,7 @@ public final class LogWriter implements Closeable {
       SegmentSpace space, RecoveredReplica replica) {
     this.context = context;
     this.scope = scope;
+    this.flusher = new SegmentFlusher(scope);
     this.maintenance = maintenance;
     this.spares = spares;
     this.space = space;
@@ -68,6 +70,11 @@ public final class LogWriter implements Closeable {
     this.tail = replica.log().tail();
   }
 
+  SegmentFlusher getFlusher() {
+    return flusher;
+  }
+
+  /** Leaves the flush of the last appends to the caller, through {@link #getFlusher}. */
   void writeBatch(List<WriteOperation> batch) throws IOException {
     for (WriteOperation operation : batch) {
       switch (operation) {
@@ -109,7 +116,7 @@ public final class LogWriter implements Closeable {
         }
       }
     }
-    flushGroup();
+    writeGroup();
   }
 
   @Override
@@ -180,15 +187,21 @@ public final class LogWriter implements Closeable {
   }
 
   private void flushGroup() throws IOException {
-    if (appender != null) {
-      appender.flush();
+    writeGroup();
+    flusher.flushWrites();
+  }
+
+  private void writeGroup() throws IOException {
+    if (appender != null && appender.writeEntries()) {
+      flusher.recordWrite(appender.getFile());
     }
     if (directoryFlushNeeded) {
+      flusher.flushWrites();
       context.fileSystem().flushDirectory(directory.getPath());
       directoryFlushNeeded = false;
     }
     unflushedBytes = 0;
-    waitingCallbacks.forEach(scope::postCallback);
+    flusher.addCallbacks(waitingCallbacks);
     waitingCallbacks.clear();
   }
 }
