@@ -1,13 +1,12 @@
 package io.tidemark.storage.fs;
 
 import java.io.Closeable;
-import java.io.Flushable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.slf4j.LoggerFactory;
 
-/** An open file, used by one thread at a time, except that another may call {@link #flush}. Reads and writes advance the buffer's position. */
-public interface FileHandle extends Closeable, Flushable {
+/** An open file, used by one thread at a time. Reads and writes advance the buffer's position. */
+public interface FileHandle extends Closeable {
   /**
    * Reads until {@code target} is full or the file ends, and returns the number of bytes read.
    *
@@ -46,7 +45,6 @@ public interface FileHandle extends Closeable, Flushable {
   void write(ByteBuffer source, long position) throws IOException;
 
   /** Makes the content and size durable. After a failure, the unflushed writes may be lost although reads show them. */
-  @Override
   void flush() throws IOException;
 
   long getSize() throws IOException;

@@ -7,7 +7,6 @@ import io.tidemark.storage.fs.FileSystem.OpenOption;
 import io.tidemark.storage.io.BlockWriter;
 import io.tidemark.storage.io.StorageContext;
 import java.io.Closeable;
-import java.io.Flushable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -69,26 +68,15 @@ public final class SegmentAppender implements Closeable {
 
   /** Writes the buffered entries and makes them durable. */
   public void flush() throws IOException {
-    if (writeEntries()) {
-      file.flush();
-    }
-  }
-
-  /** Returns what makes the writes of {@link #writeEntries} durable. Another thread may call it. */
-  public Flushable getFile() {
-    return file;
-  }
-
-  /** Writes the buffered entries, and returns whether the file has changed since the last call. */
-  public boolean writeEntries() throws IOException {
     if (!unwrittenParts.isEmpty()) {
       blocks.appendBytes(unwrittenParts);
       unwrittenParts.clear();
       flushRequired = true;
     }
-    boolean hasChanged = flushRequired;
-    flushRequired = false;
-    return hasChanged;
+    if (flushRequired) {
+      flushRequired = false;
+      file.flush();
+    }
   }
 
   @Override

@@ -42,7 +42,6 @@ public final class LogWriter implements Closeable {
 
   private final StorageContext context;
   private final TaskScope scope;
-  private final SegmentFlusher flusher;
   private final LogMaintenance maintenance;
   private final SparePool spares;
   private final SegmentSpace space;
@@ -60,7 +59,6 @@ public final class LogWriter implements Closeable {
       SegmentSpace space, RecoveredReplica replica) {
     this.context = context;
     this.scope = scope;
-    this.flusher = new SegmentFlusher(scope);
     this.maintenance = maintenance;
     this.spares = spares;
     this.space = space;
@@ -70,11 +68,6 @@ public final class LogWriter implements Closeable {
     this.tail = replica.log().tail();
   }
 
-  SegmentFlusher getFlusher() {
-    return flusher;
-  }
-
-  /** Leaves the flush of the last appends to the caller, through {@link #getFlusher}. */
   void writeBatch(List<WriteOperation> batch) throws IOException {
     for (WriteOperation operation : batch) {
       switch (operation) {
@@ -116,7 +109,7 @@ public final class LogWriter implements Closeable {
         }
       }
     }
-    writeGroup();
+    flushGroup();
   }
 
   @Override
@@ -187,21 +180,15 @@ public final class LogWriter implements Closeable {
   }
 
   private void flushGroup() throws IOException {
-    writeGroup();
-    flusher.flushWrites();
-  }
-
-  private void writeGroup() throws IOException {
-    if (appender != null && appender.writeEntries()) {
-      flusher.recordWrite(appender.getFile());
+    if (appender != null) {
+      appender.flush();
     }
     if (directoryFlushNeeded) {
-      flusher.flushWrites();
       context.fileSystem().flushDirectory(directory.getPath());
       directoryFlushNeeded = false;
     }
     unflushedBytes = 0;
-    flusher.addCallbacks(waitingCallbacks);
+    waitingCallbacks.forEach(scope::postCallback);
     waitingCallbacks.clear();
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.storage.write;
 
+import io.tidemark.storage.io.SerialExecutor;
 import io.tidemark.storage.io.TaskScope;
 import io.tidemark.storage.wal.WriteAheadLog;
 import java.io.Closeable;
@@ -17,13 +18,14 @@ public final class WriteQueue implements Closeable {
   /** Operations that no flush has started yet; used only on the event loop. */
   private final List<WriteOperation> unstarted = new ArrayList<>();
   private List<WriteOperation> started = new ArrayList<>();
-  /** Whether a task is queued or uses the writer. */
-  private boolean writing;
+  private boolean suspended;
 
   public WriteQueue(TaskScope scope, Executor writeExecutor, LogWriter writer, WriteAheadLog wal) {
     this.wal = wal;
     this.scope = scope;
-    executor = writeExecutor;
+    // On a busy disk other logs may be waiting for the thread, and a later batch is a larger one; see
+    // journal/measurements/61-many-logs-under-overload.md.
+    executor = new SerialExecutor(writeExecutor, () -> !wal.isDiskBusy());
     this.writer = writer;
   }
 
@@ -41,10 +43,27 @@ public final class WriteQueue implements Closeable {
       return;
     }
     unstarted.add(new WriteOperation.Flush(onDurable));
+    startOperations();
+  }
+
+  /** Keeps the operations of later flushes from starting until {@link #resumeWrites}. */
+  void suspendWrites() {
+    suspended = true;
+  }
+
+  void resumeWrites() {
+    suspended = false;
+    startOperations();
+  }
+
+  private void startOperations() {
+    if (suspended || unstarted.isEmpty()) {
+      return;
+    }
     boolean needsTask = addStarted(unstarted);
     unstarted.clear();
     if (needsTask) {
-      scope.submitTask(executor, this::runTask);
+      scope.submitTask(executor, this::writeBatch);
     }
   }
 
@@ -56,38 +75,10 @@ public final class WriteQueue implements Closeable {
     writer.close();
   }
 
-  private void runTask() throws IOException {
-    // The thread that is flushing continues with whatever is written meanwhile.
-    while (writer.getFlusher().isRunning() && hasStartedOperations() && !scope.isStopped()) {
-      writeBatch();
-    }
-    wal.runSegmentFlush(() -> {
-      writeBatch();
-      if (wal.isDiskBusy()) {
-        // A later batch is a larger one; see journal/measurements/61-many-logs-under-overload.md.
-        writer.getFlusher().flushWrites();
-      }
-      if (releaseWriter()) {
-        scope.submitTask(executor, this::runTask);
-      }
-      writer.getFlusher().flushUnlessRunning();
-    });
-  }
-
-  private synchronized boolean hasStartedOperations() {
-    return !started.isEmpty();
-  }
-
-  /** Returns whether the caller must submit a task. */
-  private synchronized boolean releaseWriter() {
-    writing = hasStartedOperations();
-    return writing;
-  }
-
   private void writeBatch() throws IOException {
     List<WriteOperation> batch = takeStarted();
     try {
-      writer.writeBatch(batch);
+      wal.runSegmentFlush(() -> writer.writeBatch(batch));
     } finally {
       batch.forEach(WriteOperation::releaseEntries);
     }
@@ -95,8 +86,7 @@ public final class WriteQueue implements Closeable {
 
   /** Returns whether the caller must submit a task. */
   private synchronized boolean addStarted(List<WriteOperation> operations) {
-    boolean needsTask = !writing;
-    writing = true;
+    boolean needsTask = started.isEmpty();
     started.addAll(operations);
     return needsTask;
   }
