@@ -34,7 +34,7 @@ public interface EventLoop extends Executor {
 
   /**
    * Lets the loop start an iteration at most once per {@code intervalNanos}, so that the input and tasks that arrive
-   * meanwhile share one wakeup and one write per connection. 0, the initial value, adds no delay. Call it on this loop.
+   * meanwhile share one wakeup and one write per connection. 0, the initial value, adds no delay.
    */
   default void setMinIterationInterval(long intervalNanos) {}
 

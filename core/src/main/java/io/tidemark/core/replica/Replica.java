@@ -143,6 +143,14 @@ public final class Replica {
     }
   }
 
+  /** Returns whether a leader waits for a commit, or another replica for its own flush. */
+  public boolean isReplyDue() {
+    Watermarks watermarks = raft.getWatermarks();
+    long answeredIndex =
+        raft.getLeader() == null ? watermarks.getDurable().getIndex() : watermarks.getCommit().getIndex();
+    return answeredIndex < raft.getTail().getIndex();
+  }
+
   public Failure createNotLeaderFailure() {
     int leaderId = raft.getLeaderId();
     int expectedLeaderId = leaderId == 0 && raft.getTerm() == successorTerm ? successorId : leaderId;

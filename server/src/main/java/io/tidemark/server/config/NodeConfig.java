@@ -39,7 +39,7 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
     long tailCacheBytes, long maxUnflushedBytes, long catchUpBytesPerSecond,
     long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
-    WalOptions.Mode sharedFlush, RelayMode rackRelay, CoalescingMode coalescing,
+    WalOptions.Mode sharedFlush, RelayMode rackRelay, CoalescingMode coalescing, boolean busyPolling,
     ControllerConfig controller, ArchiveConfig archive, Optional<Duration> trustDisksAfter,
     Optional<Address> httpListenAddress,
     boolean insecure, SecurityConfig security) {

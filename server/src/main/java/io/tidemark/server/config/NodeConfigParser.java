@@ -71,6 +71,7 @@ final class NodeConfigParser {
         parseValue(NodeSetting.SHARED_FLUSH, text -> SettingValues.parseMode(text, WalOptions.Mode.values())),
         parseValue(NodeSetting.RACK_RELAY, text -> SettingValues.parseMode(text, RelayMode.values())),
         parseValue(NodeSetting.COALESCING, text -> SettingValues.parseMode(text, CoalescingMode.values())),
+        parseValue(NodeSetting.BUSY_POLLING, SettingValues::parseBoolean),
         buildControllerConfig(), buildArchiveConfig(),
         parseValue(NodeSetting.TRUST_DISKS_AFTER, SettingValues::parseOptionalDuration),
         parseValue(NodeSetting.HTTP_LISTEN_ADDRESS,

@@ -46,6 +46,12 @@ public enum NodeSetting {
   SHARED_FLUSH("auto"),
   RACK_RELAY("auto"),
   COALESCING("auto"),
+  /**
+   * Lets a log's event loop poll for up to 1 ms while a flush or a commit is due, which saves a wakeup for each. It is
+   * off because every replica of a busy log then uses a whole processor. Turn it on if processors are idle otherwise.
+   * See journal/decisions/131-run-to-completion.md.
+   */
+  BUSY_POLLING("false"),
   ARCHIVE_ROOTS(""),
   ARCHIVE_ENDPOINT(""),
   ARCHIVE_REGION(""),

@@ -323,6 +323,9 @@ final class ReplicaIncarnation implements ReplicaHost {
     }
     replica.drain();
     services.onDrained();
+    if (setup.config().busyPolling()) {
+      eventLoop.setReplyDue(!isCoalescing() && replica.isReplyDue());
+    }
     if (owner.getLeaderId() != replica.getRaft().getLeaderId()) {
       owner.setKnownLeader(replica.getRaft().getTerm(), replica.getRaft().getLeaderId());
     }

@@ -33,6 +33,9 @@ public final class CoalescingPolicy {
     this.mode = mode;
     this.setIterationInterval = setIterationInterval;
     active = mode == CoalescingMode.ALWAYS;
+    if (active) {
+      setIterationInterval.accept(MAX_ITERATION_INTERVAL_NANOS);
+    }
   }
 
   public boolean isActive() {
@@ -41,6 +44,9 @@ public final class CoalescingPolicy {
 
   /** Counts the entries that one replica has appended since its previous report. */
   public void recordEntries(long entryCount, long nowNanos) {
+    if (mode != CoalescingMode.AUTO) {
+      return;
+    }
     long currentIndex = Math.floorDiv(nowNanos, WINDOW_NANOS);
     if (currentIndex != windowIndex) {
       finishWindow();
@@ -53,9 +59,9 @@ public final class CoalescingPolicy {
   private void finishWindow() {
     if (windowEntryCount >= (active ? CONTINUE_ENTRY_COUNT : START_ENTRY_COUNT)) {
       lastBusyWindowIndex = windowIndex;
-      active = mode != CoalescingMode.OFF;
+      active = true;
     } else if (windowIndex - lastBusyWindowIndex >= HOLD_WINDOW_COUNT) {
-      active = mode == CoalescingMode.ALWAYS;
+      active = false;
     }
     long load = active ? Math.min(windowEntryCount, FULL_LOAD_ENTRY_COUNT) : 0;
     setIterationInterval.accept(MAX_ITERATION_INTERVAL_NANOS * load / FULL_LOAD_ENTRY_COUNT);

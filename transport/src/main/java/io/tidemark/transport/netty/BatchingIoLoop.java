@@ -24,7 +24,7 @@ final class BatchingIoLoop extends SingleThreadIoEventLoop {
   private final LoadMeter loadMeter = new LoadMeter(System.nanoTime());
   private int remainingInitialTaskCount;
   private long taskPhaseStartNanos;
-  private long minIterationNanos;
+  private volatile long minIterationNanos;
   private long iterationStartNanos = System.nanoTime();
 
   BatchingIoLoop(ThreadFactory threadFactory, IoHandlerFactory ioHandlerFactory) {
@@ -36,7 +36,6 @@ final class BatchingIoLoop extends SingleThreadIoEventLoop {
     flushTasks.add(flushTask);
   }
 
-  /** Call it on this loop. */
   void setMinIterationInterval(long intervalNanos) {
     minIterationNanos = intervalNanos;
   }
