@@ -250,7 +250,8 @@ final class RequestGuard implements ConnectionListener {
     if (subscriptionPermissions.stream().anyMatch(needed -> security.checkAccess(identity, needed).isPresent())) {
       connection.close();
     } else {
-      connection.getEventLoop().schedule(SUBSCRIPTION_CHECK_NANOS, () -> connection.dispatch(() -> checkSubscriptions(connection)));
+      connection.getEventLoop().schedule(SUBSCRIPTION_CHECK_NANOS,
+          () -> connection.dispatch(() -> checkSubscriptions(connection)));
     }
   }
 }
