@@ -61,13 +61,19 @@ final class BatchingIoLoop extends SingleThreadIoEventLoop {
   }
 
   @Override
+  @SuppressWarnings("ThreadPriorityCheck") // Only the latency depends on Thread.yield.
   protected int runIo() {
     if (minIterationNanos > 0) {
       // Netty takes a parked loop to be running, so neither a socket nor a task from another thread wakes it.
       LockSupport.parkNanos(iterationStartNanos + minIterationNanos - System.nanoTime());
       iterationStartNanos = System.nanoTime();
     }
-    return super.runIo();
+    int eventCount = super.runIo();
+    if (eventCount == 0 && !super.hasTasks() && polling.shouldPoll(System.nanoTime())) {
+      // Linux may have queued a thread that this loop woke on this processor, expecting the loop to sleep.
+      Thread.yield();
+    }
+    return eventCount;
   }
 
   @Override
