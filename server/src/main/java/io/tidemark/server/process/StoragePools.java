@@ -46,7 +46,7 @@ final class StoragePools implements AutoCloseable {
 
   StorageContext createContext(NodeConfig config, ByteBufAllocator allocator, RandomGenerator random) {
     deleter = new PacedDeleter(config.dataDirectory(),
-        new FreeSpaceMonitor(config.dataDirectory(), config.diskCapacityBytes())::isSpaceLow);
+        new FreeSpaceMonitor(config.dataDirectory(), config.diskCapacityBytes()));
     return new StorageContext(new RealFileSystem(config.directIo(), deleter), writePool, maintenancePool, readPool,
         allocator,
         random);

@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -20,7 +21,7 @@ public final class FreeSpaceMonitor {
   private final long capacityBytes;
   private final Lock measurementLock = new ReentrantLock();
   private long nextMeasurementNanos = System.nanoTime();
-  private volatile long usedBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
 
   /** {@code capacityBytes} is 0 if the directory may fill its file system. */
   public FreeSpaceMonitor(Path directory, long capacityBytes) {
@@ -37,21 +38,26 @@ public final class FreeSpaceMonitor {
         && (capacityBytes <= reserveBytes || capacityBytes - measureUsedBytes() < reserveBytes);
   }
 
+  /** Corrects the last measurement. Otherwise space would seem low until the next, and a whole cut be freed at once. */
+  void recordFreedBytes(long freedBytes) {
+    usedBytes.addAndGet(-freedBytes);
+  }
+
   private long measureUsedBytes() {
     if (measurementLock.tryLock()) {
       long startNanos = System.nanoTime();
       try {
         if (startNanos - nextMeasurementNanos >= 0) {
-          usedBytes = RealFileSystem.measureDirectoryBytes(directory);
+          usedBytes.set(RealFileSystem.measureDirectoryBytes(directory));
           nextMeasurementNanos = startNanos + Math.max(MIN_MEASUREMENT_INTERVAL_NANOS,
               MEASUREMENT_INTERVAL_FACTOR * (System.nanoTime() - startNanos));
         }
       } catch (IOException e) {
-        usedBytes = capacityBytes;
+        usedBytes.set(capacityBytes);
       } finally {
         measurementLock.unlock();
       }
     }
-    return usedBytes;
+    return usedBytes.get();
   }
 }

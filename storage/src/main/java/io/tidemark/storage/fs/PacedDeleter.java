@@ -14,6 +14,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>
  * A deleted file is moved to a directory of its own, where one thread shortens it. Budgets count its space as free, so
- * files are unlinked without delay whenever the disk is nearly full. A handle that is open across the deletion may find
+ * files are unlinked without delay while the disk is nearly full. A handle that is open across the deletion may find
  * the file shortened.
  */
 public final class PacedDeleter implements AutoCloseable {
@@ -42,11 +43,21 @@ public final class PacedDeleter implements AutoCloseable {
 
   private final Path directory;
   private final BooleanSupplier isSpaceLow;
+  private final LongConsumer onFreed;
   private final BlockingQueue<Path> queuedFiles = new LinkedBlockingQueue<>();
   private volatile @Nullable Thread thread;
 
-  /** {@code isSpaceLow} is called before every step, from any thread. */
-  public PacedDeleter(Path dataDirectory, BooleanSupplier isSpaceLow) {
+  public PacedDeleter(Path dataDirectory, FreeSpaceMonitor monitor) {
+    this(dataDirectory, monitor::isSpaceLow, monitor::recordFreedBytes);
+  }
+
+  PacedDeleter(Path dataDirectory, BooleanSupplier isSpaceLow) {
+    this(dataDirectory, isSpaceLow, _ -> {});
+  }
+
+  /** {@code isSpaceLow} is called before every step, and {@code onFreed} after unlinking a large file. */
+  private PacedDeleter(Path dataDirectory, BooleanSupplier isSpaceLow, LongConsumer onFreed) {
+    this.onFreed = onFreed;
     directory = dataDirectory.resolve(DIRECTORY_NAME);
     this.isSpaceLow = isSpaceLow;
   }
@@ -66,7 +77,7 @@ public final class PacedDeleter implements AutoCloseable {
   /** Removes a file or an empty directory from its path. Does nothing if it is missing. */
   public void deletePath(Path path) throws IOException {
     if (thread == null || !enqueueFile(path)) {
-      Files.deleteIfExists(path);
+      deleteNow(path);
     }
   }
 
@@ -134,9 +145,17 @@ public final class PacedDeleter implements AutoCloseable {
     }
   }
 
-  private static void unlinkFile(Path file) {
+  private void deleteNow(Path path) throws IOException {
+    long sizeBytes = path.toFile().length();
+    boolean freesSpace = sizeBytes > STEP_BYTES && isSoleLink(path);
+    if (Files.deleteIfExists(path) && freesSpace) {
+      onFreed.accept(sizeBytes);
+    }
+  }
+
+  private void unlinkFile(Path file) {
     try {
-      Files.deleteIfExists(file);
+      deleteNow(file);
     } catch (IOException e) {
       LOGGER.warn("Cannot delete {}; remove it to free its space: {}", file, e.toString());
     }

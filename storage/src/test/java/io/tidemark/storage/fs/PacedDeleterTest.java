@@ -57,6 +57,18 @@ class PacedDeleterTest {
   }
 
   @Test
+  void pacesTheRestOfACutOnceSpaceIsNoLongerLow() throws IOException {
+    List<Path> files = List.of(createFile("first", 400L << 20), createFile("second", 400L << 20));
+    try (var deleter = new PacedDeleter(root, new FreeSpaceMonitor(root, 1L << 30))) {
+      deleter.start("deleter");
+      deleter.deletePath(files.getFirst());
+      assertThat(listDeletedFiles()).isEmpty();
+      deleter.deletePath(files.getLast());
+      assertThat(listDeletedFiles()).hasSize(1);
+    }
+  }
+
+  @Test
   void freesFilesThatAnEarlierProcessLeft() throws Exception {
     Files.createDirectory(root.resolve(PacedDeleter.DIRECTORY_NAME));
     createFile(PacedDeleter.DIRECTORY_NAME + "/left", 2 * STEP_BYTES);
