@@ -10,6 +10,7 @@ import io.tidemark.protocol.frame.FrameCodec;
 import io.tidemark.protocol.frame.FrameCodec.Frame;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.ReplicaRequest;
+import io.tidemark.protocol.message.Response;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -57,7 +58,13 @@ class MalformedInputTest extends LoopbackTest {
       fixture.acceptedEndpoints.take().listener().expectFrame(1, 10);
       socket.shutdownOutput();
 
-      Frame reply = FrameCodec.readFrame(Unpooled.wrappedBuffer(socket.getInputStream().readAllBytes()), 0);
+      ByteBuf replies = Unpooled.wrappedBuffer(socket.getInputStream().readAllBytes());
+      int index = 0;
+      // The receiver reports progress if the frame takes long to arrive.
+      while (FrameCodec.readFrame(replies, index).message().equals(Response.DONE)) {
+        index += FrameCodec.readFrameLength(replies, index);
+      }
+      Frame reply = FrameCodec.readFrame(replies, index);
       assertThat(reply.requestId()).isEqualTo(9);
       assertThat(reply.message()).isInstanceOfSatisfying(Failure.class, failure -> {
         assertThat(failure.code()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
