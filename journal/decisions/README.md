@@ -66,5 +66,9 @@
 | [126 Failover timeline](126-failover-timeline.md) | The milliseconds of a kill, a pause and a transfer; huge pages |
 | [127 A node's failure as one event](127-node-failure-as-one-event.md) | Designated successors, shared vote flushes, and leader discovery |
 | [136 Partitioned logs](136-partitioned-logs.md) | Addressing, atomic creation and deletion, and compacted topics |
+| [130 Append path counts](130-append-path-counts.md) | Counts and limits; asynchronous writes, pacing and codecs; the setting for cost |
+| [131 Run to completion](131-run-to-completion.md) | A producer's event loop, and polling |
+| [132 Early compilation](132-early-compilation.md) | Why a light load used two cores |
+| [133 Cut on a full disk](133-cut-on-a-full-disk.md) | Pacing the deletion after an eviction |
 | [140 Snapshot quota](140-snapshot-quota.md) | Space that records cannot use, and max-min fairness between logs |
 | [141 Archive](141-archive.md) | Objects, the index tree, the order of manifest and commit, and restores |

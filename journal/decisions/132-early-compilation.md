@@ -1,0 +1,32 @@
+# Compiling the append path sooner
+
+## Problem
+
+At 200 appends/s the servers used two cores: half in the JVM's compilers, and most of the rest in unoptimized code ([130](130-append-path-counts.md)). The JVM
+optimizes a method after 5,000 calls, so the methods of the append path get there one by one during the first minutes.
+
+## Options
+
+`light`, seconds 8 to 15, one run each, two clusters at a time on an otherwise idle 32-core guest. The options also applied to the load generator.
+
+| Options | p50, ms | Server cores |
+| --- | --- | --- |
+| Default | 2.55 | 2.19 |
+| Huge pages | 2.32 | 2.09 |
+| and `CompileThresholdScaling=0.1` | 1.52 | 1.37 |
+| and 0.02 instead | 1.31 | 1.09 |
+
+We nearly shipped 0.05. It also compiles all the JDK code that only the start uses, which the benchmark's warm-up hides. On a loaded machine:
+
+| Options | CPU seconds of a node, until 4 s after the cluster is ready | `light` p50, ms | Server cores |
+| --- | --- | --- | --- |
+| Default | 5.5 | 1.78 | 2.52 |
+| All thresholds at 0.05 | 26 | | |
+| `Tier4InvocationThreshold=1000` | 11 | 1.29 | 1.32 |
+| Tidemark's and Netty's at 0.03 | 12 | | |
+| Tidemark's and Netty's at 0.1 (**chosen**) | 6.8 | 1.37 | 1.25 |
+
+The launcher adds it for a node with at least 8 processors, and not for the load generator. The small footprint turns it off.
+
+`MetaspaceSize=128m` removes a marking cycle with two further pauses, which class loading started during the first appends. Its gain was not measured by itself.
+With it, huge pages shortened the leader's pauses at `peak` from 14 to 4 ms. The likely cause is the first write to each page of a new survivor region.
