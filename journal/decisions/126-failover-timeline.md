@@ -40,3 +40,18 @@ Not built: a thread with its own descriptor table, whose socket would close firs
 - Code that runs for the first time links string concatenations and method handles on the event loop. In one run, three followers generated 25
   classes each over 23 ms, and the pre-vote took as long; a second run traced such classes to the reflective codec. Concatenation is now compiled
   inline, and the warm-up ends with a leader's failure. These two were not measured apart.
+
+## Result
+
+Three alternating runs on a quiet 32-core guest; the slowest append in ms.
+
+| Code | Transfer | Kill | Pause |
+| --- | --- | --- | --- |
+| **`1a0e1561`** | 57, 69, 74 | 86, 90, 85 | 545, 420, 432 |
+| Also closing a waiting batch after 25 ms, doubled for each further one | 65, 77, 55 | 105, 86, 74 | 465, 434, 401 |
+
+The second row was meant to commit every session's oldest records before the bulk of the backlog. It showed no clear gain, and was dropped.
+
+Only the kill meets its goal. After a pause the first acknowledgement comes at about 340 ms, and the backlog takes the rest. The transfer
+is no faster than before, and perhaps slower; the old commit was not run beside these. Its votes took 4 ms in one traced run before the vote table and
+9 and 15 in two others, and 7 to 36 ms in three after it, all on a loaded machine. The new leader's first round takes 15 to 40 ms.

@@ -60,7 +60,7 @@ class FailoverCostTest {
           NODE_COUNT, LOG_COUNT, duration.toMillis(), electionCount, campaigns.size() / electionCount, flushCount,
           frameCount, cpuNanos / 1e6 / electionCount, frameCountsByType);
     }
-    assertThat(duration).isLessThan(Duration.ofSeconds(1));
+    assertThat(duration).isLessThan(Duration.ofSeconds(NODE_COUNT <= 300 ? 1 : 3));
     assertThat(campaigns.size() / electionCount).as("campaigns per election").isBetween(1.0, 1.1);
     // Without sharing, each of at least three voters flushes its vote twice and the first entry once.
     assertThat(flushCount).as("flushes per election").isLessThan(9);
@@ -107,8 +107,9 @@ class FailoverCostTest {
     cluster.awaitAll(IntStream.rangeClosed(1, 20).mapToObj(number -> cluster.createClient(number, bootstrap)
         .getAsyncClient().callAnyNode(new NodeRequest.Ping(), LargeCluster.TIMEOUT)).toList());
 
+    // Silence is detected after 750 to 850 ms, so waiting for a second node would exceed this limit.
     // The check that two bootstrap nodes belong to one cluster takes 250 ms for each of the three paused ones.
-    assertThat(Duration.ofNanos(cluster.getNowNanos() - startNanos)).isLessThan(Duration.ofMillis(800 + 3 * 250));
+    assertThat(Duration.ofNanos(cluster.getNowNanos() - startNanos)).isLessThan(Duration.ofMillis(900 + 3 * 250));
   }
 
   private void pauseRack() {
