@@ -29,8 +29,8 @@ A transfer waits for its target for two election timeouts, which is less than on
 tells the target to campaign anyway. If the target lacks entries, a follower that refuses its pre-vote continues the transfer.
 Stepping down was rejected: the old leader has the longest log, and its queued entries keep the followers from timing out.
 
-In the simulator a leader with 700 or 1,500 ms of delay, or 60 or 300 kB/s, is replaced. The bandwidth tests do not tell whether the
-policy or an election timeout did that. Five real nodes on rate-limited links, offered over twice their throughput for 33 s, held no election.
+In the simulator a leader with 700 or 1,500 ms of delay, or 60 or 300 kB/s, is replaced. In the two bandwidth cases an election
+timeout does that within a second, so only `LeadershipPolicyTest` covers the rule for bandwidth. Five real nodes on rate-limited links, offered over twice their throughput for 33 s, held no election.
 
 With every link at 100 kB/s and 4.8 times that load, the simulated log had 64 further terms in 25 s. Those that were traced followed election timeouts,
 not transfers, presumably because heartbeats wait behind entries. The leader would have to bound its unreceived bytes by time.
