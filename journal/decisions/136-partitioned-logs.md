@@ -34,3 +34,4 @@ One run each on a loaded machine, with five nodes and 100,000 keyed records. Tim
 | --- | --- | --- | --- | --- | --- | --- |
 | 8 | 1.3 | 1.4 | 1.2 | 1.3 | 1.3 | 0.5 |
 | 500 | 4.9 | 1.2 | 1.9 | 0.4 | 1.2 | 0.6 |
+| 4,096 | 28.6 | 3.8 | 3.9 | 2.2 | 3.9 | 3.0 |
