@@ -26,6 +26,9 @@ unit test bounds that at 10 s.
 Emulated links, 120 readers, no proxy. On a loaded machine at 6,000 appends/s, appends kept their rate at p50 3.6 ms and p99 19 ms, and readers got 46 MB/s together.
 Jitter of the machine kept the limit near its lowest value, so about two thirds of the links stayed unused.
 
+At 15,000 appends/s the machine was too loaded to judge. With 15 proxies and a load average near 100, all 120 readers finished, but appends had a p50 of 152 ms,
+the limit stayed at its lowest value, and readers were 6 s late. `limit-readers=false` gives the comparison.
+
 The limit does not cover HTTP readers or snapshot downloads, and readers on the node's own host still compete for its CPU.
 
 ## Small fetches

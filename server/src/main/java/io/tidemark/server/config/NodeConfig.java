@@ -37,7 +37,7 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     Map<Integer, Address> peerAddresses, Path dataDirectory, Optional<Path> witnessDirectory,
     Optional<Path> markerDirectory, long diskCapacityBytes,
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
-    long tailCacheBytes, long maxUnflushedBytes, long catchUpBytesPerSecond,
+    long tailCacheBytes, long maxUnflushedBytes, long catchUpBytesPerSecond, boolean limitReaders,
     long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
     WalOptions.Mode sharedFlush, RelayMode rackRelay, CoalescingMode coalescing, boolean busyPolling,
     ControllerConfig controller, ArchiveConfig archive, Optional<Duration> trustDisksAfter,

@@ -65,6 +65,7 @@ final class NodeConfigParser {
         parseValue(NodeSetting.TAIL_CACHE_BYTES, text -> SettingValues.parseSize(text, MIN_BUFFER_BYTES)),
         parseValue(NodeSetting.MAX_UNFLUSHED_BYTES, text -> SettingValues.parseSize(text, MIN_BUFFER_BYTES)),
         parseValue(NodeSetting.CATCH_UP_BYTES_PER_SECOND, Units::parseSize),
+        parseValue(NodeSetting.LIMIT_READERS, SettingValues::parseBoolean),
         parseValue(NodeSetting.SCRUB_BYTES_PER_SECOND, Units::parseSize),
         parseValue(NodeSetting.DIRECT_IO, SettingValues::parseBoolean),
         parseValue(NodeSetting.REUSE_SEGMENTS, SettingValues::parseBoolean),

@@ -92,8 +92,10 @@ final class ReplicaServices {
     if (entry.header().type() == EntryType.DATA) {
       catchUpBudget.recordAppend(entry.getSize(), context.replica().getRaft().getUnflushedBytes(),
           context.eventLoop().getNanoTime());
-      readerEgress.recordAppliedEntry(entry.getSize(),
-          context.eventLoop().getTimeMillis() - entry.header().timeMillis());
+      if (context.config().limitReaders()) {
+        readerEgress.recordAppliedEntry(entry.getSize(),
+            context.eventLoop().getTimeMillis() - entry.header().timeMillis());
+      }
       if (fanOut.hasSubscriptions()) {
         fanOut.addRecords(recordSource.retainChunk(entry), entry.getSize());
       }
