@@ -88,20 +88,29 @@ class FailoverTest {
   void neverServesABatchWhoseStoredBaseOffsetIsDamaged(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 1, Map.of("tail-cache-bytes", "64KiB"),
         ClientOptions.builder().build()); WireClient client = cluster.connectTo(1)) {
+      // The control has its own log, because a node would serve a repeated read from memory.
+      String intactLog = cluster.createLog(0);
+      produceBeyondTailCache(client, intactLog, "intact");
+      assertThat(listOffsetsOf(fetchRecords(client, intactLog, 0))).startsWith(0L);
       String log = cluster.createLog(0);
-      long producerId = allocateProducerId(client);
-      MemoryRecords batch = createBatch(producerId, 0, 0, "marker");
-      produceBatch(client, log, batch);
-      for (int sequence = 1; sequence <= 3; sequence++) {
-        produceBatch(client, log, createBatch(producerId, 0, sequence, "x".repeat(100_000)));
-      }
-      assertThat(listOffsetsOf(fetchRecords(client, log, 0))).startsWith(0L);
+      MemoryRecords batch = produceBeyondTailCache(client, log, "marker");
 
       damageBaseOffset(directory.resolve("data-1"), Utils.toArray(batch.buffer()));
       var partition = fetchRecords(client, log, 0);
       assertThat(partition.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
       assertThat(listOffsetsOf(partition)).isEmpty();
     }
+  }
+
+  /** Returns the first batch, which holds {@code value}. */
+  private static MemoryRecords produceBeyondTailCache(WireClient client, String log, String value) throws IOException {
+    long producerId = allocateProducerId(client);
+    MemoryRecords batch = createBatch(producerId, 0, 0, value);
+    produceBatch(client, log, batch);
+    for (int sequence = 1; sequence <= 3; sequence++) {
+      produceBatch(client, log, createBatch(producerId, 0, sequence, "x".repeat(100_000)));
+    }
+    return batch;
   }
 
   /** kafkajs does not survive an error of the whole response. */

@@ -7,6 +7,7 @@ import io.tidemark.protocol.codec.MessageGenerator;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.ProxyRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
 import java.util.ArrayList;
@@ -20,8 +21,9 @@ class RequestTableTest {
   private final RequestTable.Builder builder = new RequestTable.Builder();
 
   static List<Class<? extends Message>> listRequestTypes() {
-    return Stream.of(NodeRequest.class, LogRequest.class, StreamControl.class)
+    return Stream.of(NodeRequest.class, LogRequest.class, StreamControl.class, ProxyRequest.class)
         .flatMap(type -> MessageGenerator.findVariants(type).stream())
+        .filter(type -> !ProxyRequest.ReaderCheck.class.isAssignableFrom(type))
         .<Class<? extends Message>>map(type -> type.asSubclass(Message.class)).toList();
   }
 
