@@ -17,6 +17,7 @@ final class StripeStream {
   /** Whether the source has confirmed that it accepts stripes. */
   boolean isOpen;
   boolean isLeader;
+  boolean awaitsPingAnswer;
   private long slotMask = Slots.ALL;
   private long creditBytes;
   private long bufferedBytes;

@@ -148,6 +148,7 @@ final class StripedReader {
     }
     stream.agreedOffset = Math.max(stream.agreedOffset, scannedOffset);
     stream.recordPayload(payload.readableBytes());
+    scheduler.recordMessage(stream.address, records.isCongested());
     stream.isLeader = records.fromLeader();
     tickTimer.scheduleIfIdle(StripeScheduler.TICK_NANOS);
     visibleOffset = Math.max(visibleOffset, Math.max(scannedOffset, records.visibleOffset()));
@@ -215,6 +216,15 @@ final class StripedReader {
     }
     scheduler.onTick(receivedOffsets, history.getEndOffset(),
         address -> Objects.requireNonNull(streams.get(address)).hasCredit());
+    for (StripeStream stream : streams.values()) {
+      if (!stream.awaitsPingAnswer && scheduler.needsPing(stream.address)) {
+        stream.awaitsPingAnswer = true;
+        stream.exchange.sendPing(() -> {
+          stream.awaitsPingAnswer = false;
+          scheduler.recordPingAnswer(stream.address);
+        });
+      }
+    }
     updateStreams();
   }
 

@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  * <p>
  * A <em>replica</em> can send any slot. A <em>peer</em> sends only its {@link PeerShare}, and is preferred for that.
  * Capacity is measured as lag behind the most advanced source: slots move from a source that lags to the replica that
- * lags least, and all at once from one that has stalled. Time is counted in ticks, so a pause of the receiver is not
+ * lags least, and all at once from one that has stalled. A peer's delay is usually inherited, and is left to the receiver
+ * next to its cause: if all those behind it turned to the replicas too, they would overload them. Time is counted in ticks, so a pause of the receiver is not
  * attributed to a source. See journal/decisions/115-striped-subscriptions.md.
  *
  * @param <K> identifies a source
@@ -26,15 +27,18 @@ public final class StripeScheduler<K> {
 
   private static final int BALANCE_INTERVAL_TICKS = 10;
   private static final double MIN_STALL_TIMEOUT_TICKS = 5;
-  private static final double MAX_STALL_TIMEOUT_TICKS = 200;
+  private static final double MAX_STALL_TIMEOUT_TICKS = 75;
   /** The stall timeout doubles when it expires, and this factor per tick halves it in about 5 s. */
   private static final double STALL_TIMEOUT_DECAY = 0.9986;
-  private static final double REPLICA_LAG_TOLERANCE_TICKS = 0.2;
+  private static final double REPLICA_LAG_TOLERANCE_TICKS = 0.5;
   private static final double LAG_TOLERANCE_FACTOR = 1.5;
   /** From this lag on, a source loses the slots that it is too slow for, and a further part to drain its queue. */
   private static final double OVERLOAD_LAG_TICKS = 3;
   private static final double DRAIN_FRACTION = 0.15;
   private static final double MAX_MOVED_FRACTION = 0.6;
+  /** How long a peer may lag or stall although it answers pings and its connection is not congested. */
+  private static final int MAX_INHERITED_DELAY_TICKS = 100;
+  private static final int PING_DELAY_TICKS = 2;
   /** Longer than a connection takes to detect a paused node, so that such a node is not tried again. */
   private static final int MIN_BACKOFF_TICKS = 100;
   private static final int MAX_BACKOFF_TICKS = 800;
@@ -43,8 +47,16 @@ public final class StripeScheduler<K> {
     final boolean isReplica;
     PeerShare share = PeerShare.NONE;
     long slotMask;
+    long lastSlotMask;
     long lastOffset;
     int stalledTickCount;
+    /** The part of {@link #stalledTickCount} that preceded a peer's latest answer to a ping. */
+    int excusedTickCount;
+    /** Whether the source has advanced since its slots changed, which shows that it is not far behind. */
+    boolean hasAdvanced;
+    /** In this balance interval, the messages that waited for the connection minus those that did not. */
+    int congestionBalance;
+    boolean isCongested;
     /** The sum, over the ticks of this balance interval, of the distance to the most advanced source. */
     double offsetLagSum;
     /** The mean lag in the previous balance interval. */
@@ -126,6 +138,26 @@ public final class StripeScheduler<K> {
     }
   }
 
+  /** {@code isCongested} is whether the message waited for the connection from the source. */
+  public void recordMessage(K key, boolean isCongested) {
+    Source source = sources.get(key);
+    if (source != null) {
+      source.congestionBalance += isCongested ? 1 : -1;
+    }
+  }
+
+  /** Returns whether a ping must show if a peer is paused, or waits for its own source. */
+  public boolean needsPing(K key) {
+    Source source = sources.get(key);
+    return source != null && !source.isReplica && source.hasAdvanced
+        && source.stalledTickCount - source.excusedTickCount >= PING_DELAY_TICKS;
+  }
+
+  public void recordPingAnswer(K key) {
+    Source source = Objects.requireNonNull(sources.get(key));
+    source.excusedTickCount = Math.min(source.stalledTickCount, MAX_INHERITED_DELAY_TICKS);
+  }
+
   /**
    * Measures the sources, and may move slots.
    *
@@ -138,6 +170,9 @@ public final class StripeScheduler<K> {
       long offset = Math.min(receivedOffsets.findMinOffset(source.slotMask), frontierOffset);
       boolean isStalled = offset < frontierOffset && offset == source.lastOffset && hasCredit.test(key);
       source.stalledTickCount = isStalled ? source.stalledTickCount + 1 : 0;
+      source.excusedTickCount = isStalled ? source.excusedTickCount : 0;
+      source.hasAdvanced = source.slotMask == source.lastSlotMask && (source.hasAdvanced || offset > source.lastOffset);
+      source.lastSlotMask = source.slotMask;
       source.lastOffset = offset;
       source.offsetLagSum += (double) (frontierOffset - offset);
     });
@@ -149,6 +184,8 @@ public final class StripeScheduler<K> {
         // Little's law: the mean delay is the mean backlog divided by the throughput.
         source.lagTicks = source.offsetLagSum / (double) (completeOffset - intervalStartOffset);
         source.offsetLagSum = 0;
+        source.isCongested = source.congestionBalance > 0;
+        source.congestionBalance = 0;
         long offsetLag = frontierOffset - source.lastOffset;
         source.speedDeficit = Math.max(source.speedDeficit / 2, (double) (offsetLag - source.intervalStartOffsetLag)
             / (double) Math.max(1, frontierOffset - intervalStartFrontierOffset));
@@ -157,17 +194,19 @@ public final class StripeScheduler<K> {
       intervalStartTick = tick;
       intervalStartOffset = completeOffset;
       intervalStartFrontierOffset = frontierOffset;
-      findFastestReplica().ifPresent(this::reduceSlowestSource);
+      reduceSlowestSource();
       sources.values().forEach(this::restorePeerSlot);
     }
   }
 
-  /** The timeout grows with the hop count, so the receiver next to a fault repairs it for those behind it. */
   private void replaceStalledSources() {
     List<Source> stalled = sources.values().stream()
-        .filter(source -> source.stalledTickCount >= stallTimeoutTicks * (1 + source.share.hopCount())).toList();
+        .filter(source -> source.stalledTickCount - source.excusedTickCount >= stallTimeoutTicks
+            * (source.isReplica ? 1 : 2))
+        .toList();
     for (Source source : stalled) {
       source.stalledTickCount = 0;
+      source.excusedTickCount = 0;
       startBackoff(source);
       moveToReplicas(source.slotMask, stalled);
     }
@@ -176,18 +215,17 @@ public final class StripeScheduler<K> {
         : Math.min(MAX_STALL_TIMEOUT_TICKS, stallTimeoutTicks * 2);
   }
 
-  private Optional<Source> findFastestReplica() {
-    return streamReplicas().filter(replica -> !isBackingOff(replica))
-        .min(Comparator.<Source>comparingDouble(replica -> replica.lagTicks).thenComparingInt(Source::countSlots));
-  }
-
-  private void reduceSlowestSource(Source fastest) {
+  private void reduceSlowestSource() {
+    Source fastest = streamReplicas()
+        .min(Comparator.<Source, Boolean>comparing(replica -> replica.isCongested).thenComparing(this::isBackingOff)
+            .thenComparingDouble(replica -> replica.lagTicks).thenComparingInt(Source::countSlots))
+        .orElseThrow();
     sources.values().stream()
         .filter(source -> source.slotMask != 0 && tick >= source.nextReductionTick && isLagging(source, fastest))
         .max(Comparator.comparingDouble(source -> source.lagTicks)).ifPresent(slowest -> {
-          double fraction = slowest.lagTicks < OVERLOAD_LAG_TICKS
-              ? 0
-              : Math.min(slowest.speedDeficit + DRAIN_FRACTION, MAX_MOVED_FRACTION);
+          double fraction = slowest.isCongested && slowest.lagTicks >= OVERLOAD_LAG_TICKS
+              ? Math.min(slowest.speedDeficit + DRAIN_FRACTION, MAX_MOVED_FRACTION)
+              : 0;
           for (int count = Math.max(1, (int) (fraction * slowest.countSlots())); count > 0; count--) {
             moveSlots(Long.lowestOneBit(slowest.slotMask), fraction == 0 ? fastest : selectTarget(fastest));
           }
@@ -215,7 +253,10 @@ public final class StripeScheduler<K> {
 
   /** A peer is later than a replica by design, and is replaced only if its queue grows. */
   private double getLagToleranceTicks(Source source) {
-    return source.isReplica ? REPLICA_LAG_TOLERANCE_TICKS : stallTimeoutTicks * source.share.hopCount();
+    if (source.isReplica) {
+      return REPLICA_LAG_TOLERANCE_TICKS;
+    }
+    return source.isCongested ? 2 * stallTimeoutTicks * source.share.hopCount() : MAX_INHERITED_DELAY_TICKS;
   }
 
   private void moveToReplicas(long slotMask, List<Source> excluded) {

@@ -57,6 +57,7 @@ abstract class LoadScenario extends Scenario {
   private final Environment environment;
   private final Random random = new Random(Long.getLong("scenario.seed", 1) * 7919);
   private final List<CheckedSession> sessions;
+  private final List<Integer> limitedHostIds = new ArrayList<>();
   private final List<Long> latenciesNanos = new ArrayList<>();
   private final Map<Integer, Double> sentBytesByNodeId = new TreeMap<>();
   /** Records grow with the scale, so that their number, and the time to simulate them, does not. */
@@ -73,7 +74,7 @@ abstract class LoadScenario extends Scenario {
     sessions = Stream.generate(() -> cluster.createClient(ClientOptions.builder())).limit(SESSION_COUNT)
         .map(sessionClient -> cluster.awaitResult(sessionClient.openSession(log, ""))).toList();
     cluster.runFor(OBSERVATION_TIME);
-    limitBandwidth();
+    cluster.getNodes().forEach(node -> limitBandwidth(node.getNodeId()));
     cluster.getNetwork().addObserver(frame -> {
       if (frame.message() instanceof PeerMessage) {
         sentBytesByNodeId.merge(frame.senderId(), (double) frame.payload().readableBytes(), Double::sum);
@@ -116,15 +117,19 @@ abstract class LoadScenario extends Scenario {
     return getRaft(nodeA).getTail().bytePosition() - getRaft(node).getTail().bytePosition();
   }
 
-  private void limitBandwidth() {
+  /** Limits a host's network interface, and its links to the hosts of earlier calls. */
+  final void limitBandwidth(int hostId) {
+    cluster.getNetwork().getBandwidthLimits().limitHost(hostId, 560e6 * environment.scale);
+    limitLinks(hostId);
+  }
+
+  final void limitLinks(int hostId) {
     BandwidthLimits limits = cluster.getNetwork().getBandwidthLimits();
-    for (int firstId = 1; firstId <= cluster.getNodes().size(); firstId++) {
-      limits.limitHost(firstId, 560e6 * environment.scale);
-      for (int secondId = 1; secondId < firstId; secondId++) {
-        double rate = random.nextDouble(environment.minLinkBytesPerSecond, environment.maxLinkBytesPerSecond);
-        limits.limitLink(firstId, secondId, rate);
-        limits.limitLink(secondId, firstId, rate);
-      }
+    for (int otherId : limitedHostIds) {
+      double rate = random.nextDouble(environment.minLinkBytesPerSecond, environment.maxLinkBytesPerSecond);
+      limits.limitLink(hostId, otherId, rate);
+      limits.limitLink(otherId, hostId, rate);
     }
+    limitedHostIds.add(hostId);
   }
 }

@@ -17,6 +17,7 @@ import io.tidemark.simulation.cluster.SimulatedNode;
 final class TailReader implements SubscriptionListener {
   private final Scenario scenario;
   final AsyncSubscription subscription;
+  final int hostId;
   long nextOffset;
   int servingNodeId;
   int subscribeCount;
@@ -29,6 +30,7 @@ final class TailReader implements SubscriptionListener {
     this.scenario = scenario;
     nextOffset = fromOffset;
     SimulatedClient host = scenario.cluster.createClient(options);
+    hostId = host.getHostId();
     scenario.cluster.getNetwork().addObserver(frame -> {
       if (frame.receiverId() == host.getHostId() && frame.message() instanceof ReadResponse.Subscribed) {
         servingNodeId = frame.senderId();
