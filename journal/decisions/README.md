@@ -60,6 +60,8 @@
 | [106 Restart states and test layout](106-restart-states-and-test-layout.md) | A sealed activation state; tests in their modules |
 | [107 Rotating relays](107-rotating-relays.md) | Replicating a stream that no single link carries |
 | [109 Ahead-of-time cache](109-ahead-of-time-cache.md) | Why it does not replace the warm-up |
+| [115 Striped subscriptions](115-striped-subscriptions.md) | Reading a stream that no single link carries |
+| [116 Forwarding between proxies](116-forwarding-between-proxies.md) | Acyclic trees without coordination, and a fallback that does not overload the replicas |
 | [120 Read proxies](120-read-proxies.md) | How a process without a disk keeps the guarantees, and how clients find it |
 | [121 Appends before readers](121-reader-egress.md) | A delay-based limit on a node's egress to readers; shared disk reads |
 | [125 One leadership policy](125-one-leadership-policy.md) | One failure detector and one successor ranking; slow links or saturation |

@@ -32,6 +32,8 @@ final class StripedReader {
   private static final long OPEN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long REOPEN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** The ticks of a current reader end this long after the last message. */
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** The subscription on whose behalf the stripes are read. */
   interface Owner {
@@ -64,6 +66,7 @@ final class StripedReader {
   private final Timer maintenanceTimer;
   private Map<Address, PeerShare> peerShares = Map.of();
   private long visibleOffset;
+  private long lastMessageNanos;
   private boolean closed;
 
   /** Takes over {@code first}, which has delivered whole batches of {@code leaderEpochId} up to its agreed offset. */
@@ -73,6 +76,7 @@ final class StripedReader {
     this.owner = owner;
     this.listener = listener;
     this.policy = policy;
+    lastMessageNanos = context.loop.getNanoTime();
     first.isOpen = true;
     streams.put(first.address, first);
     scheduler = new StripeScheduler<>(first.address, first.agreedOffset);
@@ -148,9 +152,9 @@ final class StripedReader {
     }
     stream.agreedOffset = Math.max(stream.agreedOffset, scannedOffset);
     stream.recordPayload(payload.readableBytes());
-    scheduler.recordMessage(stream.address, records.isCongested());
+    scheduler.recordMessage(stream.address, payload.readableBytes(), records.isCongested());
     stream.isLeader = records.fromLeader();
-    tickTimer.scheduleIfIdle(StripeScheduler.TICK_NANOS);
+    lastMessageNanos = context.loop.getNanoTime();
     visibleOffset = Math.max(visibleOffset, Math.max(scannedOffset, records.visibleOffset()));
     ByteBuf stored = payload.isReadable()
         ? buffer.addBatches(payload, records.leaderEpochId(), stream::releasePayload)
@@ -205,7 +209,7 @@ final class StripedReader {
         stream.grantCredit(windowBytes, missingSlotMask);
       }
     }
-    if (buffer.getNextOffset() < history.getEndOffset()) {
+    if (buffer.getNextOffset() < visibleOffset || context.loop.getNanoTime() - lastMessageNanos < IDLE_TIMEOUT_NANOS) {
       tickTimer.scheduleIfIdle(StripeScheduler.TICK_NANOS);
     }
   }

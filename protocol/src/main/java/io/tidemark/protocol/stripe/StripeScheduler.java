@@ -15,9 +15,10 @@ import java.util.stream.Stream;
  * <p>
  * A <em>replica</em> can send any slot. A <em>peer</em> sends only its {@link PeerShare}, and is preferred for that.
  * Capacity is measured as lag behind the most advanced source: slots move from a source that lags to the replica that
- * lags least, and all at once from one that has stalled. A peer's delay is usually inherited, and is left to the receiver
- * next to its cause: if all those behind it turned to the replicas too, they would overload them. Time is counted in ticks, so a pause of the receiver is not
- * attributed to a source. See journal/decisions/115-striped-subscriptions.md.
+ * lags least, and all at once from one that has stalled. A peer's delay is usually inherited, and is left to the
+ * receiver next to its cause: if all those behind it turned to the replicas too, they would overload them. Time is
+ * counted in ticks, so a pause of the receiver is not attributed to a source. See
+ * journal/decisions/115-striped-subscriptions.md.
  *
  * @param <K> identifies a source
  */
@@ -30,6 +31,8 @@ public final class StripeScheduler<K> {
   private static final double MAX_STALL_TIMEOUT_TICKS = 75;
   /** The stall timeout doubles when it expires, and this factor per tick halves it in about 5 s. */
   private static final double STALL_TIMEOUT_DECAY = 0.9986;
+  /** The stall timeout covers the transfer of the largest recent message at this rate, 2 MB/s. */
+  private static final double MIN_BYTES_PER_TICK = 20_000;
   private static final double REPLICA_LAG_TOLERANCE_TICKS = 0.5;
   private static final double LAG_TOLERANCE_FACTOR = 1.5;
   /** From this lag on, a source loses the slots that it is too slow for, and a further part to drain its queue. */
@@ -139,7 +142,8 @@ public final class StripeScheduler<K> {
   }
 
   /** {@code isCongested} is whether the message waited for the connection from the source. */
-  public void recordMessage(K key, boolean isCongested) {
+  public void recordMessage(K key, int sizeBytes, boolean isCongested) {
+    stallTimeoutTicks = Math.max(stallTimeoutTicks, Math.min(sizeBytes / MIN_BYTES_PER_TICK, MAX_STALL_TIMEOUT_TICKS));
     Source source = sources.get(key);
     if (source != null) {
       source.congestionBalance += isCongested ? 1 : -1;
@@ -184,7 +188,10 @@ public final class StripeScheduler<K> {
         // Little's law: the mean delay is the mean backlog divided by the throughput.
         source.lagTicks = source.offsetLagSum / (double) (completeOffset - intervalStartOffset);
         source.offsetLagSum = 0;
-        source.isCongested = source.congestionBalance > 0;
+        // A large batch can take longer than the interval.
+        source.isCongested = source.congestionBalance == 0
+            ? source.isCongested && source.slotMask != 0
+            : source.congestionBalance > 0;
         source.congestionBalance = 0;
         long offsetLag = frontierOffset - source.lastOffset;
         source.speedDeficit = Math.max(source.speedDeficit / 2, (double) (offsetLag - source.intervalStartOffsetLag)
@@ -204,7 +211,10 @@ public final class StripeScheduler<K> {
         .filter(source -> source.stalledTickCount - source.excusedTickCount >= stallTimeoutTicks
             * (source.isReplica ? 1 : 2))
         .toList();
-    for (Source source : stalled) {
+    // If most replicas stall together, the timeout is probably too short, and the rest could not carry their slots.
+    boolean isTimeoutTooShort = stallTimeoutTicks < MAX_STALL_TIMEOUT_TICKS
+        && 2 * stalled.stream().filter(source -> source.isReplica).count() > streamReplicas().count();
+    for (Source source : isTimeoutTooShort ? List.<Source>of() : stalled) {
       source.stalledTickCount = 0;
       source.excusedTickCount = 0;
       startBackoff(source);

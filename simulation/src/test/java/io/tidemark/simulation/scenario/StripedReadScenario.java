@@ -14,7 +14,7 @@ abstract class StripedReadScenario extends LoadScenario {
   private static final int RECORDS_PER_MILLI = 15;
   private static final int SAMPLE_INTERVAL_MILLIS = 2;
 
-  /** The sorted samples of the readers' lag behind the commit offset, and how often nodes sent the stream to readers. */
+  /** The readers' sorted lags behind the commit offset, and how often nodes sent the stream to readers. */
   record ReadMeasurement(List<Long> lagsMillis, double replicaCopies) {
     long getLagMillis(double quantile) {
       return lagsMillis.get((int) (quantile * (lagsMillis.size() - 1)));
