@@ -30,3 +30,18 @@ The launcher adds it for a node with at least 8 processors, and not for the load
 
 `MetaspaceSize=128m` removes a marking cycle with two further pauses, which class loading started during the first appends. Its gain was not measured by itself.
 With it, huge pages shortened the leader's pauses at `peak` from 14 to 4 ms. The likely cause is the first write to each page of a new survivor region.
+
+## Together with run to completion
+
+Three runs each, in turn with the commit before this change and [131](131-run-to-completion.md). The first pair met a busy host.
+
+| | Before | After |
+| --- | --- | --- |
+| `light` p50, ms | 3.09 / 2.94 / 2.73 | 2.43 / 2.05 / 1.99 |
+| `light` server cores | 2.7 / 2.2 / 2.5 | 1.6 / 1.4 / 1.5 |
+| `light` with TLS, one run: p50; cores | 3.37; 2.5 | 2.40; 1.4 |
+| `light` with `busy-polling`, one run: p50; cores | | 1.79; 1.5 |
+| `stall` p50, ms | 2.9 / 2.8 / 2.5 | **26** / 2.8 / 2.9 |
+| `stall` p99, ms | 11.7 / 7.8 / 7.0 | **82** / 8.0 / 8.9 |
+
+`stall` gained nothing, and may have lost. Its first run was still draining a backlog, whose cause we did not find.
