@@ -153,8 +153,9 @@ public final class StripeScheduler<K> {
   /** Returns whether a ping must show if a peer is paused, or waits for its own source. */
   public boolean needsPing(K key) {
     Source source = sources.get(key);
-    return source != null && !source.isReplica && source.hasAdvanced
-        && source.stalledTickCount - source.excusedTickCount >= PING_DELAY_TICKS;
+    return source != null && !source.isReplica
+        && source.stalledTickCount - source.excusedTickCount >= PING_DELAY_TICKS
+        && (source.hasAdvanced || hasCongestedReplica());
   }
 
   public void recordPingAnswer(K key) {
@@ -232,6 +233,7 @@ public final class StripeScheduler<K> {
         .orElseThrow();
     sources.values().stream()
         .filter(source -> source.slotMask != 0 && tick >= source.nextReductionTick && isLagging(source, fastest))
+        .filter(source -> source.isReplica || !hasCongestedReplica())
         .max(Comparator.comparingDouble(source -> source.lagTicks)).ifPresent(slowest -> {
           double fraction = slowest.isCongested && slowest.lagTicks >= OVERLOAD_LAG_TICKS
               ? Math.min(slowest.speedDeficit + DRAIN_FRACTION, MAX_MOVED_FRACTION)
@@ -293,6 +295,11 @@ public final class StripeScheduler<K> {
 
   private boolean isBackingOff(Source source) {
     return tick < source.backoffEndTick;
+  }
+
+  /** Returns whether the replicas lack the capacity to replace a peer that is merely late. */
+  private boolean hasCongestedReplica() {
+    return streamReplicas().anyMatch(replica -> replica.isCongested);
   }
 
   private Stream<Source> streamReplicas() {
