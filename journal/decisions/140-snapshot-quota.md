@@ -16,6 +16,7 @@ single log on a whole disk reserved 25% for its first snapshot, so it refused ap
 
 The default is 4%, because the planner must reach the eviction threshold (90%) before the refusal threshold (95% less the quota). An
 unused default quota does not count toward evictions: 86% would leave the six-hour lag under 3% for headers.
+Only a log that declares a kind has a default quota. With one for every log, records filled 83.5% of the file system in `FullDiskIT`, which requires 85%.
 
 A stopped evictable consumer could keep a replaced snapshot, and so block the upload that frees a full log. From format 3 on,
 `RemoveSnapshot` evicts it. `EvictionsAreJustified` accepts that only during a refusal, and only if the snapshot goes.

@@ -233,8 +233,9 @@ final class RetentionData {
 
   /** Returns the snapshot quota, or what snapshots, uploads and the room for the next one take if that is more. */
   long getSnapshotBytes() {
-    boolean needsSnapshots = archive.isEmpty() && streamLimits(_ -> false).anyMatch(FloorLimit::isSnapshot);
-    return Math.max(snapshots.getReservedBytes(), budget.getSnapshotQuotaBytes(needsSnapshots));
+    boolean declaresKind =
+        archive.isEmpty() && streamLimits(_ -> false).anyMatch(limit -> limit.isSnapshot() && !limit.name().isEmpty());
+    return Math.max(snapshots.getReservedBytes(), budget.getSnapshotQuotaBytes(declaresKind));
   }
 
   /** Returns the part of the default snapshot quota that nothing uses. It counts toward a refusal, not an eviction. */

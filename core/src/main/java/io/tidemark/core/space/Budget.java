@@ -45,11 +45,11 @@ public record Budget(long totalBytes, LogSettings settings) {
    * Returns the space below the refusal threshold that records cannot use. The default stays under the distance between
    * the thresholds of eviction and refusal, so that evictions still come first.
    */
-  public long getSnapshotQuotaBytes(boolean needsSnapshots) {
+  public long getSnapshotQuotaBytes(boolean declaresKind) {
     if (settings.snapshotBytes() > 0) {
       return Math.min(settings.snapshotBytes(), getPercentage(50));
     }
-    return needsSnapshots ? getPercentage(4) : 0;
+    return declaresKind ? getPercentage(4) : 0;
   }
 
   /** Returns the limit on one stored snapshot, and on all of them beyond which older ones are removed. */

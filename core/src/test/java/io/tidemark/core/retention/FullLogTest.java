@@ -192,7 +192,7 @@ class FullLogTest {
 
   @Test
   void fullLogAcceptsAFirstSnapshotWithinTheDefaultQuota() {
-    log.applyCommand(new PolicyCommand.UpdateSettings(Map.of("snapshot-policy", "required")));
+    log.applyCommand(new PolicyCommand.UpdateSettings(Map.of("snapshot-kinds", "index")));
     assertThat(log.appendRecords(BUDGET_RECORD_COUNT)).isPresent();
     long endOffset = log.tail.getEndOffset();
 

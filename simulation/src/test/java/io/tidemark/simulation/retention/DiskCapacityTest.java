@@ -102,8 +102,7 @@ class DiskCapacityTest {
   @Test
   void returningNodeDeletesSnapshotsThatWereRemovedBeforeOtherLogsGrow() {
     Response.LogLocation orders = createPinnedLog("orders", Map.of("snapshots-per-kind", "1", "max-bytes", "23MiB"));
-    Response.LogLocation payments =
-        createPinnedLog("payments", Map.of("snapshot-policy", "position", "max-bytes", "1MiB"));
+    Response.LogLocation payments = createPinnedLog("payments", Map.of("max-bytes", "1MiB"));
     appendBytes(orders, 2 * RECORD_BYTES);
     List<String> kinds = List.of("first", "second", "third", "fourth", "fifth");
     kinds.forEach(kind -> cluster.awaitResult(cluster.getClient().uploadSnapshot(orders, 1, kind, new byte[9 << 18])));
