@@ -41,4 +41,7 @@ proxies, batch headers included. The simulator charges no CPU time.
 Two runs of real processes had 15 proxies with one reader each, at 15 MB/s, on 32 cores with a load average of 70 to 90. In one, all readers kept up, with a
 delivery p50 of 9 ms and a p99 of 440 ms; the append p99 was 279 ms. In the other, appends held their rate, but readers got 53% of it and were 12 s late, and the
 followers sent about five copies. The cause was not found. Either proxies had moved slots to congested replicas, or readers had fallen behind their proxies'
-caches, whose misses are not forwarded between proxies. A late peer now keeps its slots while a replica is congested; that was not measured under overload.
+caches, whose misses are not forwarded between proxies. A late peer now keeps its slots while a replica is congested.
+
+A later run with 120 readers, at a load average of 69, was incomplete: readers got 49% of the rate. The one proxy that was examined kept most slots at its peers, but
+the followers still sent about 50 MB/s each. That points to readers that had left their proxies, or to cache misses.
