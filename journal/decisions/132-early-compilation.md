@@ -24,9 +24,9 @@ We nearly shipped 0.05. It also compiles all the JDK code that only the start us
 | All thresholds at 0.05 | 26 | | |
 | `Tier4InvocationThreshold=1000` | 11 | 1.29 | 1.32 |
 | Tidemark's and Netty's at 0.03 | 12 | | |
-| Tidemark's and Netty's at 0.1 (**chosen**) | 6.8 | 1.37 | 1.25 |
+| Tidemark's and Netty's at 0.1 | 6.8 | 1.37 | 1.25 |
 
-The launcher adds it for a node with at least 8 processors, and not for the load generator. The small footprint turns it off.
+The runs below use the last row, on the nodes only.
 
 `MetaspaceSize=128m` removes a marking cycle with two further pauses, which class loading started during the first appends. Its gain was not measured by itself.
 With it, huge pages shortened the leader's pauses at `peak` from 14 to 4 ms. The likely cause is the first write to each page of a new survivor region.
@@ -45,3 +45,16 @@ Three runs each, in turn with the commit before this change and [131](131-run-to
 | `stall` p99, ms | 11.7 / 7.8 / 7.0 | **82** / 8.0 / 8.9 |
 
 `stall` gained nothing, and may have lost. Its first run was still draining a backlog, whose cause we did not find.
+
+## Decision
+
+We then separated the two changes on a quiet host: `stall`, seconds 12 to 18, in the order ABCCBA.
+
+| | p50, ms | p99, ms | Server cores |
+| --- | --- | --- | --- |
+| A: neither | 2.27 / 2.29 | 5.7 / 6.0 | 6.1 / 6.0 |
+| B: run to completion (**chosen**) | 2.10 / 2.11 | 5.5 / 5.5 | 6.2 / 6.0 |
+| C: both | 2.34 / 2.32 | 6.8 / 7.1 | 7.2 / 7.0 |
+
+Early compilation costs the main job a quarter of its p99 and a core, perhaps because the code is optimized from the profile of the start. It is off,
+and `conf/server-jvm.options` has the option for light loads.
