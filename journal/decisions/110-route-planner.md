@@ -26,7 +26,7 @@ sends fit, so they were off. `RackRelay`, the default, put the whole stream on s
 | 45 to 205 MB/s, 560 per host, round trip 3 ms | 150 MB/s | 11.9, 11.8 | 16.3, 16.2 | 32, 64 | 1.8 |
 | 6 to 13 MB/s, 56 per host | 15 MB/s | 2.9, 2.7 | 5.0, 4.7 | 61, 69 | 1.1 |
 
-Both rows use the largest backlog as a relay's cost. Each option below was changed alone, on the slower links.
+Both rows precede the last change of the relay's cost. Each option below was changed alone, on the slower links.
 
 | Option | p99 with it | p99 without |
 | --- | --- | --- |
@@ -39,7 +39,7 @@ The cost of a relay matters when two followers end a catch-up at 70% of the load
 | --- | --- |
 | Largest backlog in bytes | 39, 40, 33 |
 | Largest backlog, divided by the follower's timeout | 12, 14, 23 |
-| Sum of each follower's share of its own backlog (not in use yet) | 7, 20, 7 |
+| **Sum of each follower's share of its own backlog** | 7, 20, 7 |
 
 ## What failed
 

@@ -61,6 +61,7 @@
 | [107 Rotating relays](107-rotating-relays.md) | Replicating a stream that no single link carries |
 | [109 Ahead-of-time cache](109-ahead-of-time-cache.md) | Why it does not replace the warm-up |
 | [110 Route planner](110-route-planner.md) | Direct or relayed sends by measured congestion; catch-up from followers |
+| [111 Control connection](111-control-connection.md) | Heartbeats and reports that do not wait behind entries |
 | [115 Striped subscriptions](115-striped-subscriptions.md) | Reading a stream that no single link carries |
 | [116 Forwarding between proxies](116-forwarding-between-proxies.md) | Acyclic trees without coordination, and a fallback that does not overload the replicas |
 | [120 Read proxies](120-read-proxies.md) | How a process without a disk keeps the guarantees, and how clients find it |

@@ -9,9 +9,14 @@ final class ByteWindow {
 
   private final Deque<Span> spans = new ArrayDeque<>();
   private long sizeBytes;
+  private long confirmedBytes;
 
   long getSizeBytes() {
     return sizeBytes;
+  }
+
+  long getConfirmedBytes() {
+    return confirmedBytes;
   }
 
   /** The window must not be empty. */
@@ -33,7 +38,9 @@ final class ByteWindow {
 
   void confirmUpTo(long index) {
     while (!spans.isEmpty() && spans.getFirst().lastIndex() <= index) {
-      sizeBytes -= spans.removeFirst().sizeBytes();
+      long spanBytes = spans.removeFirst().sizeBytes();
+      sizeBytes -= spanBytes;
+      confirmedBytes += spanBytes;
     }
   }
 }

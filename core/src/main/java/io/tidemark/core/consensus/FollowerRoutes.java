@@ -9,6 +9,7 @@ import java.util.Map;
 final class FollowerRoutes {
   private static final long MIN_RESEND_TIMEOUT_NANOS = Duration.ofMillis(4).toNanos();
   private static final int SMOOTHING_DIVISOR = 16;
+  private static final long INITIAL_DIRECT_WINDOW_BYTES = 512 << 10;
   private static final int RUNS_PER_CATCH_UP_WINDOW = 8;
   private static final long MIN_CATCH_UP_WINDOW_BYTES = (long) RUNS_PER_CATCH_UP_WINDOW * RoutePlanner.MIN_RUN_BYTES;
 
@@ -157,14 +158,27 @@ final class FollowerRoutes {
    * queues short, but always allows more than the append rate, or the catch-up would never end.
    */
   int getCatchUpRunBytes(double appendBytesPerNano) {
-    long windowBytes = Math.max(catchUpWindowBytes, (long) (1.5 * appendBytesPerNano * latencyNanos));
+    long windowBytes = Math.max(catchUpWindowBytes, (long) (2 * appendBytesPerNano * latencyNanos));
+    return sumPendingBytes() < windowBytes
+        ? (int) Math.min(windowBytes / RUNS_PER_CATCH_UP_WINDOW, EntrySender.MAX_MESSAGE_BYTES) : 0;
+  }
+
+  /**
+   * Like {@link #getCatchUpRunBytes}, for direct sends. The window doubles with each round trip, so that a slow link is
+   * found to be congested before it has queued entries for seconds.
+   */
+  int getSlowStartRunBytes() {
+    long windowBytes = INITIAL_DIRECT_WINDOW_BYTES + unreceived.getConfirmedBytes();
+    return unreceived.getSizeBytes() < windowBytes ? (int) Math.min(windowBytes, EntrySender.MAX_MESSAGE_BYTES) : 0;
+  }
+
+  /** Returns the unconfirmed bytes on the usable routes, or on all if none is usable. */
+  long sumPendingBytes() {
     long pendingBytes = 0;
     for (Route route : routesByRelayId.values()) {
       pendingBytes += route.isUsable() || !reachable ? route.getPendingBytes() : 0;
     }
-    return pendingBytes < windowBytes
-        ? (int) Math.min(windowBytes / RUNS_PER_CATCH_UP_WINDOW, EntrySender.MAX_MESSAGE_BYTES)
-        : 0;
+    return pendingBytes;
   }
 
   void recordReceivedIndex(long index) {

@@ -235,6 +235,7 @@ public final class Leader {
     switch (message) {
       case ConsensusMessage.Progress progress -> replicator.onProgress(progress);
       case ConsensusMessage.RelayReceipt receipt -> replicator.onReceipt(receipt);
+      case ConsensusMessage.FrameArriving _ -> replicator.onFrameArriving();
       case ConsensusMessage.AppendRejected rejection -> replicator.onRejected(rejection);
       case ConsensusMessage.ChangeProgress progress ->
           membershipChange.onProgress(senderId, envelope.senderNonce(), progress);

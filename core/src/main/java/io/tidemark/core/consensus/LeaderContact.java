@@ -1,7 +1,9 @@
 package io.tidemark.core.consensus;
 
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.ConsensusMessage;
 import org.jspecify.annotations.Nullable;
+
 /** The leader that a replica follows, and when the replica last heard from it. */
 final class LeaderContact {
   private final ConsensusContext context;
@@ -65,6 +67,9 @@ final class LeaderContact {
     }
     resetSilence();
     follower.requireReport();
+    if (context.host().getClusterFormat() >= FormatVersion.V3) {
+      context.outbox().send(nodeId, new ConsensusMessage.FrameArriving());
+    }
     return true;
   }
 

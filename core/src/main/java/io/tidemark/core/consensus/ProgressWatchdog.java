@@ -93,14 +93,15 @@ final class ProgressWatchdog {
   }
 
   /**
-   * Returns whether bytes still arrive at a voter that lacks the next entry to commit. Heartbeats follow entries on one
-   * connection, so this ends once the voter has seen a round from after the stall began.
+   * Returns whether bytes still arrive at a voter that lacks the next entry to commit. Heartbeats on a control
+   * connection overtake entries, so the voter must say so once it has seen a round from after the stall began.
    */
   private boolean isEntryInTransit(Map<Integer, Replicator> replicators) {
     long commitIndex = log.getWatermarks().getCommit().getIndex();
     return replicators.entrySet().stream().filter(follower -> isVoter(follower.getKey())).map(Map.Entry::getValue)
         .anyMatch(voter -> voter.isActive() && !voter.hasReceived(commitIndex + 1)
-            && voter.getReadRound() <= stallRound && voter.hasReportedWithin(timeouts.getTransitTimeoutNanos()));
+            && (voter.getReadRound() <= stallRound || voter.isReceivingFrame())
+            && voter.hasReportedWithin(timeouts.getTransitTimeoutNanos()));
   }
 
   private boolean isVoter(int nodeId) {

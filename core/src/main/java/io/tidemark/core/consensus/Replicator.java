@@ -43,6 +43,7 @@ final class Replicator implements EntrySender.Destination {
   private long lastAdvanceNanos;
   private long flushWaitNanos;
   private long lastProgressNanos;
+  private long frameTransitEndNanos;
 
   Replicator(ConsensusContext context, RoutePlanner planner, int nodeId, boolean probing) {
     this.context = context;
@@ -54,6 +55,7 @@ final class Replicator implements EntrySender.Destination {
     sender = new EntrySender(context, this, lastSent.index() + 1);
     routes = new FollowerRoutes(context, nodeId, sender.getUnreceived());
     planner.addFollower(routes);
+    frameTransitEndNanos = context.getNanoTime();
     lastReplyNanos = context.getNanoTime();
     lastContactNanos = lastReplyNanos;
     lastAdvanceNanos = lastReplyNanos;
@@ -76,6 +78,15 @@ final class Replicator implements EntrySender.Destination {
   /** A follower reports for each heartbeat, and while the bytes of a large frame arrive. */
   boolean hasReportedWithin(long durationNanos) {
     return nonce != 0 && context.getNanoTime() - lastProgressNanos < durationNanos;
+  }
+
+  /** Returns whether the follower is receiving a large frame, and has a disk that can then store entries. */
+  boolean isReceivingFrame() {
+    return context.getNanoTime() - frameTransitEndNanos < 0 && flushWaitNanos < FollowerStatus.HUNG_FLUSH_NANOS;
+  }
+
+  void onFrameArriving() {
+    frameTransitEndNanos = context.getNanoTime() + context.config().timeouts().getTransitTimeoutNanos();
   }
 
   void onFrameProgress(long frameAgeNanos) {

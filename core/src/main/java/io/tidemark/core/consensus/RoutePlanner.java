@@ -26,7 +26,6 @@ final class RoutePlanner {
    * overload does not split the followers into streams that share no run.
    */
   private static final long MAX_QUORUM_UNRECEIVED_BYTES = EntrySender.MAX_UNRECEIVED_BYTES * 3L / 4;
-  private static final long UNUSABLE_RELAY_COST = Long.MAX_VALUE / 2;
 
   /** Consecutive entries, and the followers that have yet to be sent them. */
   private record Run(List<Entry> entries, List<FollowerRoutes> targets) {
@@ -87,7 +86,7 @@ final class RoutePlanner {
     if (!isBehind(follower)) {
       return getMaxRunBytes();
     }
-    return follower.isRelayed() ? follower.getCatchUpRunBytes(appendBytesPerNano) : EntrySender.MAX_MESSAGE_BYTES;
+    return follower.isRelayed() ? follower.getCatchUpRunBytes(appendBytesPerNano) : follower.getSlowStartRunBytes();
   }
 
   /** Returns where the follower's next run must end. One that is behind stops where it can join the others' runs. */
@@ -309,10 +308,10 @@ final class RoutePlanner {
   /** Returns the relay with the lowest cost that can serve one of {@code targets}. Equal ones take turns. */
   private FollowerRoutes chooseRelay(List<FollowerRoutes> targets) {
     FollowerRoutes best = targets.getFirst();
-    long lowestCost = Long.MAX_VALUE;
+    double lowestCost = Double.POSITIVE_INFINITY;
     for (int turn = 0; turn < followers.size(); turn++) {
       FollowerRoutes relay = followers.get((firstCandidatePosition + turn) % followers.size());
-      long cost = computeCost(relay, targets);
+      double cost = computeCost(relay, targets);
       if (cost < lowestCost) {
         best = relay;
         lowestCost = cost;
@@ -322,22 +321,30 @@ final class RoutePlanner {
     return best;
   }
 
-  /** Returns the largest backlog on the routes through {@code relay}, or the maximum if it serves no target. */
-  private long computeCost(FollowerRoutes relay, List<FollowerRoutes> targets) {
-    long usableBytes = -1;
-    long stalledBytes = -1;
+  /**
+   * Returns the sum of each target's share of its backlog that is on the route through {@code relay}. Bytes would let
+   * the slowest target choose the relay for all. A relay with only stalled routes costs more than any other.
+   */
+  private double computeCost(FollowerRoutes relay, List<FollowerRoutes> targets) {
+    double usableShares = 0;
+    double stalledShares = 0;
+    boolean hasUsableRoute = false;
+    boolean hasStalledRoute = false;
     for (FollowerRoutes target : targets) {
       Route route = target.getRoute(relay.getNodeId());
+      double share = route.getPendingBytes() / (target.sumPendingBytes() + 1.0);
       if (route.isUsable()) {
-        usableBytes = Math.max(usableBytes, route.getPendingBytes());
+        hasUsableRoute = true;
+        usableShares += share;
       } else if (canServe(relay, target)) {
-        stalledBytes = Math.max(stalledBytes, route.getPendingBytes());
+        hasStalledRoute = true;
+        stalledShares += share;
       }
     }
-    if (usableBytes >= 0) {
-      return usableBytes;
+    if (hasUsableRoute) {
+      return usableShares;
     }
-    return stalledBytes >= 0 ? UNUSABLE_RELAY_COST + stalledBytes : Long.MAX_VALUE;
+    return hasStalledRoute ? targets.size() + stalledShares : Double.POSITIVE_INFINITY;
   }
 
   private void sendDirectly(FollowerRoutes target, List<Entry> entries) {

@@ -147,6 +147,23 @@ class FollowerTest extends ReplicaFixture {
     assertThat(early.frame().refCnt()).isOne();
   }
 
+  @Test
+  void forwardsItsOwnEntriesAsAMessageOfTheLeader() {
+    assertThat(receiveMessage(2, 1, createForwardRequest(2)))
+        .containsExactly("to 4,5 as 2: term=1 routed sequence=7 entries=[1, 2]");
+  }
+
+  @Test
+  void forwardsNoEntryThatMayDifferFromTheLeaders() {
+    assertThat(receiveMessage(3, 2, createForwardRequest(2))).noneMatch(effect -> effect.contains("routed"));
+  }
+
+  private static ConsensusMessage createForwardRequest(long lastIndex) {
+    var append = new ConsensusMessage.AppendEntries(LogPosition.START, NO_COMMIT);
+    return new ConsensusMessage.ForwardEntries(new ConsensusMessage.RoutedEntries(append, 1, 7), lastIndex,
+        List.of(4, 5));
+  }
+
   private List<String> receiveRoutedEntry(int relayId, long sequence, Entry entry) {
     var append = new ConsensusMessage.AppendEntries(entry.header().getTailBefore().position(), NO_COMMIT);
     return receiveEnvelope(2, createActiveEnvelope(2, 1, new ConsensusMessage.RoutedEntries(append, relayId, sequence)),

@@ -11,6 +11,12 @@ import java.util.Optional;
 
 /** The body of a {@link PeerMessage.Consensus}. Messages may be lost, repeated and reordered. */
 public sealed interface ConsensusMessage {
+  /** Returns whether the message is part of a stream of entries, where overtaking them would look like a loss. */
+  default boolean isOrderedWithEntries() {
+    return this instanceof AppendEntries || this instanceof RoutedEntries || this instanceof ForwardEntries
+        || this instanceof InstallSnapshot || this instanceof StreamEntries || this instanceof StreamSnapshot;
+  }
+
   /** Sent only by the leader of the envelope's term. */
   sealed interface FromLeader extends ConsensusMessage {}
 
@@ -110,6 +116,10 @@ public sealed interface ConsensusMessage {
    */
   @WireTag(162)
   record ForwardEntries(RoutedEntries message, long lastIndex, List<Integer> targetIds) implements FromLeader {}
+
+  /** The bytes of a large frame from the leader keep arriving, and entries may wait behind it. Needs format 3. */
+  @WireTag(163)
+  record FrameArriving() implements ToLeader {}
 
   /** Tells the follower to campaign now. */
   @WireTag(8)

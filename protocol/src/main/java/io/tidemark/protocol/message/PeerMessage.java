@@ -21,21 +21,24 @@ public sealed interface PeerMessage extends Message {
    * @param sender what the sender advertises, by which a receiver finds it at a new address
    * @param timeMillis the sender's wall clock, or 0
    * @param agreedTimeMillis the time according to the clocks that last had a majority at the sender, or 0
+   * @param isControl whether this is the loop's second connection, for messages that must not wait behind entries;
+   *        needs format 3
    */
   @WireTag(200)
   record Hello(String clusterId, int senderId, int receiverId, int eventLoopIndex, String clusterUuid,
       Optional<NodeInfo> sender,
-      long timeMillis, long agreedTimeMillis)
+      long timeMillis, long agreedTimeMillis, boolean isControl)
       implements
         PeerMessage {
     /** Creates the message of a sender that states neither a UUID nor an address. */
     public Hello(String clusterId, int senderId, int receiverId, int eventLoopIndex) {
-      this(clusterId, senderId, receiverId, eventLoopIndex, "", Optional.empty(), 0, 0);
+      this(clusterId, senderId, receiverId, eventLoopIndex, "", Optional.empty(), 0, 0, false);
     }
 
     /** Returns this message from a sender that has the UUID and the time now. */
     public Hello withSenderState(String uuid, long nowMillis, long agreedNowMillis) {
-      return new Hello(clusterId, senderId, receiverId, eventLoopIndex, uuid, sender, nowMillis, agreedNowMillis);
+      return new Hello(clusterId, senderId, receiverId, eventLoopIndex, uuid, sender, nowMillis, agreedNowMillis,
+          isControl);
     }
   }
 

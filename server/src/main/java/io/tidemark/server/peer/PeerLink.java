@@ -40,6 +40,10 @@ public final class PeerLink implements ConnectionListener {
   /** The same without TLS: 200 MB/s. See journal/decisions/25-append-path.md. */
   private static final long PLAINTEXT_OFFLOAD_BYTES = 180_000_000;
 
+  /** A link that sends this much between two receipts is busy for {@link #BUSY_NANOS}. */
+  private static final long BUSY_BYTES = 256 << 10;
+  private static final long BUSY_NANOS = Duration.ofSeconds(15).toNanos();
+
   private final Network network;
   private final EventLoop eventLoop;
   /** Asked before each attempt to connect, because a node may return with another address. */
@@ -56,6 +60,7 @@ public final class PeerLink implements ConnectionListener {
   private boolean awaitingReceipt;
   private long receiptDeadlineNanos;
   private long bytesSinceReceipt;
+  private long busyUntilNanos;
 
   public PeerLink(Network network, EventLoop eventLoop, Supplier<Optional<Address>> addressLookup,
       PeerMessage.Hello hello,
@@ -67,6 +72,7 @@ public final class PeerLink implements ConnectionListener {
     this.addressLookup = addressLookup;
     this.hello = hello;
     nextConnectNanos = eventLoop.getNanoTime();
+    busyUntilNanos = nextConnectNanos;
   }
 
   /** Takes over one reference to each payload buffer. */
@@ -83,6 +89,8 @@ public final class PeerLink implements ConnectionListener {
             hello.withSenderState(identity.getUuid(), eventLoop.getTimeMillis(), clock.getAgreedTimeMillis()));
       });
       awaitingReceipt = false;
+      bytesSinceReceipt = 0;
+      busyUntilNanos = now;
       lastReceiptNanos = now - RECEIPT_INTERVAL_NANOS;
     }
     if (connection == null || connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
@@ -96,12 +104,15 @@ public final class PeerLink implements ConnectionListener {
     for (ByteBuf buffer : payload) {
       bytesSinceReceipt += buffer.readableBytes();
     }
+    if (bytesSinceReceipt >= BUSY_BYTES) {
+      busyUntilNanos = now + BUSY_NANOS;
+    }
     connection.send(0, message, payload);
   }
 
-  /** Returns the bytes that the network has not yet accepted. */
-  long getQueuedBytes() {
-    return connection == null ? 0 : connection.getQueuedBytes();
+  /** Returns whether the link has recently been given so much payload that a message could wait behind it. */
+  boolean isBusy() {
+    return connection != null && eventLoop.getNanoTime() - busyUntilNanos < 0;
   }
 
   @Override
@@ -167,7 +178,7 @@ public final class PeerLink implements ConnectionListener {
 
   /** Every event loop has a link to the node, and they fail together. The first also carries the heartbeats. */
   private Level selectLevel(Level level) {
-    return hello.eventLoopIndex() == 0 ? level : Level.DEBUG;
+    return hello.eventLoopIndex() == 0 && !hello.isControl() ? level : Level.DEBUG;
   }
 
   private String describeAddress() {

@@ -1,6 +1,7 @@
 package io.tidemark.server.peer;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.cluster.ClusterClock;
@@ -13,14 +14,18 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The links from one event loop to other nodes. Used only on that loop. */
+/**
+ * The links from one event loop to other nodes. While the data link to a node is busy, reports, receipts, heartbeats
+ * and votes take a control link, so that they do not wait behind entries. Used only on that loop.
+ */
 public final class PeerLinks {
   private final NodeConfig config;
   private final Network network;
   private final NodeDirectory nodeDirectory;
   private final ClusterClock clock;
   private final int eventLoopIndex;
-  private final Map<Integer, PeerLink> linksByNodeId = new HashMap<>();
+  private final Map<Integer, PeerLink> dataLinks = new HashMap<>();
+  private final Map<Integer, PeerLink> controlLinks = new HashMap<>();
   private boolean closed;
 
   public PeerLinks(NodeConfig config, Network network, NodeDirectory nodeDirectory, ClusterClock clock,
@@ -33,14 +38,14 @@ public final class PeerLinks {
   }
 
   /** Returns the link to a node, created on first use, or null if the node's address is not known yet. */
-  @Nullable
-  PeerLink findLink(int nodeId) {
+  private @Nullable PeerLink findLink(int nodeId, boolean isControl) {
+    Map<Integer, PeerLink> linksByNodeId = isControl ? controlLinks : dataLinks;
     PeerLink link = linksByNodeId.get(nodeId);
     if (link == null && !closed && nodeDirectory.findNode(nodeId).isPresent()) {
       link = new PeerLink(network, network.getEventLoops().get(eventLoopIndex),
           () -> nodeDirectory.findDialedNode(nodeId).map(NodeInfo::address),
           new PeerMessage.Hello(config.clusterId(), config.nodeId(), nodeId, eventLoopIndex, "",
-              Optional.of(config.getOwnNode()), 0, 0),
+              Optional.of(config.getOwnNode()), 0, 0, isControl),
           nodeDirectory.getIdentity(), clock);
       linksByNodeId.put(nodeId, link);
     }
@@ -49,7 +54,11 @@ public final class PeerLinks {
 
   /** Sends a message, or drops it if the node's address is not known yet. Takes over the payload's references. */
   public void sendToPeer(int nodeId, PeerMessage message, List<ByteBuf> payload) {
-    PeerLink link = findLink(nodeId);
+    PeerLink link = findLink(nodeId, false);
+    if (link != null && message instanceof PeerMessage.Consensus envelope && !envelope.body().isOrderedWithEntries()
+        && link.isBusy() && nodeDirectory.getClusterFormat() >= FormatVersion.V3) {
+      link = findLink(nodeId, true);
+    }
     if (link == null) {
       payload.forEach(ByteBuf::release);
     } else {
@@ -59,6 +68,7 @@ public final class PeerLinks {
 
   public void close() {
     closed = true;
-    linksByNodeId.values().forEach(PeerLink::close);
+    dataLinks.values().forEach(PeerLink::close);
+    controlLinks.values().forEach(PeerLink::close);
   }
 }

@@ -117,6 +117,10 @@ final class PeerReceiver implements ConnectionListener {
 
   @Override
   public void onClosed(Connection connection, String reason) {
+    if (hello.isControl()) {
+      // The end of the sender's process also closes its data connection.
+      return;
+    }
     if (carriesHeartbeats) {
       replicas.getPeerHealth().submitDisconnection(hello.senderId());
     }

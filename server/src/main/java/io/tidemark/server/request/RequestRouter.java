@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Accepts connections, and knows where each of their messages goes. */
 public final class RequestRouter {
-  private record Lane(int senderId, int index) {
+  private record Lane(int senderId, int index, boolean isControl) {
     static Lane of(PeerMessage.Hello hello) {
-      return new Lane(hello.senderId(), hello.eventLoopIndex());
+      return new Lane(hello.senderId(), hello.eventLoopIndex(), hello.isControl());
     }
   }
   private final ReplicaManager replicas;
