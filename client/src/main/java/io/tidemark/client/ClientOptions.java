@@ -8,23 +8,26 @@ import io.tidemark.transport.Credentials;
 import io.tidemark.transport.Network;
 import io.tidemark.transport.tls.TlsContext;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable settings of a client. Start from {@link #DEFAULTS} or {@link #builder()}. */
 public final class ClientOptions {
-  /** The settings of a client that is given none. */
-  public static final ClientOptions DEFAULTS = builder().build();
-
   private static final Duration MAX_TIMEOUT = Duration.ofDays(3650);
   private static final int MIN_BUFFER_BYTES = 1 << 10;
   private static final int MAX_BUFFER_BYTES = 1 << 30;
+
+  /** The settings of a client that is given none. */
+  public static final ClientOptions DEFAULTS = builder().build();
 
   private final String clusterId;
   private final String rack;
   private final String actor;
   private final Duration requestTimeout;
   private final Duration appendTimeout;
+  private final Duration overloadTimeout;
   private final int appendBufferBytes;
   private final int batchBytes;
   private final int batchesInFlight;
@@ -40,6 +43,9 @@ public final class ClientOptions {
     actor = builder.actor;
     requestTimeout = builder.requestTimeout;
     appendTimeout = builder.appendTimeout;
+    // The last tenth is for the answers to the batches that the leader already has.
+    overloadTimeout =
+        Collections.min(List.of(builder.overloadTimeout, appendTimeout.minus(appendTimeout.dividedBy(10))));
     appendBufferBytes = builder.appendBufferBytes;
     batchBytes = builder.batchBytes;
     batchesInFlight = builder.batchesInFlight;
@@ -78,6 +84,11 @@ public final class ClientOptions {
   /** See {@link Builder#appendTimeout}. */
   public Duration getAppendTimeout() {
     return appendTimeout;
+  }
+
+  /** See {@link Builder#overloadTimeout}. */
+  public Duration getOverloadTimeout() {
+    return overloadTimeout;
   }
 
   /** See {@link Builder#appendBufferBytes}. */
@@ -127,6 +138,7 @@ public final class ClientOptions {
     private String actor = System.getProperty("user.name", "unknown");
     private Duration requestTimeout = Duration.ofSeconds(30);
     private Duration appendTimeout = Duration.ofSeconds(30);
+    private Duration overloadTimeout = MAX_TIMEOUT;
     private int appendBufferBytes = 32 << 20;
     private int batchBytes = 512 << 10;
     private int batchesInFlight = 1;
@@ -172,6 +184,15 @@ public final class ClientOptions {
     /** Sets how long a record may stay unacknowledged before its session fails. Default: 30 s. */
     public Builder appendTimeout(Duration value) {
       appendTimeout = checkTimeout("appendTimeout", value);
+      return this;
+    }
+
+    /**
+     * Sets how long a record may wait for an overloaded log before its session fails with {@code OVERLOADED}. Default,
+     * and at most: nine tenths of {@link #appendTimeout}.
+     */
+    public Builder overloadTimeout(Duration value) {
+      overloadTimeout = checkTimeout("overloadTimeout", value);
       return this;
     }
 

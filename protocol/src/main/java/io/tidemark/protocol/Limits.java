@@ -25,6 +25,9 @@ public final class Limits {
   /** The number of batches per session whose offsets a log remembers; a client has at most this many unanswered. */
   public static final int SESSION_WINDOW_BATCHES = 8;
 
+  /** The window of a session in an overloaded log: one batch commits while the next waits for its turn. */
+  public static final int MIN_SESSION_WINDOW_BATCHES = 2;
+
   /** The most credit that a subscription can hold; a replica discards any beyond it. */
   public static final int MAX_CREDIT_BYTES = 64 << 20;
 

@@ -3,15 +3,18 @@ package io.tidemark.client.internal;
 import io.tidemark.client.AppendException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.NodeInfo;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private final LogRoute route;
   private final AppendBuffer buffer;
   private final Deque<PendingBatch> window = new ArrayDeque<>();
+  private final SendWindow sendWindow = new SendWindow();
   private final Backoff backoff;
   private final Timer retryTimer;
   private final Timer timeoutTimer;
@@ -51,6 +55,8 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private @Nullable AppendException firstException;
   private long failedSequence = Long.MAX_VALUE;
   private long progressFrameCount;
+  private long acknowledgementNanos;
+  private long overloadNanos;
   private volatile long lastNumber;
 
   BatchSender(ClientContext context, Response.LogLocation location, SessionResponse.SessionOpened opened) {
@@ -59,6 +65,9 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     sessionId = opened.sessionId();
     sessionToken = opened.sessionToken();
     lastNumber = opened.lastNumber();
+    // Both start too far in the past to count as recent.
+    acknowledgementNanos = context.loop.getNanoTime() - context.options.getAppendTimeout().toNanos();
+    overloadNanos = acknowledgementNanos;
     route = context.getRoute(location);
     backoff = new Backoff(context.random);
     retryTimer = new Timer(context.loop, this::advance);
@@ -123,12 +132,14 @@ final class BatchSender implements Operation, LogRoute.Watcher {
 
   private void sendBatches(NodeInfo leader) {
     target = leader;
+    int maxBatchCount = sendWindow.getMaxBatchCount();
     for (PendingBatch batch : window) {
-      if (batch.attempt == null && !batch.isAcknowledged() && batch.sequence < failedSequence) {
+      if (batch.attempt == null && !batch.isAcknowledged() && batch.sequence < failedSequence
+          && batch.sequence - window.getFirst().sequence < maxBatchCount) {
         sendBatch(batch, leader);
       }
     }
-    while (failure == null && window.size() < Limits.SESSION_WINDOW_BATCHES) {
+    while (failure == null && window.size() < maxBatchCount) {
       PendingBatch batch = buffer.pollBatch();
       if (batch == null) {
         return;
@@ -170,6 +181,9 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       Failure answer = Failures.toFailure(response);
       batch.mayBeStored = answer.code() != ErrorCode.SESSION_FENCED
           && (batch.mayBeStored || !REFUSALS.contains(answer.code()));
+      if (answer.code() == ErrorCode.OVERLOADED) {
+        handleOverload();
+      }
       if (Failures.isTransient(answer)) {
         retryTimer.scheduleIfIdle(backoff.nextDelayNanos());
         route.reportFailure(node, answer);
@@ -185,6 +199,32 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     progressFrameCount = context.connections.getFrameCount();
     backoff.reset();
     route.countAcknowledgement();
+    sendWindow.onAcknowledged();
+    acknowledgementNanos = context.loop.getNanoTime();
+    checkOverloadTimeout(acknowledgementNanos);
+  }
+
+  private void handleOverload() {
+    // The refusals of batches that were sent together count once.
+    if (!retryTimer.isScheduled()) {
+      sendWindow.onOverloaded();
+    }
+    overloadNanos = context.loop.getNanoTime();
+    checkOverloadTimeout(overloadNanos);
+  }
+
+  /** Fails the batches that the leader does not have. The others get their answers, so no outcome is unknown. */
+  private void checkOverloadTimeout(long nowNanos) {
+    Duration timeout = context.options.getOverloadTimeout();
+    if (nowNanos - overloadNanos >= context.options.getAppendTimeout().toNanos()
+        || nowNanos - window.getFirst().creationNanos < timeout.toNanos()) {
+      return;
+    }
+    window.stream().filter(batch -> batch.attempt == null && !batch.isAcknowledged()).findFirst()
+        .or(() -> Optional.ofNullable(buffer.peekBatch()))
+        .ifPresent(batch -> recordFailure(batch.sequence, Failure.of(ErrorCode.OVERLOADED,
+            LogRoute.describeLog(location) + ": the node had no capacity within " + Units.formatDuration(timeout)
+                + ", because the session exceeds its share of the log; lower its rate, or retry later")));
   }
 
   private void recordFailure(long sequence, Failure reason) {
@@ -239,9 +279,18 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     if (remainingNanos > 0) {
       timeoutTimer.scheduleIfIdle(remainingNanos);
     } else {
-      failAllBatches(context.createTimeoutFailure(LogRoute.describeLog(location), context.options.getAppendTimeout(),
-          progressFrameCount, route.getLastProblem(), route.isOverloaded()));
+      failAllBatches(createTimeoutFailure());
     }
+  }
+
+  private Failure createTimeoutFailure() {
+    Duration timeout = context.options.getAppendTimeout();
+    String subject = LogRoute.describeLog(location);
+    return context.loop.getNanoTime() - acknowledgementNanos < timeout.toNanos() / 10
+        ? Failure.of(ErrorCode.OVERLOADED, subject + ": the session's earlier records took longer than "
+            + Units.formatDuration(timeout) + "; lower its rate, or raise appendTimeout")
+        : context.createTimeoutFailure(subject, timeout, progressFrameCount, route.getLastProblem(),
+            route.isOverloaded());
   }
 
   private void failAllBatches(Failure reason) {

@@ -80,6 +80,10 @@ public final class Leader {
     return log.getTail();
   }
 
+  public long getNanoTime() {
+    return context.getNanoTime();
+  }
+
   public MembershipChange getMembershipChange() {
     return membershipChange;
   }

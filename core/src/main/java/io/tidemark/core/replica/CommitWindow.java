@@ -24,7 +24,7 @@ final class CommitWindow {
 
   private final Deque<Round> rounds = new ArrayDeque<>();
   private final Deque<Sample> samples = new ArrayDeque<>();
-  /** At least twice the last latency of an unqueued round, so that slow disks or links do not limit the throughput. */
+  /** Follows twice the latency of unqueued rounds, so that slow disks or links do not limit the throughput. */
   private long intervalNanos = MAX_DELAY_NANOS;
   private int limitBytes = MIN_BYTES;
 
@@ -46,7 +46,8 @@ final class CommitWindow {
     while (!rounds.isEmpty() && rounds.getFirst().endPosition() <= endPosition) {
       Round round = rounds.removeFirst();
       if (round.isUnqueued()) {
-        intervalNanos = Math.max(MAX_DELAY_NANOS, 2 * (nowNanos - round.startNanos()));
+        // One slow round at the start of an overload must not set the interval for all of it.
+        intervalNanos = Math.clamp(2 * (nowNanos - round.startNanos()), MAX_DELAY_NANOS, intervalNanos * 5 / 4);
       }
     }
     if (samples.isEmpty() || nowNanos - samples.getLast().timeNanos() >= intervalNanos / SAMPLES_PER_INTERVAL) {

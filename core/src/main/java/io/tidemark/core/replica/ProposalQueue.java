@@ -1,17 +1,15 @@
 package io.tidemark.core.replica;
 
 import io.tidemark.core.state.Proposal;
+import io.tidemark.protocol.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
-
 /**
  * The proposals that wait for their entries, bounded in bytes and in time. Waiting sessions get equal shares of the
  * log's bytes, by start-time fair queueing, and a command waits for no session's backlog. A session's batches keep
@@ -20,7 +18,7 @@ import java.util.Set;
 final class ProposalQueue {
   /** From this size, a session can queue only one batch. */
   static final int SHARED_BYTES = 64 << 20;
-  /** After this wait, a batch is removed unless it is its session's next one. */
+  /** After this wait, a batch is removed unless it is one of its session's next two. */
   static final long MAX_WAIT_NANOS = Duration.ofMillis(500).toNanos();
   private static final int MAX_BATCH_BYTES = SHARED_BYTES / 2 * 3;
   /** Commands are small and may be what frees the log, so batches cannot exclude them. */
@@ -80,7 +78,7 @@ final class ProposalQueue {
 
   /**
    * Removes and returns the batches beyond their session's share: each one that has waited for {@link #MAX_WAIT_NANOS}
-   * behind another of its session, and those after it, which could not be stored without it.
+   * behind others of its session, and those after it, which could not be stored without it.
    */
   List<Proposal> removeExcessBatches(long nowNanos) {
     if (items.isEmpty() || nowNanos - lastExpiryNanos < MAX_WAIT_NANOS / 4) {
@@ -89,11 +87,12 @@ final class ProposalQueue {
     lastExpiryNanos = nowNanos;
     List<Item> kept = new ArrayList<>();
     List<Proposal> removed = new ArrayList<>();
-    Set<Flow> seenFlows = new HashSet<>();
+    Map<Flow, Integer> countsByFlow = new HashMap<>();
     while (!items.isEmpty()) {
       Item item = items.remove();
       Flow flow = item.flow();
-      if (item.proposal() instanceof Proposal.Batch && !seenFlows.add(flow)
+      if (item.proposal() instanceof Proposal.Batch
+          && countsByFlow.merge(flow, 1, Integer::sum) > Limits.MIN_SESSION_WINDOW_BATCHES
           && (nowNanos - item.arrivalNanos() >= MAX_WAIT_NANOS || item.startTag() >= flow.finishTag)) {
         flow.finishTag = Math.min(flow.finishTag, item.startTag());
         releaseItem(item);

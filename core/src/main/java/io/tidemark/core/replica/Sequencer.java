@@ -56,11 +56,6 @@ final class Sequencer {
    * journal/measurements/60-many-logs-profile.md.
    */
   private static final int MAX_COALESCING_ROUNDS_IN_FLIGHT = 1;
-  private static final int MAX_UNCOMMITTED_BYTES = 32 << 20;
-  private static final int MAX_QUEUED_BYTES = 64 << 20;
-  /** What a queued proposal costs besides its payload. */
-  private static final int PROPOSAL_OVERHEAD_BYTES = 512;
-  private static final int NUMBER_RANGE_HEAP_BYTES = 40;
 
   /** An answer that waits for entry {@code index}. Without a response of its own it gets that of the entry. */
   private record PendingResponse(long index, @Nullable Response response, Consumer<Response> onResponse) {}
@@ -70,17 +65,16 @@ final class Sequencer {
   private final LogState state;
   private final ConditionChecker conditions;
   private final Consumer<Proposal> onRepropose;
-  private final Deque<Proposal> queue = new ArrayDeque<>();
+  private final ProposalQueue queue = new ProposalQueue();
   private final Deque<PendingResponse> pendingResponses = new ArrayDeque<>();
   /** The callbacks of all attempts of each command that is appended and not yet applied. */
   private final Map<Long, List<Consumer<Response>>> attemptsByToken = new HashMap<>();
-  private final Deque<Long> roundEndIndexes = new ArrayDeque<>();
+  private final CommitWindow window = new CommitWindow();
   private final List<Proposal.Batch> openBatches = new ArrayList<>();
 
   private final List<BatchRefusals> openRefusals = new ArrayList<>();
   private @Nullable SessionTable speculativeSessions;
   private long segmentStartPosition;
-  private long queuedBytes;
   /** Includes the refusals. */
   private int openBatchBytes;
   private int openRecordCount;
@@ -104,15 +98,9 @@ final class Sequencer {
   }
 
   void addProposal(Proposal proposal) {
-    // Commands are small and may be what frees the log, so batches cannot crowd them out.
-    long limitBytes = proposal instanceof Proposal.Batch ? MAX_QUEUED_BYTES : 2L * MAX_QUEUED_BYTES;
-    if (queuedBytes >= limitBytes) {
-      refuse(proposal,
-          Failure.of(ErrorCode.OVERLOADED, "the leader has " + queuedBytes + " bytes queued; retry later"));
-      return;
+    if (!queue.offerProposal(proposal, leader.getNanoTime())) {
+      refuseAsOverloaded(proposal);
     }
-    queuedBytes += computeQueuedBytes(proposal);
-    queue.add(proposal);
   }
 
   /** Appends the queued proposals, if it is time for a round. */
@@ -122,7 +110,7 @@ final class Sequencer {
     // A round of this size starts without waiting, so that a long round trip does not limit throughput.
     int fullRoundBytes = leader.getMaxMessageBytes() / 2;
     if (queue.isEmpty() || !leader.isReady()
-        || (roundEndIndexes.size() >= maxRounds && queuedBytes < fullRoundBytes)) {
+        || (window.getRoundCount() >= maxRounds && queue.getQueuedBytes() < fullRoundBytes)) {
       return;
     }
     if (speculativeSessions == null) {
@@ -134,20 +122,18 @@ final class Sequencer {
       proposeFormat(clusterFormat);
       return;
     }
-    long previousIndex = leader.getTail().getIndex();
+    long startPosition = leader.getTail().bytePosition();
     long visiblePosition = raft.getWatermarks().getVisible().tail().bytePosition();
     while (!queue.isEmpty() && leader.canAppend() && deletionIndex <= raft.getWatermarks().getVisible().getIndex()
-        && leader.getTail().bytePosition() - visiblePosition < MAX_UNCOMMITTED_BYTES) {
-      Proposal proposal = queue.removeFirst();
-      queuedBytes -= computeQueuedBytes(proposal);
-      switch (proposal) {
+        && leader.getTail().bytePosition() + openBatchBytes - visiblePosition < window.getLimitBytes()) {
+      switch (queue.removeNext()) {
         case Proposal.Batch batch -> admitBatch(batch, speculativeSessions);
         case Proposal.Control control -> appendControl(control, speculativeSessions);
       }
     }
     appendOpenBatches();
-    if (leader.getTail().getIndex() > previousIndex) {
-      roundEndIndexes.add(leader.getTail().getIndex());
+    if (leader.getTail().bytePosition() > startPosition) {
+      window.addRound(leader.getTail().bytePosition(), startPosition - visiblePosition, leader.getNanoTime());
     }
   }
 
@@ -157,9 +143,10 @@ final class Sequencer {
       answer.onResponse()
           .accept(Objects.requireNonNullElse(answer.response(), CommandDeduplicationTable.toConclusive(entryResponse)));
     }
-    while (!roundEndIndexes.isEmpty() && roundEndIndexes.getFirst() <= header.index()) {
-      roundEndIndexes.removeFirst();
-    }
+    long nowNanos = leader.getNanoTime();
+    window.onEntryCommitted(header.bytePosition(), header.bytePosition() + header.getFrameBytes(), nowNanos);
+    // Only a log that commits is overloaded. Without a majority, the batches wait for its return or the next leader.
+    queue.removeExcessBatches(nowNanos).forEach(this::refuseAsOverloaded);
   }
 
   /** Answers every open proposal with {@code failure}. Those that were appended may still commit. */
@@ -169,7 +156,7 @@ final class Sequencer {
       pendingResponses.removeFirst().onResponse().accept(failure);
     }
     while (!queue.isEmpty()) {
-      refuse(queue.removeFirst(), failure);
+      refuse(queue.removeNext(), failure);
     }
     openBatches.forEach(batch -> batch.bytes().release());
     openBatches.clear();
@@ -182,9 +169,9 @@ final class Sequencer {
     proposal.onResponse().accept(response);
   }
 
-  private static int computeQueuedBytes(Proposal proposal) {
-    int rangeCount = proposal instanceof Proposal.Batch batch ? batch.append().numberRanges().size() : 0;
-    return proposal.getSize() + PROPOSAL_OVERHEAD_BYTES + rangeCount * NUMBER_RANGE_HEAP_BYTES;
+  private void refuseAsOverloaded(Proposal proposal) {
+    refuse(proposal, Failure.of(ErrorCode.OVERLOADED, "the log gets more than it can commit, and the leader has "
+        + queue.getQueuedBytes() + " bytes queued; lower the rate, or use more partitions"));
   }
 
   private void proposeFormat(int formatVersion) {

@@ -1,0 +1,87 @@
+package io.tidemark.simulation.scenario;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.internal.Failures;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.simulation.cluster.CheckedSession;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** The links between the nodes carry far less than the producers offer. */
+@Tag("long")
+class FairOverloadTest extends Scenario {
+  private static final int LINK_BYTES_PER_SECOND = 3_000_000;
+  private static final int RECORD_BYTES = 100_000;
+
+  private int lastRecordId;
+
+  FairOverloadTest() {
+    updateSettings(Map.of("segment-bytes", "2MiB"));
+    cluster.getNodes().forEach(sender -> cluster.getNodes().stream().filter(receiver -> receiver != sender)
+        .forEach(receiver -> cluster.getNetwork().getBandwidthLimits().limitLink(sender.getNodeId(),
+            receiver.getNodeId(), LINK_BYTES_PER_SECOND)));
+  }
+
+  @Test
+  void givesSessionsEqualSharesWhateverTheirBatchSizes() {
+    CheckedSession largeSession = openSession(ClientOptions.builder().batchBytes(1 << 20));
+    CheckedSession smallSession = openSession(ClientOptions.builder().batchBytes(1 << 19));
+    var largeBatches = startAppends(largeSession, 200);
+    var smallBatches = startAppends(smallSession, 200);
+
+    cluster.awaitResult(largeBatches.getLast());
+
+    assertThat(smallBatches.stream().filter(CompletableFuture::isDone).count()).isCloseTo(200, withinPercentage(20));
+    cluster.awaitResult(smallBatches.getLast());
+  }
+
+  @Test
+  void storesARecordOfAQuietSessionBeforeTheBacklogOfTheOthers() {
+    List<CompletableFuture<Long>> backlog =
+        startSessions(6, ClientOptions.builder(), 40);
+    cluster.runFor(NORMAL_LATENCY);
+
+    assertThat(cluster.awaitResult(producer.startAppend())).isLessThan(backlog.size() / 4);
+    backlog.forEach(cluster::awaitResult);
+  }
+
+  @Test
+  void refusesTheExcessAsOverloadedAndStoresNoneOfIt() {
+    Duration timeout = ofMillis(500);
+    List<CompletableFuture<Long>> appends =
+        startSessions(4, ClientOptions.builder().overloadTimeout(timeout), 100);
+
+    cluster.runFor(OBSERVATION_TIME);
+
+    assertThat(appends).allMatch(CompletableFuture::isDone);
+    List<ErrorCode> errors = appends.stream().filter(CompletableFuture::isCompletedExceptionally)
+        .map(append -> Failures.unwrapFailure(append.exceptionNow()).code()).toList();
+    assertThat(errors).containsOnly(ErrorCode.OVERLOADED);
+    assertThat(getCommittedLog().getCommitOffset()).isEqualTo(appends.size() - errors.size());
+  }
+
+  private List<CompletableFuture<Long>> startSessions(int count, ClientOptions.Builder options, int recordCount) {
+    List<CheckedSession> sessions = Stream.generate(() -> openSession(options)).limit(count).toList();
+    return sessions.stream().flatMap(session -> startAppends(session, recordCount).stream()).toList();
+  }
+
+  private CheckedSession openSession(ClientOptions.Builder options) {
+    return cluster.awaitResult(cluster.createClient(options).openSession(log, ""));
+  }
+
+  private List<CompletableFuture<Long>> startAppends(CheckedSession session, int recordCount) {
+    return Stream.generate(() -> ByteBuffer.allocate(RECORD_BYTES).putInt(++lastRecordId).array()).limit(recordCount)
+        .map(value -> session.append(LogRequest.NO_NUMBER, value)).toList();
+  }
+}
