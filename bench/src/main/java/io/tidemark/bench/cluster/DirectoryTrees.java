@@ -1,6 +1,7 @@
 package io.tidemark.bench.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -33,6 +34,24 @@ public final class DirectoryTrees {
   public static void copy(Path source, Path destination) throws IOException {
     for (Path path : listPaths(source)) {
       Files.copy(path, destination.resolve(source.relativize(path)));
+    }
+  }
+
+  /** Copies the directory of a paused process, whose threads may still be finishing their system calls. */
+  public static void copyWhenUnchanged(Path source, Path destination) throws IOException {
+    while (true) {
+      SortedMap<Path, Long> sizes = listFileSizes(source);
+      try {
+        copy(source, destination);
+        if (sizes.equals(listFileSizes(source))) {
+          return;
+        }
+      } catch (NoSuchFileException | UncheckedIOException e) {
+        if (sizes.equals(listFileSizes(source))) {
+          throw e;
+        }
+      }
+      delete(destination);
     }
   }
 

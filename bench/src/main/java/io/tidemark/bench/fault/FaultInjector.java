@@ -104,7 +104,7 @@ public final class FaultInjector {
     Path copy = getDataDirectory(nodeId).resolveSibling("data-copy-" + copyCount.incrementAndGet());
     pauseNode(nodeId);
     try {
-      runUnlessDisabled(() -> DirectoryTrees.copy(getDataDirectory(nodeId), copy));
+      runUnlessDisabled(() -> DirectoryTrees.copyWhenUnchanged(getDataDirectory(nodeId), copy));
     } finally {
       resumeNode(nodeId);
     }
