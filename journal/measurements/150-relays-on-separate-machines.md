@@ -5,3 +5,29 @@
 On one machine with limited links, `946db418` holds a tenth of the rate, with three readers current. Those links have no delay, and that rate needs
 little CPU time. Do the route planner's windows and timeouts, and the stripes', hold 150,000 appends/s at a real round trip, with each server leading?
 The smallest setup for that has five 8-core servers, four producer machines and three reader machines.
+
+## Replication
+
+`946db418` with default settings, 60 producers, three readers and 300 ms flush stalls on every server. The machines were joined by tunnels with a round trip of
+about 3 ms, and the clients had four cores each. The data was on the separate volume. Each row is one run of 42 to 45 s, measured from second 20, and each verified.
+Server 1 waited 0.6 to 3 cores for its host in the first seven runs. Times are in ms.
+
+| Leader | Appends/s | Append p50 | p99 | p99.9 | Delivery p99 |
+| --- | --- | --- | --- | --- | --- |
+| 1 was asked to lead; the traffic shows that 5 led | 150,031 | 16.3 | 62 | 118 | 105 |
+| 2 | 150,195 | 18.3 | 66 | 108 | 103 |
+| 3 | 150,032 | 15.9 | 98 | 183 | 189 |
+| 4 | 149,807 | 18.4 | 70 | 106 | 112 |
+| 5 | 150,007 | 14.0 | 80 | 140 | 131 |
+| 2 | 40,035 | 7.2 | 15.6 | 62 | 27 |
+| 2, no stalls | 150,076 | 16.6 | 64 | 103 | 89 |
+| 2, one reader | 150,000 offered | 15.1 | 58 | 136 | 82 |
+| A probe with adaptive relays and filler bytes; server 1 leading, no stalls or readers | 150 MB/s | 6.0 | 10.2 | | |
+
+The rate holds. The p99 misses its target of 50, and is six to ten times the probe's. Neither stalls nor readers explain that, and nor does CPU time: the leader's
+process used 1.2 cores. Most single seconds have a p99 of 35 to 60, so the delay is a standing one. With one reader the leader sent 235 MB/s, so some follower was
+still served directly. The suspects, none of them measured, are links that stay direct while nearly full, runs of 150 KB with two store-and-forward hops, and the
+busiest producer's window of eight batches.
+
+Runs with `rack-relay=rotate`, at a higher rate and with release 0.2.0 gave no result. My script replaced the cluster without waiting for all machines, and its steps then
+ran at different times; probably clients had pinned the old cluster. Stop all nodes in one step, and start them in the next. The machines were held for 15.7 core-hours.
