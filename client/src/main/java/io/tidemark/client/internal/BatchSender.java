@@ -57,6 +57,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private long progressFrameCount;
   private long acknowledgementNanos;
   private long overloadNanos;
+  private String overloadReason = "";
   private volatile long lastNumber;
 
   BatchSender(ClientContext context, Response.LogLocation location, SessionResponse.SessionOpened opened) {
@@ -182,7 +183,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       batch.mayBeStored = answer.code() != ErrorCode.SESSION_FENCED
           && (batch.mayBeStored || !REFUSALS.contains(answer.code()));
       if (answer.code() == ErrorCode.OVERLOADED) {
-        handleOverload();
+        handleOverload(answer);
       }
       if (Failures.isTransient(answer)) {
         retryTimer.scheduleIfIdle(backoff.nextDelayNanos());
@@ -204,12 +205,13 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     checkOverloadTimeout(acknowledgementNanos);
   }
 
-  private void handleOverload() {
+  private void handleOverload(Failure refusal) {
     // The refusals of batches that were sent together count once.
     if (!retryTimer.isScheduled()) {
       sendWindow.onOverloaded();
     }
     overloadNanos = context.loop.getNanoTime();
+    overloadReason = refusal.message();
     checkOverloadTimeout(overloadNanos);
   }
 
@@ -224,7 +226,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
         .or(() -> Optional.ofNullable(buffer.peekBatch()))
         .ifPresent(batch -> recordFailure(batch.sequence, Failure.of(ErrorCode.OVERLOADED,
             LogRoute.describeLog(location) + ": the node had no capacity within " + Units.formatDuration(timeout)
-                + ", because the session exceeds its share of the log; lower its rate, or retry later")));
+                + " (" + overloadReason + "); retry later")));
   }
 
   private void recordFailure(long sequence, Failure reason) {
