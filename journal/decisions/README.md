@@ -76,3 +76,5 @@
 | [133 Cut on a full disk](133-cut-on-a-full-disk.md) | Pacing the deletion after an eviction |
 | [140 Snapshot quota](140-snapshot-quota.md) | Space that records cannot use, and max-min fairness between logs |
 | [141 Archive](141-archive.md) | Objects, the index tree, the order of manifest and commit, and restores |
+| [145 Conditional appends](145-conditional-appends.md) | Stored refusals, and a table of keys that only the leader has |
+| [146 Filters and shards](146-filters-and-shards.md) | Sparse batches; a consumer per shard, and leases in memory |

@@ -1,6 +1,7 @@
 package io.tidemark.api;
 
 import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.RecordFilter;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -66,6 +67,7 @@ public final class JsonObject {
       case Optional<?> optional -> writeValue(generator, optional.orElse(null));
       case OptionalLong optional -> writeValue(generator, optional.isPresent() ? optional.getAsLong() : null);
       case JsonObject object -> object.writeTo(generator);
+      case RecordFilter filter -> generator.writeString(filter.toString());
       case Address address -> generator.writeString(address.toString());
       case Record record -> fromRecord(record).writeTo(generator);
       case Collection<?> elements -> {

@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.ShardNames;
 
 /** Validates arguments that several operations take. */
 final class Arguments {
@@ -15,7 +16,8 @@ final class Arguments {
   }
 
   static String requireConsumerName(String name) {
-    return Names.requireValidName("consumer name", name);
+    Names.requireValidName("consumer name", ShardNames.getConsumerName(name));
+    return name;
   }
 
   static String requireSnapshotKind(String kind) {

@@ -5,6 +5,7 @@ import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +17,17 @@ import org.jspecify.annotations.Nullable;
 public final class BatchCursor {
   private final RecordBatch batch;
   private final List<Chunk> chunks;
+  private final @Nullable Predicate<RecordCursor> selector;
   private int nextChunkIndex;
   private @Nullable RecordCursor cursor;
   private @Nullable ByteBuffer viewedBuffer;
   /** A second view of {@code viewedBuffer}, whose position and limit may be changed. */
   private @Nullable ByteBuffer view;
   private long chunkEndOffset;
-  private long offset;
+  private long chunkStartOffset;
 
-  BatchCursor(RecordBatch batch, List<Chunk> chunks) {
+  BatchCursor(RecordBatch batch, List<Chunk> chunks, @Nullable Predicate<RecordCursor> selector) {
+    this.selector = selector;
     this.batch = batch;
     this.chunks = chunks;
   }
@@ -32,26 +35,30 @@ public final class BatchCursor {
   /** Moves to the next record, and returns whether there is one. */
   public boolean advance() {
     batch.checkAccessible();
-    if (cursor != null && ++offset < chunkEndOffset) {
-      return fence(cursor.advance());
+    while (cursor == null || !advanceInChunk(cursor)) {
+      if (nextChunkIndex == chunks.size()) {
+        cursor = null;
+        return fence(false);
+      }
+      Chunk chunk = chunks.get(nextChunkIndex++);
+      if (cursor == null) {
+        cursor = new RecordCursor(chunk.batches().nioBuffer());
+      } else {
+        cursor.reset(chunk.batches().nioBuffer());
+      }
+      chunkStartOffset = chunk.fromOffset();
+      chunkEndOffset = chunk.toOffset();
     }
-    if (nextChunkIndex == chunks.size()) {
-      cursor = null;
-      return false;
+    return fence(true);
+  }
+
+  private boolean advanceInChunk(RecordCursor records) {
+    while (records.advance() && records.getOffset() < chunkEndOffset) {
+      if (records.getOffset() >= chunkStartOffset && (selector == null || selector.test(records))) {
+        return true;
+      }
     }
-    Chunk chunk = chunks.get(nextChunkIndex++);
-    if (cursor == null) {
-      cursor = new RecordCursor(chunk.batches().nioBuffer());
-    } else {
-      cursor.reset(chunk.batches().nioBuffer());
-    }
-    offset = chunk.fromOffset();
-    chunkEndOffset = chunk.toOffset();
-    boolean found;
-    do {
-      found = cursor.advance();
-    } while (found && cursor.getOffset() < offset);
-    return fence(found);
+    return false;
   }
 
   /** Returns the offset of the record. */

@@ -6,11 +6,14 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.LogVersion;
+import io.tidemark.protocol.record.RecordCursor;
+import io.tidemark.protocol.record.RecordMatcher;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,7 @@ public final class LogReader implements AutoCloseable {
   private volatile PositionToken token;
   private @Nullable RecordBatch currentBatch;
   private boolean closed;
+  private @Nullable Predicate<RecordCursor> selector;
 
   private LogReader(BlockingClient client, ChunkQueue queue, AsyncSubscription subscription, PositionToken token,
       ReadResponse.Subscribed opened, long stopOffset, Consumer<LogReader> onClose) {
@@ -51,8 +55,11 @@ public final class LogReader implements AutoCloseable {
           subscription.findVersion().orElse(new LogVersion(opened.leaderEpochId(), 0, Optional.empty()));
       PositionToken token = new PositionToken(location.logId(), version.endLeaderEpochId(), consumerEpoch,
           Optional.of(version.settingsEpoch()));
-      return new LogReader(client, queue, subscription, token, opened,
+      LogReader reader = new LogReader(client, queue, subscription, token, opened,
           spec.follow() ? Long.MAX_VALUE : opened.endOffset(), onClose);
+      // A source of release 0.2.0 ignores the filter.
+      reader.selector = spec.filter().matchesAll() ? null : new RecordMatcher(spec.filter());
+      return reader;
     } catch (RuntimeException e) {
       subscription.close();
       queue.close();
@@ -78,7 +85,7 @@ public final class LogReader implements AutoCloseable {
     } catch (InterruptedException e) {
       throw BlockingClient.restoreInterrupt(e);
     }
-    RecordBatch batch = new RecordBatch(chunks, nextOffset);
+    RecordBatch batch = new RecordBatch(chunks, nextOffset, selector);
     if (!replaceCurrentBatch(batch)) {
       batch.release();
       throw TidemarkException.of(ErrorCode.CLOSED, "the reader is closed");
@@ -119,6 +126,11 @@ public final class LogReader implements AutoCloseable {
   /** Invalidates the last batch without a poll. */
   void releaseBatch() {
     replaceCurrentBatch(null);
+  }
+
+  /** Omits the records that {@code other} rejects from later polls. */
+  void addSelector(Predicate<RecordCursor> other) {
+    selector = selector == null ? other : selector.and(other);
   }
 
   long getLeaderEpochId() {

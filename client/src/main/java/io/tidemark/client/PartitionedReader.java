@@ -82,6 +82,11 @@ public final class PartitionedReader implements AutoCloseable {
         return Optional.of(new PartitionBatch(partition, batch));
       }
       getReader(partition).releaseBatch();
+      // A filter can skip records for longer than the timeout.
+      if (batch.nextOffset() > batch.firstOffset()
+          && System.nanoTime() - startNanos >= TimeUnit.NANOSECONDS.convert(timeout)) {
+        return Optional.empty();
+      }
     }
   }
 

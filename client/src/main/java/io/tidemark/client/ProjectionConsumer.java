@@ -2,12 +2,14 @@ package io.tidemark.client;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.RecordFilter;
 import java.util.Optional;
 
 /**
@@ -75,7 +77,20 @@ final class ProjectionConsumer {
     return consumer.filter(found -> found.state() == ConsumerInfo.State.REGISTERED || !options.evictable());
   }
 
+  /** State of the matching records must never be restored by a reader with another filter. */
+  private void requireQualifiedKind(Response.LogLocation location) {
+    RecordFilter filter =
+        calls.queryLog(location, new Query.FindStart(options.consumerName()), ConsumerResponse.StartPoint.class)
+            .consumer().map(ConsumerInfo::filter).orElse(RecordFilter.ALL);
+    if (!filter.matchesAll() && !(ShardNames.isShard(options.consumerName())
+        && options.snapshotKind().endsWith(filter.qualifySnapshotKind("-").substring(1)))) {
+      throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT, "consumer " + Names.quote(options.consumerName())
+          + " reads only " + filter + "; register it with at least one shard, and use ShardedProjectionRunner");
+    }
+  }
+
   private ConsumerInfo takeOver(Response.LogLocation location, long checkpointOffset) {
+    requireQualifiedKind(location);
     boolean wasHolder = epoch != 0;
     try {
       // The offset is that of a listed snapshot, or ProjectionHistory has verified it.

@@ -169,7 +169,7 @@ public final class ProjectionRunner {
     long checkpointNanos = System.nanoTime();
     while (stopSignal.getCount() > 0 && !consumer.isAtEnd()) {
       RecordBatch batch = consumer.poll(POLL_TIMEOUT);
-      if (!batch.isEmpty() && history.isUnstoredChange(consumer.getHistory())) {
+      if (batch.nextOffset() > batch.firstOffset() && history.isUnstoredChange(consumer.getHistory())) {
         registration.confirmHistory(consumer.getHistory());
       }
       applyRecords(batch, consumer.getHistory());
@@ -192,8 +192,11 @@ public final class ProjectionRunner {
   }
 
   private void applyRecords(RecordBatch batch, String batchHistory) {
+    if (batch.firstOffset() > nextOffset || batch.nextOffset() <= nextOffset) {
+      return;
+    }
     for (LogRecord record : batch) {
-      if (record.offset() == nextOffset) {
+      if (record.offset() >= nextOffset) {
         applying = true;
         history.setHistory(batchHistory);
         projection.applyRecord(record);
@@ -201,6 +204,8 @@ public final class ProjectionRunner {
         nextOffset = record.offset() + 1;
       }
     }
+    history.setHistory(batchHistory);
+    nextOffset = batch.nextOffset();
   }
 
   private void publishPeriodicSnapshot() {

@@ -10,6 +10,7 @@ import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.RecordFilter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -29,13 +30,15 @@ public final class ReadOptions {
   private final int nodeId;
   private final @Nullable PositionToken token;
   private final @Nullable Address proxy;
+  private final RecordFilter filter;
 
   private ReadOptions(long fromOffset, @Nullable Instant fromTime, String consumerName, boolean follow, boolean local,
-      int nodeId, @Nullable PositionToken token, @Nullable Address proxy) {
+      int nodeId, @Nullable PositionToken token, @Nullable Address proxy, RecordFilter filter) {
     if (nodeId != 0 && proxy != null) {
       throw new IllegalArgumentException("node " + nodeId + " and proxy " + proxy + " exclude each other");
     }
     this.proxy = proxy;
+    this.filter = filter;
     this.fromOffset = fromOffset;
     this.fromTime = fromTime;
     this.consumerName = consumerName;
@@ -47,17 +50,17 @@ public final class ReadOptions {
 
   /** Starts at {@code offset}. Above the offset to which the log was restored, it needs a {@link #positionToken}. */
   public static ReadOptions fromOffset(long offset) {
-    return new ReadOptions(Arguments.requireOffset(offset), null, "", false, false, 0, null, null);
+    return new ReadOptions(Arguments.requireOffset(offset), null, "", false, false, 0, null, null, RecordFilter.ALL);
   }
 
   /** Starts at the oldest record that has not been deleted. */
   public static ReadOptions fromFloor() {
-    return new ReadOptions(LogRequest.FROM_FLOOR, null, "", false, false, 0, null, null);
+    return new ReadOptions(LogRequest.FROM_FLOOR, null, "", false, false, 0, null, null, RecordFilter.ALL);
   }
 
   /** Starts after the last record. */
   public static ReadOptions fromEnd() {
-    return new ReadOptions(LogRequest.FROM_END, null, "", false, false, 0, null, null);
+    return new ReadOptions(LogRequest.FROM_END, null, "", false, false, 0, null, null, RecordFilter.ALL);
   }
 
   /**
@@ -65,17 +68,18 @@ public final class ReadOptions {
    * the reader opens at the end of the log, and skips records until there is one.
    */
   public static ReadOptions fromTime(Instant time) {
-    return new ReadOptions(0, time, "", false, false, 0, null, null);
+    return new ReadOptions(0, time, "", false, false, 0, null, null, RecordFilter.ALL);
   }
 
   /** Starts at a consumer's checkpoint. With {@link TidemarkClient#openReader}, the consumer is not fenced or moved. */
   public static ReadOptions fromCheckpoint(String consumerName) {
-    return new ReadOptions(0, null, Arguments.requireConsumerName(consumerName), false, false, 0, null, null);
+    return new ReadOptions(0, null, Arguments.requireConsumerName(consumerName), false, false, 0, null, null,
+        RecordFilter.ALL);
   }
 
   /** Returns options that wait for new records at the end of the log, through outages of any length. */
   public ReadOptions follow(boolean value) {
-    return new ReadOptions(fromOffset, fromTime, consumerName, value, local, nodeId, token, proxy);
+    return new ReadOptions(fromOffset, fromTime, consumerName, value, local, nodeId, token, proxy, filter);
   }
 
   /**
@@ -83,17 +87,18 @@ public final class ReadOptions {
    * records that were already acknowledged. Starting at a time or a checkpoint does need a majority.
    */
   public ReadOptions local(boolean value) {
-    return new ReadOptions(fromOffset, fromTime, consumerName, follow, value, nodeId, token, proxy);
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, value, nodeId, token, proxy, filter);
   }
 
   /** Returns options that read only from the replica on this node, or with 0 from any. */
   public ReadOptions node(int value) {
-    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, value, token, proxy);
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, value, token, proxy, filter);
   }
 
   /** Returns options that read only from the read proxy at {@code HOST:PORT}. */
   public ReadOptions proxy(String address) {
-    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, nodeId, token, Address.parse(address));
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, nodeId, token, Address.parse(address),
+        filter);
   }
 
   /**
@@ -104,7 +109,7 @@ public final class ReadOptions {
    *        PositionToken#ANY}
    */
   public ReadOptions positionToken(PositionToken value) {
-    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, nodeId, value, proxy);
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, nodeId, value, proxy, filter);
   }
 
   /** Like {@link #positionToken}, for the text of a token or a result of {@link LogReader#getHistory()}. */
@@ -112,7 +117,18 @@ public final class ReadOptions {
     return positionToken(PositionToken.parse(value));
   }
 
+  /** Returns options that read only the matching records. A consumer has the filter of its registration. */
+  public ReadOptions filter(RecordFilter value) {
+    return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, nodeId, token, proxy,
+        value.requireValid());
+  }
+
+  /** Returns the name of the consumer to open. */
   String getConsumerName() {
+    if (!filter.matchesAll()) {
+      throw new IllegalArgumentException("a checkpoint would skip the records that do not match " + filter
+          + "; register a consumer with that filter, and open it without one");
+    }
     if (consumerName.isEmpty()) {
       throw new IllegalArgumentException("a consumer starts at its checkpoint; use ReadOptions.fromCheckpoint(name)");
     }
@@ -121,7 +137,7 @@ public final class ReadOptions {
 
   SubscriptionSpec createSpec(Response.LogLocation location, long startOffset, Duration timeout) {
     SubscriptionSpec spec = new SubscriptionSpec(startOffset, follow, local, nodeId, consumerName, timeout)
-        .withProxy(Optional.ofNullable(proxy));
+        .withProxy(Optional.ofNullable(proxy)).withFilter(filter);
     if (token != null && !token.matchesLog(location.logId())) {
       throw TidemarkException.of(ErrorCode.HISTORY_DIVERGED, "log " + Names.quote(location.name()) + " is not the one"
           + " that was read: it was created again. Discard what was built from its records, and read it again");
@@ -135,6 +151,7 @@ public final class ReadOptions {
     // A read that continues an earlier one stays in its epoch.
     long consumerEpoch = token == null ? 0 : token.getConsumerEpoch();
     StartTimeSearch search = null;
+    RecordFilter registeredFilter = RecordFilter.ALL;
     if (fromTime != null) {
       // A lookup that finds no record returns the end of the log, which is at or beyond any earlier end.
       long endOffset = client.queryLog(location, new Query.GetOffsets(), Response.Offsets.class).endOffset();
@@ -147,8 +164,10 @@ public final class ReadOptions {
           client.queryLog(location, new Query.FindStart(consumerName), ConsumerResponse.StartPoint.class);
       startOffset = requireConsumer(start, location, consumerName).checkpointOffset();
       consumerEpoch = start.readEpoch();
+      registeredFilter = start.consumer().orElseThrow().filter();
     }
-    SubscriptionSpec spec = createSpec(location, startOffset, client.timeout);
+    SubscriptionSpec spec =
+        createSpec(location, startOffset, client.timeout).withFilter(filter.matchesAll() ? registeredFilter : filter);
     boolean isBareOffset = fromOffset > 0 && spec.leaderEpochId() == 0 && !PositionToken.ANY.equals(token);
     return LogReader.open(client, location, isBareOffset ? spec.withBareOffset() : spec, consumerEpoch, search, memory,
         onClose);

@@ -1,13 +1,16 @@
 package io.tidemark.client;
 
+import io.tidemark.protocol.record.RecordCursor;
 import java.lang.ref.Cleaner;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive records, as one poll returned them. Iterating copies each record, and the copies stay valid.
- * {@link #openCursor()} reads without copying.
+ * The records of a range of offsets, as one poll returned them: all, or those that match a filter. Iterating copies
+ * each record, and the copies stay valid. {@link #openCursor()} reads without copying.
  *
  * <p>
  * Access the records on the thread that polled, before the next poll and before closing the reader. Later access throws
@@ -18,10 +21,17 @@ public final class RecordBatch implements Iterable<LogRecord> {
   private final long firstOffset;
   private final long nextOffset;
   private final int sizeBytes;
+  private final @Nullable Predicate<RecordCursor> selector;
+  private final int size;
   private final Thread ownerThread = Thread.currentThread();
   private volatile boolean released;
 
   RecordBatch(List<Chunk> chunks, long previousOffset) {
+    this(chunks, previousOffset, null);
+  }
+
+  RecordBatch(List<Chunk> chunks, long previousOffset, @Nullable Predicate<RecordCursor> selector) {
+    this.selector = selector;
     this.chunks = chunks;
     nextOffset = chunks.isEmpty() ? previousOffset : chunks.get(chunks.size() - 1).toOffset();
     int totalBytes = 0;
@@ -32,26 +42,27 @@ public final class RecordBatch implements Iterable<LogRecord> {
     }
     firstOffset = nextOffset - recordCount;
     sizeBytes = totalBytes;
+    size = selector == null ? (int) recordCount : countRecords();
   }
 
-  /** Returns the offset of the first record. */
+  /** Returns the start of the range: without a filter, the offset of the first record. */
   public long firstOffset() {
     return firstOffset;
   }
 
-  /** Returns the offset that follows the last record: the checkpoint once the batch has been processed. */
+  /** Returns the end of the range: the checkpoint once the batch has been processed. */
   public long nextOffset() {
     return nextOffset;
   }
 
   /** Returns the number of records. */
   public int size() {
-    return (int) (nextOffset - firstOffset);
+    return size;
   }
 
-  /** Returns whether there are no records. */
+  /** Returns whether there are no records. With a filter, {@link #nextOffset} may have advanced nevertheless. */
   public boolean isEmpty() {
-    return nextOffset == firstOffset;
+    return size == 0;
   }
 
   /** Returns the number of bytes that were received for this batch. */
@@ -71,7 +82,8 @@ public final class RecordBatch implements Iterable<LogRecord> {
   /** Returns a cursor before the first record. */
   public BatchCursor openCursor() {
     checkAccessible();
-    return new BatchCursor(this, chunks.stream().filter(chunk -> chunk.fromOffset() < chunk.toOffset()).toList());
+    return new BatchCursor(this, chunks.stream().filter(chunk -> chunk.fromOffset() < chunk.toOffset()).toList(),
+        selector);
   }
 
   @Override
@@ -94,6 +106,14 @@ public final class RecordBatch implements Iterable<LogRecord> {
         return cursor.copyRecord();
       }
     };
+  }
+
+  private int countRecords() {
+    int recordCount = 0;
+    for (BatchCursor cursor = openCursor(); cursor.advance();) {
+      recordCount++;
+    }
+    return recordCount;
   }
 
   void checkAccessible() {

@@ -266,8 +266,14 @@ public final class TidemarkAdmin {
    */
   public ConsumerInfo registerConsumer(String logName, ConsumerRegistration registration) {
     var command = new ConsumerCommand.RegisterConsumer(registration.name(), registration.fromOffset(),
-        registration.evictable(), registration.snapshotKind(), registration.owner());
-    return new PartitionCommands(client, logName).registerConsumer(command);
+        registration.evictable(), registration.snapshotKind(), registration.owner(), Optional.empty(),
+        registration.filter(), registration.shardCount());
+    ConsumerInfo consumer = new PartitionCommands(client, logName).registerConsumer(command);
+    if (consumer.filter().matchesAll() && (command.shardCount() > 0 || !command.filter().matchesAll())) {
+      throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION, "an older release has registered consumer "
+          + Names.quote(consumer.name()) + " without its filter or shards; unregister it, and upgrade every node");
+    }
+    return consumer;
   }
 
   /** Returns the registered and the evicted consumers. */

@@ -170,6 +170,16 @@ public final class TidemarkClient implements AutoCloseable {
             reader.getMemory())));
   }
 
+  /** Joins the instances that share the key shards of a registered consumer, or the partitions of its log. */
+  public ShardedConsumer joinConsumer(String logName, String consumerName) {
+    return joinConsumer(logName, ReadOptions.fromCheckpoint(consumerName));
+  }
+
+  /** Like {@link #joinConsumer(String, String)}, with options that start with {@link ReadOptions#fromCheckpoint}. */
+  public ShardedConsumer joinConsumer(String logName, ReadOptions options) {
+    return new ShardedConsumer(client, logName, options.follow(true));
+  }
+
   BlockingClient getBlockingClient() {
     return client;
   }
@@ -181,7 +191,8 @@ public final class TidemarkClient implements AutoCloseable {
 
   private LogConsumer resumeConsumer(Response.LogLocation location, ConsumerInfo consumer, ReadOptions options,
       @Nullable ReadMemory memory) {
-    SubscriptionSpec spec = options.createSpec(location, consumer.checkpointOffset(), client.timeout);
+    SubscriptionSpec spec =
+        options.createSpec(location, consumer.checkpointOffset(), client.timeout).withFilter(consumer.filter());
     LogReader reader =
         addReader(LogReader.open(client, location, spec, consumer.epoch(), null, memory, readers::remove));
     return new LogConsumer(client, consumer, reader, new CheckpointWriter(client.async, location, consumer));

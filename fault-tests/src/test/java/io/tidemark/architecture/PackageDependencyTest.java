@@ -22,7 +22,7 @@ class PackageDependencyTest {
   @Test
   void corePackagesDependOnlyOnLowerLayers() {
     checkLayers("core", ROOT_PACKAGE, "log", "watermark", "leadership", "consensus", "session", "space", "retention",
-        "state", "condition",
+        "state", "condition", "shard",
         "replica", "placement");
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.protocol;
 
+import java.time.Duration;
+
 /** Fixed limits of the protocol and of a log's replicated state. */
 public final class Limits {
   /** The largest value of the log setting {@code max-record-bytes}. */
@@ -10,6 +12,9 @@ public final class Limits {
 
   /** The most records of one atomic append. */
   public static final int MAX_ATOMIC_RECORDS = 1000;
+
+  /** How long after its last renewal the shards of a consumer's instance are assigned to others. */
+  public static final Duration SHARD_LEASE = Duration.ofSeconds(6);
 
   /** The largest frame on a connection, header included. */
   public static final int MAX_FRAME_BYTES = 64 << 20;

@@ -1,8 +1,10 @@
 package io.tidemark.cli.admin;
 
+import io.tidemark.api.FilterArguments;
 import io.tidemark.api.JsonObject;
 import io.tidemark.api.Results;
 import io.tidemark.cli.command.Converters;
+import io.tidemark.cli.command.FilterOptions;
 import io.tidemark.cli.command.Formats;
 import io.tidemark.cli.command.LogCommand;
 import io.tidemark.cli.command.PositionOptions;
@@ -54,13 +56,20 @@ public final class ConsumerCommands {
     @Option(names = "--owner", paramLabel = "TEXT", description = "Whom to contact when the consumer holds the floor.")
     private String owner = "";
 
+    @Option(names = "--shards", paramLabel = "N", description = "Divide the keys into N shards, for 'read --join'.")
+    private @Nullable String shardCount;
+
+    @Mixin
+    private FilterOptions filter = new FilterOptions();
+
     @Mixin
     private PositionOptions position = new PositionOptions();
 
     @Override
     protected void run(TidemarkClient client) {
       ConsumerInfo consumer = position.getAdmin(client).registerConsumer(logName,
-          new ConsumerRegistration(consumerName, fromOffset, evictable, snapshotKind, owner));
+          new ConsumerRegistration(consumerName, fromOffset, evictable, snapshotKind, owner, filter.getFilter(),
+              shardCount == null ? 0 : FilterArguments.parseShardCount(shardCount)));
       getOutput().printResult(convertConsumer(consumer), "Registered " + describeProtection(consumer) + " consumer "
           + consumerName + " at offset " + consumer.checkpointOffset() + ".");
     }

@@ -2,6 +2,7 @@ package io.tidemark.cli.stream;
 
 import io.tidemark.api.TextArguments;
 import io.tidemark.cli.command.Converters;
+import io.tidemark.cli.command.FilterOptions;
 import io.tidemark.cli.command.LogCommand;
 import io.tidemark.cli.command.Output;
 import io.tidemark.cli.command.PositionOptions;
@@ -13,6 +14,7 @@ import io.tidemark.client.PartitionedReader;
 import io.tidemark.client.PositionToken;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.RecordBatch;
+import io.tidemark.client.ShardedConsumer;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
@@ -25,6 +27,7 @@ import java.time.Instant;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +96,16 @@ public final class ReadCommand extends LogCommand {
   @Mixin
   private PositionOptions position = new PositionOptions();
 
+  @Mixin
+  private FilterOptions filter = new FilterOptions();
+
+  @Option(names = "--join", description = "With --commit and --follow: share the consumer's shards, or the log's "
+      + "partitions, with its other instances.")
+  private boolean joins;
+
+  /** Follows the last printed record. */
+  private long printedOffset;
+
   private interface RecordSink {
     /** Prints {@code batch} and possibly later records, and returns once a checkpoint may cover them. */
     void deliverRecords(RecordBatch batch) throws IOException, InterruptedException;
@@ -112,14 +125,21 @@ public final class ReadCommand extends LogCommand {
     if (tokenFile != null && (commitMode != null || (follow && remainingCount == Long.MAX_VALUE))) {
       throw createUsageError("--position-token-output excludes --commit, and --follow without --limit");
     }
+    if (joins && (commitMode == null || !follow || remainingCount != Long.MAX_VALUE)) {
+      throw createUsageError("--join needs --commit and --follow, and excludes --limit");
+    }
     if (nodeId != 0 && proxyAddress != null) {
       throw createUsageError("--node and --proxy exclude each other");
     }
     ReadOptions start =
-        TextArguments.selectReadStart(fromOffset, fromTime, consumerName).follow(follow).local(local).node(nodeId);
+        TextArguments.selectReadStart(fromOffset, fromTime, consumerName).follow(follow).local(local).node(nodeId)
+            .filter(filter.getFilter());
     ReadOptions options = position.addToken(proxyAddress == null ? start : start.proxy(proxyAddress));
     RecordPrinter printer = createPrinter(getOutput());
-    if (openThroughOutage(() -> client.getAdmin().getPartitionCount(logName)) > 0) {
+    boolean isPartitioned = openThroughOutage(() -> client.getAdmin().getPartitionCount(logName)) > 0;
+    if (joins) {
+      consumeShards(client, options, isPartitioned);
+    } else if (isPartitioned) {
       readPartitions(client, options, printer);
     } else if (shellCommand != null) {
       var command = new RecordCommand(shellCommand, getOutput());
@@ -164,15 +184,18 @@ public final class ReadCommand extends LogCommand {
     while (remainingCount > 0 && !reader.isAtEnd()) {
       PartitionBatch batch = reader.poll(POLL_TIMEOUT).orElse(null);
       if (batch != null) {
-        long endOffset = batch.records().firstOffset() + Math.min(batch.records().size(), remainingCount);
         printer.setPartition(batch.partition(), true);
         printBatch(batch.records(), reader.getPositionToken(batch.partition()), printer);
         if (delivery == null) {
           getOutput().flush();
         } else {
           delivery.deliverOutput();
-          checkpoints.startCheckpoint(batch.partition(), endOffset);
+          checkpoints.startCheckpoint(batch.partition(),
+              remainingCount > 0 ? batch.records().nextOffset() : printedOffset);
         }
+      }
+      if (delivery != null && remainingCount > 0 && (batch == null || reader.isAtEnd() || follow)) {
+        checkpoints.checkpointSkippedRecords();
       }
       checkpoints.repeatFailedCheckpoints();
     }
@@ -193,18 +216,45 @@ public final class ReadCommand extends LogCommand {
     }
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // A checkpoint that fails is repeated after the next poll.
+  private void consumeShards(TidemarkClient client, ReadOptions options, boolean isPartitioned)
+      throws IOException, InterruptedException {
+    RecordCommand command = shellCommand == null ? null : new RecordCommand(shellCommand, getOutput());
+    OutputDelivery delivery =
+        command == null ? new OutputDelivery(getOutput(), Objects.requireNonNull(commitMode)) : null;
+    try (ShardedConsumer consumer = openThroughOutage(() -> client.joinConsumer(logName, options))) {
+      while (true) {
+        RecordBatch batch = consumer.poll(POLL_TIMEOUT);
+        Consumer<Output> printRecords = output -> {
+          RecordPrinter printer = createPrinter(output);
+          if (isPartitioned) {
+            printer.setPartition(consumer.getPartition(), true);
+          }
+          printBatch(batch, consumer.getPositionToken(), printer);
+        };
+        if (!batch.isEmpty() && command != null) {
+          command.processRecords(printRecords);
+        } else if (!batch.isEmpty() && delivery != null) {
+          printRecords.accept(getOutput());
+          delivery.deliverOutput();
+        }
+        consumer.checkpointAsync();
+      }
+    }
+  }
+
   private void consumeRecords(LogConsumer consumer, RecordSink sink) throws IOException, InterruptedException {
     long writtenOffset = consumer.getNextOffset();
     CompletableFuture<Long> checkpoint = CompletableFuture.completedFuture(writtenOffset);
     while (remainingCount > 0 && !consumer.isAtEnd()) {
-      long remainingBefore = remainingCount;
+      long previousOffset = writtenOffset;
       RecordBatch batch = consumer.poll(POLL_TIMEOUT);
       if (!batch.isEmpty()) {
         sink.deliverRecords(batch);
       }
-      writtenOffset += remainingBefore - remainingCount;
+      writtenOffset = remainingCount > 0 ? consumer.getNextOffset() : printedOffset;
       // A checkpoint that failed during an outage is repeated, even if no more records arrive.
-      if (remainingCount < remainingBefore || checkpoint.isCompletedExceptionally()) {
+      if (writtenOffset > previousOffset || checkpoint.isCompletedExceptionally()) {
         checkpoint = consumer.checkpointAsync(writtenOffset);
       }
     }
@@ -230,7 +280,9 @@ public final class ReadCommand extends LogCommand {
   private void printBatch(RecordBatch batch, PositionToken token, RecordPrinter printer) {
     String tokenText = token.toString();
     for (Iterator<LogRecord> records = batch.iterator(); remainingCount > 0 && records.hasNext(); remainingCount--) {
-      printer.printRecord(records.next(), tokenText);
+      LogRecord record = records.next();
+      printer.printRecord(record, tokenText);
+      printedOffset = record.offset() + 1;
     }
   }
 }

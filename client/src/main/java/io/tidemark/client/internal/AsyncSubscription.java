@@ -196,7 +196,7 @@ public final class AsyncSubscription {
     awaitingBacklog = false;
     LogRequest request = new LogRequest.Subscribe(location.logId(), nextOffset, spec.local() && !requestsBarrier,
         spec.consumerName(),
-        window.resetCredit(), leaderEpochId);
+        window.resetCredit(), leaderEpochId, spec.filter());
     exchange = context.connections.send(address, spec.nodeId(), request, List.of(),
         (response, payload) -> handleResponse(address, response, payload))
         .setSilenceLimit(silenceLimitNanos).setTimeout(Math.max(ATTEMPT_TIMEOUT_NANOS, silenceLimitNanos));
@@ -255,6 +255,7 @@ public final class AsyncSubscription {
 
   private void startStripesIfNeeded() {
     if (exchange != null && stripeSource != null && sourceChoice.allowsStripes() && listener.allowsStripes()
+        && spec.filter().matchesAll()
         && (!peerShares.isEmpty() || stripePolicy.shouldStartStripes(context.loop.getNanoTime()))) {
       LOGGER.debug("Reading {} in stripes from offset {}", LogRoute.describeLog(location), nextOffset);
       stripes = new StripedReader(context, new StripeOwner(), listener, stripePolicy,

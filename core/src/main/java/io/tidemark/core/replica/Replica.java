@@ -72,6 +72,11 @@ public final class Replica {
     return host.getTimeMillis();
   }
 
+  /** Returns the format that the log has at the latest before its next command. */
+  public int getClusterFormat() {
+    return host.getClusterFormat();
+  }
+
   public long getNonce() {
     return config.nonce();
   }

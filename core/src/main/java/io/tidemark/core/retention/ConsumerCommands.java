@@ -6,6 +6,7 @@ import static io.tidemark.core.retention.RefusedException.validateText;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
@@ -13,6 +14,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.EpochUse;
+import io.tidemark.protocol.model.RecordFilter;
 import java.util.Optional;
 
 /** Applies the commands that change consumers. Each method validates before its first change. */
@@ -22,7 +24,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
   private static final int MAX_UNREGISTERED_NAMES = 1024;
 
   Response registerConsumer(ConsumerCommand.RegisterConsumer command) {
-    String name = validateName("consumer name", command.name());
+    String name = validateConsumerName(data, command.name());
     validateText("owner", command.owner());
     if (!command.snapshotKind().isEmpty()) {
       SnapshotCommands.validateKind(command.snapshotKind());
@@ -39,7 +41,8 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     ConsumerRecord.Progress start = resolveStart(command.fromOffset(), command.snapshotKind());
     ConsumerRecord.Epoch epoch = data.computeEpoch(entry);
     ConsumerRecord consumer = new ConsumerRecord(name, epoch.getValue(), command.evictable(), command.snapshotKind(),
-        command.owner(), 0, start, start, start, Optional.empty(), epoch.base(), Optional.empty(), Optional.empty());
+        command.owner(), 0, start, start, start, Optional.empty(), epoch.base(), Optional.empty(), Optional.empty(),
+        data.formatVersion >= FormatVersion.V3 ? command.filter() : RecordFilter.ALL);
     boolean mayHaveReader = data.unregisteredNames.remove(name) || existing != null;
     Optional<Long> restoredEndOffset = existing == null
         ? Optional.ofNullable(data.restoredEndOffsetsByName.remove(name))
@@ -292,12 +295,21 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
   }
 
   private static ConsumerRecord requireKnown(RetentionData data, String name) {
-    ConsumerRecord consumer = data.consumers.get(validateName("consumer name", name));
+    ConsumerRecord consumer = data.consumers.get(validateConsumerName(data, name));
     if (consumer == null) {
       throw new RefusedException(ErrorCode.UNKNOWN_CONSUMER,
           describeConsumer(data, name) + " does not exist; register it with 'tidemark consumer register'");
     }
     return consumer;
+  }
+
+  private static String validateConsumerName(RetentionData data, String name) {
+    validateName("consumer name", data.formatVersion >= FormatVersion.V3 ? ShardNames.getConsumerName(name) : name);
+    if (data.consumers.containsKey(ShardNames.formatName(name, 0))) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT,
+          describeConsumer(data, name) + " has shards; read it with joinConsumer or 'read --join'");
+    }
+    return name;
   }
 
   private static String describeConsumer(RetentionData data, String name) {

@@ -5,6 +5,7 @@ import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.EpochUse;
 import io.tidemark.protocol.model.KafkaSuspension;
+import io.tidemark.protocol.model.RecordFilter;
 import java.util.Optional;
 
 /**
@@ -21,7 +22,7 @@ import java.util.Optional;
  */
 record ConsumerRecord(String name, long epoch, boolean evictable, String snapshotKind, String owner,
     long evictionDecisionId, Progress current, Progress recent, Progress baseline, Optional<Ownership> ownership,
-    long epochBase, Optional<KafkaSuspension> kafkaSuspension, Optional<String> kafkaMetadata) {
+    long epochBase, Optional<KafkaSuspension> kafkaSuspension, Optional<String> kafkaMetadata, RecordFilter filter) {
   private static final long SAMPLE_INTERVAL_MILLIS = 5_000;
 
   /** A checkpoint, with the end of the log and the time at which it was committed. */
@@ -73,13 +74,13 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
 
   ConsumerRecord withOwnership(Ownership newOwnership) {
     return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, evictionDecisionId, current, recent,
-        baseline, Optional.of(newOwnership), epochBase, kafkaSuspension, kafkaMetadata);
+        baseline, Optional.of(newOwnership), epochBase, kafkaSuspension, kafkaMetadata, filter);
   }
 
   ConsumerRecord withOptions(ConsumerCommand.ConsumerOptions options) {
     return new ConsumerRecord(name, epoch, options.evictable(), options.snapshotKind(),
         options.owner().isEmpty() ? owner : options.owner(), evictionDecisionId, current, recent, baseline, ownership,
-        epochBase, kafkaSuspension, kafkaMetadata);
+        epochBase, kafkaSuspension, kafkaMetadata, filter);
   }
 
   long getCheckpointOffset() {
@@ -92,29 +93,29 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
 
   ConsumerRecord withEpoch(Epoch newEpoch) {
     return new ConsumerRecord(name, newEpoch.getValue(), evictable, snapshotKind, owner, evictionDecisionId, current,
-        recent, baseline, ownership, newEpoch.base(), kafkaSuspension, kafkaMetadata);
+        recent, baseline, ownership, newEpoch.base(), kafkaSuspension, kafkaMetadata, filter);
   }
 
   ConsumerRecord withEviction(long decisionId) {
     return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, decisionId, current, recent, baseline,
-        ownership, epochBase, kafkaSuspension, Optional.empty());
+        ownership, epochBase, kafkaSuspension, Optional.empty(), filter);
   }
 
   ConsumerRecord withProgress(Progress next) {
     boolean isSampleDue = Math.abs(next.timeMillis() - recent.timeMillis()) >= SAMPLE_INTERVAL_MILLIS;
     return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, evictionDecisionId, next,
         isSampleDue ? next : recent, isSampleDue ? recent : baseline, ownership, epochBase, kafkaSuspension,
-        Optional.empty());
+        Optional.empty(), filter);
   }
 
   ConsumerRecord withRewind(Progress start, Epoch newEpoch) {
     return new ConsumerRecord(name, newEpoch.getValue(), evictable, snapshotKind, owner, evictionDecisionId, start,
-        start, start, ownership, newEpoch.base(), kafkaSuspension, Optional.empty());
+        start, start, ownership, newEpoch.base(), kafkaSuspension, Optional.empty(), filter);
   }
 
   ConsumerRecord withKafkaState(Optional<KafkaSuspension> suspension, Optional<String> metadata) {
     return new ConsumerRecord(name, epoch, evictable, snapshotKind, owner, evictionDecisionId, current, recent,
-        baseline, ownership, epochBase, suspension, metadata);
+        baseline, ownership, epochBase, suspension, metadata, filter);
   }
 
   /** Returns whether Kafka commits are suspended, and no reader that is exempt from that holds the consumer. */
@@ -133,6 +134,6 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
     long offset = getCheckpointOffset();
     return new ConsumerInfo(name, isRegistered() ? ConsumerInfo.State.REGISTERED : ConsumerInfo.State.EVICTED, offset,
         epoch, evictable, snapshotKind, owner, extent.getEndOffset() - offset, extent.estimateBytesFrom(offset),
-        lagMillis, evictionDecisionId, kafkaSuspension, awaitsResume());
+        lagMillis, evictionDecisionId, kafkaSuspension, awaitsResume(), filter);
   }
 }

@@ -10,6 +10,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Precondition;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -53,6 +54,24 @@ public final class Preconditions {
     if (data.formatVersion < FormatVersion.V3 || data.deleted) {
       return retention.applyCommand(entry, request.actor(), command);
     }
+    List<? extends Command> commands;
+    try {
+      commands = new ShardCommands(data).expandCommand(command);
+    } catch (RefusedException e) {
+      return e.getFailure();
+    }
+    // The first shard stands for the consumer, in the precondition and in the response.
+    Response response = applyUnlessStale(retention, entry, request.withCommand(commands.getFirst()));
+    if (!(response instanceof Failure)) {
+      LogRequest.Control forced = request.withPrecondition(Optional.of(Precondition.FORCED));
+      commands.stream().skip(1).forEach(next -> applyUnlessStale(retention, entry, forced.withCommand(next)));
+    }
+    return response;
+  }
+
+  private Response applyUnlessStale(RetentionState retention, EntryHeader entry, LogRequest.Control request) {
+    RetentionData data = retention.getData();
+    var command = (Command.RetentionCommand) request.command();
     String name = getConsumerName(command);
     ConsumerRecord previous = data.consumers.get(name);
     if (request.precondition().filter(Precondition::isForced).isEmpty()) {

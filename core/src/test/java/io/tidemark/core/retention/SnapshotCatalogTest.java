@@ -3,6 +3,7 @@ package io.tidemark.core.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.model.RecordFilter;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.AbstractList;
 import java.util.List;
@@ -25,7 +26,7 @@ class SnapshotCatalogTest {
       public ConsumerRecord get(int index) {
         visitCount.incrementAndGet();
         return new ConsumerRecord("consumer-" + index, 100, true, "", "", 0, checkpoint, checkpoint, checkpoint,
-            Optional.empty(), 0, Optional.empty(), Optional.empty());
+            Optional.empty(), 0, Optional.empty(), Optional.empty(), RecordFilter.ALL);
       }
 
       @Override

@@ -61,6 +61,17 @@ public sealed interface Event {
     }
   }
 
+  /**
+   * The {@link Append} events with {@code digests} were one atomic append, on the condition that no record from
+   * {@code keyOffset} has {@code key}, which is that of its first record. Only such appends use that key.
+   */
+  record ConditionalAppend(Interval time, String key, long keyOffset, List<Long> digests,
+      boolean conditionFailed) implements Event {}
+
+  /** The records from {@code firstOffset} to {@code endOffset} that a filter by {@code key} returned. */
+  record FilteredRead(Interval time, String key, long firstOffset, long endOffset,
+      List<Long> digests) implements Event {}
+
   /** After the load stopped, a node served everything from its floor to its end. */
   record FinalRead(Interval time, int nodeId, long endOffset) implements Event {}
 

@@ -16,6 +16,7 @@ public final class HistoryChecker {
     checkEvidence(history, observed, report);
     new RecordChecks(history, observed, report).checkAll();
     new SessionChecks(history, observed, report).checkAll();
+    new ConditionChecks(history, observed, report).checkAll();
     new ConsumerChecks(history, observed, report).checkAll();
     new SnapshotChecks(history, observed, report).checkAll();
     new DecisionChecks(history, observed, report).checkAll();

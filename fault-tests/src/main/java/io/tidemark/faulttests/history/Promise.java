@@ -18,6 +18,10 @@ public enum Promise {
   SESSION_FENCING,
   /** A record that was reported as definitely absent is never read. */
   ABSENT_IS_ABSENT,
+  /** An atomic append is stored whole or not at all, and exactly if its condition holds. */
+  CONDITIONS_HOLD,
+  /** A filtered read returns exactly the matching records of its range. */
+  FILTERS_ARE_EXACT,
   /** Nothing at or above the checkpoint of a registered consumer is cut. */
   CHECKPOINT_HOLDS_FLOOR,
   /** An acknowledged checkpoint is kept, and a replaced instance cannot move it. */

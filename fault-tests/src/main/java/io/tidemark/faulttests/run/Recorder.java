@@ -57,6 +57,7 @@ final class Recorder {
           workload.logName(), replicas.getNodeIds(), Workload.REQUIRED_KIND));
       if (recreatesLog) {
         history.writeEvent(new Event.Recreation(history.measureInstant(), firstOffset));
+        client.getAdmin().updateSettings(workload.logName(), Map.of("key-conditions", "true"));
       }
       for (String name : CHECKPOINT_GAPS_MILLIS.keySet()) {
         long start = history.getTimeMicros();
@@ -85,6 +86,10 @@ final class Recorder {
     workers.put("rewound", new RewoundConsumer());
     workers.put("restoring", new RestoringConsumer(replicas));
     workers.put("operator", operator);
+    // Conditions need format 3, as does the recreation.
+    for (int index = 0; recreatesLog && index < 2; index++) {
+      workers.put("conditional" + index, new ConditionalProducer());
+    }
     addWorkers(workers);
   }
 

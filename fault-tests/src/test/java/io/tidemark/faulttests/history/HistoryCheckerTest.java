@@ -109,6 +109,15 @@ class HistoryCheckerTest {
 
   private static List<Violation> listSessionViolations() {
     return List.of(
+        new Violation(Promise.CONDITIONS_HOLD, "two appends with one condition were stored",
+            history -> history.add(createConditionalAppend(10, 11), createConditionalAppend(12, 13))),
+        new Violation(Promise.CONDITIONS_HOLD, "an atomic append has a gap",
+            history -> history.add(createConditionalAppend(10, 12))),
+        new Violation(Promise.CONDITIONS_HOLD, "the only append was refused",
+            history -> history.add(new Event.ConditionalAppend(createTime(210), "key", 5, List.of(2L), true))),
+        new Violation(Promise.FILTERS_ARE_EXACT, "a filter skipped a match",
+            history -> history.add(createConditionalAppend(10, 11),
+                new Event.FilteredRead(createTime(400), "key", 10, 11, List.of()))),
         new Violation(Promise.SESSION_ORDER, "two records changed order",
             history -> history.addStoredRecord("b", 1, -1, END_OFFSET).addStoredRecord("b", 0, -1, END_OFFSET + 1)),
         new Violation(Promise.SESSION_ORDER, "a record was stored without its predecessor",
@@ -187,5 +196,10 @@ class HistoryCheckerTest {
             history -> history.add(new Event.FinalReplicas(new Event.Interval(2000, 2001), List.of(1, 2, 3)))),
         new Violation(Promise.SUFFICIENT_EVIDENCE, "no read was below the floor",
             history -> history.remove(Event.BelowFloor.class)));
+  }
+
+  private static Event createConditionalAppend(long firstOffset, long secondOffset) {
+    return new Event.ConditionalAppend(createTime(100), "key", 5,
+        List.of(ValidHistory.getDigest(firstOffset), ValidHistory.getDigest(secondOffset)), false);
   }
 }

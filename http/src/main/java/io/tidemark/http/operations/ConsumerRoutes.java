@@ -1,6 +1,7 @@
 package io.tidemark.http.operations;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tidemark.api.FilterArguments;
 import io.tidemark.api.JsonObject;
 import io.tidemark.api.Results;
 import io.tidemark.api.TextArguments;
@@ -11,6 +12,7 @@ import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.Route;
 import io.tidemark.protocol.message.Response;
 import java.util.List;
+
 /** The operations of {@code tidemark consumer}. */
 public final class ConsumerRoutes {
   private ConsumerRoutes() {}
@@ -19,7 +21,8 @@ public final class ConsumerRoutes {
     return List.of(
         Route.of("GET /api/v1/logs/{log}/consumers", ConsumerRoutes::listConsumers),
         Route.of("POST /api/v1/logs/{log}/consumers", ConsumerRoutes::registerConsumer)
-            .withFields("name", "from", "evictable", "snapshot_kind", "owner", "position_token", "log_id", "epoch"),
+            .withFields("name", "from", "evictable", "snapshot_kind", "owner", "key", "key_prefix", "header", "shard",
+                "shards", "position_token", "log_id", "epoch"),
         Route.of("DELETE /api/v1/logs/{log}/consumers/{name}", ConsumerRoutes::unregisterConsumer)
             .withQuery("position_token", "log_id", "epoch"),
         Route.of("POST /api/v1/logs/{log}/consumers/{name}/checkpoint", ConsumerRoutes::moveCheckpoint)
@@ -40,7 +43,8 @@ public final class ConsumerRoutes {
     Arguments arguments = call.getArguments();
     var registration = new ConsumerRegistration(getConsumerName(call),
         arguments.requireValue("from", TextArguments::parseStartOffset), arguments.isSet("evictable"),
-        arguments.findText("snapshot_kind").orElse(""), arguments.findText("owner").orElse(""));
+        arguments.findText("snapshot_kind").orElse(""), arguments.findText("owner").orElse(""),
+        ReadRoute.parseFilter(arguments), arguments.findValue("shards", FilterArguments::parseShardCount).orElse(0));
     call.sendObject(HttpResponseStatus.CREATED,
         Results.convertLogResult(call.getLogName(),
             call.getClient().getAdmin(ExpectedState.getToken(call)).registerConsumer(call.getLogName(), registration)));

@@ -1,5 +1,6 @@
 package io.tidemark.http.operations;
 
+import io.tidemark.api.FilterArguments;
 import io.tidemark.api.RecordJson;
 import io.tidemark.api.TextArguments;
 import io.tidemark.client.LogReader;
@@ -17,6 +18,7 @@ import io.tidemark.http.routing.Route;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.RecordFilter;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -45,7 +47,8 @@ public final class ReadRoute {
 
   public Route getRoute() {
     return Route.of("GET /api/v1/logs/{log}/records", this::streamRecords).withQuery("from", "from_time", "consumer",
-        "follow", "limit", "node", "proxy", "local", "base64", "position_token", "force");
+        "follow", "limit", "node", "proxy", "local", "base64", "position_token", "force", "key", "key_prefix", "header",
+        "shard");
   }
 
   private void streamRecords(Call call) throws IOException {
@@ -53,8 +56,9 @@ public final class ReadRoute {
     boolean base64 = arguments.isSet("base64");
     boolean follow = arguments.isSet("follow");
     long remainingCount = arguments.findNumber("limit").orElse(Long.MAX_VALUE);
-    ReadOptions options = selectStart(arguments).follow(follow).local(arguments.isSet("local"))
-        .node(arguments.findValue("node", TextArguments::parseNodeId).orElse(0));
+    ReadOptions options =
+        selectStart(arguments).follow(follow).filter(parseFilter(arguments)).local(arguments.isSet("local"))
+            .node(arguments.findValue("node", TextArguments::parseNodeId).orElse(0));
     options = arguments.findValue("proxy", Address::parse).map(proxy -> requireListedProxy(call, proxy))
         .map(options::proxy).orElse(options);
     options = TextArguments
@@ -134,6 +138,11 @@ public final class ReadRoute {
       throw new IllegalArgumentException("proxy=" + proxy + " is not a running read proxy; see /api/v1/proxies");
     }
     return proxy.toString();
+  }
+
+  static RecordFilter parseFilter(Arguments arguments) {
+    return FilterArguments.parseFilter(arguments.findText("key"), arguments.findText("key_prefix"),
+        arguments.findText("header").stream().toList(), arguments.findText("shard"));
   }
 
   private static ReadOptions selectStart(Arguments arguments) {

@@ -5,6 +5,7 @@ import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.EpochUse;
 import io.tidemark.protocol.model.KafkaCommit;
 import io.tidemark.protocol.model.KafkaSuspension;
+import io.tidemark.protocol.model.RecordFilter;
 import java.util.Optional;
 
 /** Changes a consumer. */
@@ -22,10 +23,17 @@ public sealed interface ConsumerCommand extends Command.RetentionCommand {
    * @param fromOffset the first checkpoint, or {@link LogRequest#FROM_FLOOR} or {@link LogRequest#FROM_END}
    * @param snapshotKind the kind of snapshot that the consumer can restore from, or empty
    * @param owner whom to contact about the consumer, or empty
+   * @param filter the records that the consumer reads; needs format 3
+   * @param shardCount the number of key shards, each of which becomes a consumer, or 0; needs format 3
    */
   @WireTag(10)
   record RegisterConsumer(String name, long fromOffset, boolean evictable, String snapshotKind, String owner,
-      Optional<KafkaCommit> kafkaCommit) implements CheckpointCommand {
+      Optional<KafkaCommit> kafkaCommit, RecordFilter filter, int shardCount) implements CheckpointCommand {
+    public RegisterConsumer(String name, long fromOffset, boolean evictable, String snapshotKind, String owner,
+        Optional<KafkaCommit> kafkaCommit) {
+      this(name, fromOffset, evictable, snapshotKind, owner, kafkaCommit, RecordFilter.ALL, 0);
+    }
+
     public RegisterConsumer(String name, long fromOffset, boolean evictable, String snapshotKind, String owner) {
       this(name, fromOffset, evictable, snapshotKind, owner, Optional.empty());
     }

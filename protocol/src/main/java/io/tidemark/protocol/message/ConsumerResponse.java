@@ -13,6 +13,10 @@ public sealed interface ConsumerResponse extends Response {
   @WireTag(113)
   record ConsumerResult(ConsumerInfo consumer) implements ConsumerResponse {}
 
+  /** The shards that the instance should read. It releases any others. */
+  @WireTag(244)
+  record ShardAssignment(List<Integer> shards) implements ConsumerResponse {}
+
   @WireTag(114)
   record ConsumerList(List<ConsumerInfo> consumers) implements ConsumerResponse {}
 

@@ -6,6 +6,7 @@ import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.BatchCondition;
 import io.tidemark.protocol.model.NumberRange;
 import io.tidemark.protocol.model.Precondition;
+import io.tidemark.protocol.model.RecordFilter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 public sealed interface LogRequest extends Message
     permits SnapshotRequest, ReplicaRequest, LogRequest.Append, LogRequest.ConditionalAppend, LogRequest.Produce,
     LogRequest.ListFetchRanges, ArchiveMessage.UploadEntries, ArchiveMessage.UploadBlob,
-    LogRequest.Control, LogRequest.Inspect, LogRequest.Subscribe, LogRequest.CallController {
+    LogRequest.RenewShards, LogRequest.Control, LogRequest.Inspect, LogRequest.Subscribe, LogRequest.CallController {
   /** The value of {@link Append#firstNumber} and {@link Append#lastNumber} for records without numbers. */
   long NO_NUMBER = -1;
 
@@ -128,6 +129,11 @@ public sealed interface LogRequest extends Message
       return new Control(logId, token, actor, command, firstIndex, declarersDigest, newPrecondition);
     }
 
+    /** Returns this request with {@code newCommand}. */
+    public Control withCommand(Command newCommand) {
+      return new Control(logId, token, actor, newCommand, firstIndex, declarersDigest, precondition);
+    }
+
     /** Returns this request with {@code digest} as its {@code declarersDigest}. */
     public Control withDeclarersDigest(long digest) {
       return new Control(logId, token, actor, command, firstIndex, digest, precondition);
@@ -161,15 +167,34 @@ public sealed interface LogRequest extends Message
    * @param creditBytes payload bytes that the replica may send; the last message may exceed the remaining credit
    * @param leaderEpochId 0, or the id that came with the record before {@code fromOffset} or with a later one; the
    *        replica answers {@link ErrorCode#HISTORY_DIVERGED} if its records below {@code fromOffset} are others
+   * @param filter the batches cover every offset, but hold only the matching records. Release 0.2.0 ignores it
    */
   @WireTag(23)
-  record Subscribe(long logId, long fromOffset, boolean local, String consumerName, int creditBytes,
-      long leaderEpochId) implements LogRequest {
+  record Subscribe(long logId, long fromOffset, boolean local, String consumerName, int creditBytes, long leaderEpochId,
+      RecordFilter filter) implements LogRequest {
+    /** Asks for all records. */
+    public Subscribe(long logId, long fromOffset, boolean local, String consumerName, int creditBytes,
+        long leaderEpochId) {
+      this(logId, fromOffset, local, consumerName, creditBytes, leaderEpochId, RecordFilter.ALL);
+    }
+
     /** Starts at an offset whatever precedes it. */
     public Subscribe(long logId, long fromOffset, boolean local, String consumerName, int creditBytes) {
       this(logId, fromOffset, local, consumerName, creditBytes, 0);
     }
   }
+
+  /**
+   * Renews the lease of a consumer's instance at the leader, which answers {@link ConsumerResponse.ShardAssignment}.
+   * An assignment decides only which instance should open a shard; the shard's epoch decides which may checkpoint.
+   *
+   * @param sequence increases with each request of the instance
+   * @param shardCount the number of shards to divide, or 0 if the instance leaves
+   * @param heldShards those that the instance reads, or was last assigned
+   */
+  @WireTag(243)
+  record RenewShards(long logId, String consumerName, long instanceId, long sequence, int shardCount,
+      List<Integer> heldShards) implements LogRequest {}
 
   /** From a node to the leader of the metadata log, which answers as {@code request} specifies. */
   @WireTag(43)

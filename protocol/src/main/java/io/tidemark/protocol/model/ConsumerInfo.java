@@ -13,15 +13,16 @@ import java.util.Optional;
  * @param evictionDecisionId the decision that evicted the consumer, or 0
  * @param kafkaSuspension present while Kafka commits without a generation are refused
  * @param awaitsResume whether that suspension may stall the consumer, because no other kind of reader holds it
+ * @param filter the records that it reads; that of a shard includes the shard
  */
 public record ConsumerInfo(String name, State state, long checkpointOffset, long epoch, boolean evictable,
     String snapshotKind, String owner, long lagRecords, long lagBytes, long lagMillis, long evictionDecisionId,
-    Optional<KafkaSuspension> kafkaSuspension, boolean awaitsResume) {
+    Optional<KafkaSuspension> kafkaSuspension, boolean awaitsResume, RecordFilter filter) {
   /** Describes a consumer without a suspension. */
   public ConsumerInfo(String name, State state, long checkpointOffset, long epoch, boolean evictable,
       String snapshotKind, String owner, long lagRecords, long lagBytes, long lagMillis, long evictionDecisionId) {
     this(name, state, checkpointOffset, epoch, evictable, snapshotKind, owner, lagRecords, lagBytes, lagMillis,
-        evictionDecisionId, Optional.empty(), false);
+        evictionDecisionId, Optional.empty(), false, RecordFilter.ALL);
   }
 
   /** Only a registered consumer holds the floor. */

@@ -11,6 +11,7 @@ public final class RecordBatchBuilder {
   private final ByteBuf buffer;
   private final int startIndex;
   private int recordCount;
+  private int offsetCount;
   private long baseTimestamp;
   private long maxTimestamp = Long.MIN_VALUE;
 
@@ -48,6 +49,11 @@ public final class RecordBatchBuilder {
     buffer.writeBytes(fields);
   }
 
+  /** Leaves the offsets below {@code offsetDelta}, which is relative to the base offset, without further records. */
+  public void skipOffsetsBelow(int offsetDelta) {
+    offsetCount = offsetDelta;
+  }
+
   public int getRecordCount() {
     return recordCount;
   }
@@ -56,9 +62,9 @@ public final class RecordBatchBuilder {
     return buffer.writerIndex() - startIndex;
   }
 
-  /** Completes the header and returns the buffer. The batch must hold at least one record. */
+  /** Completes the header and returns the buffer. The batch must cover at least one offset. */
   public ByteBuf finishBatch() {
-    buffer.setInt(startIndex + RecordBatches.LAST_OFFSET_DELTA_INDEX, recordCount - 1);
+    buffer.setInt(startIndex + RecordBatches.LAST_OFFSET_DELTA_INDEX, offsetCount - 1);
     buffer.setLong(startIndex + RecordBatches.BASE_TIMESTAMP_INDEX, baseTimestamp);
     buffer.setLong(startIndex + RecordBatches.MAX_TIMESTAMP_INDEX, maxTimestamp);
     buffer.setInt(startIndex + RecordBatches.RECORD_COUNT_INDEX, recordCount);
@@ -72,10 +78,11 @@ public final class RecordBatchBuilder {
     }
     maxTimestamp = Math.max(maxTimestamp, timestampMillis);
     long timestampDelta = timestampMillis - baseTimestamp;
-    Varints.write(buffer, 1L + Varints.computeSize(timestampDelta) + Varints.computeSize(recordCount) + fieldBytes);
+    Varints.write(buffer, 1L + Varints.computeSize(timestampDelta) + Varints.computeSize(offsetCount) + fieldBytes);
     buffer.writeByte(0);
     Varints.write(buffer, timestampDelta);
-    Varints.write(buffer, recordCount++);
+    Varints.write(buffer, offsetCount++);
+    recordCount++;
   }
 
   private static long computeHeaderBytes(List<Header> headers) {

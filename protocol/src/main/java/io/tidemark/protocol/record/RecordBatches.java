@@ -48,9 +48,9 @@ public final class RecordBatches {
     return buffer.getInt(index + RECORD_COUNT_INDEX);
   }
 
-  /** Returns the offset that follows the batch's last record. */
+  /** Returns the end of the offsets that the batch covers. A filtered batch lacks the records of some. */
   public static long getEndOffset(ByteBuf buffer, int index) {
-    return getBaseOffset(buffer, index) + getRecordCount(buffer, index);
+    return getBaseOffset(buffer, index) + buffer.getInt(index + LAST_OFFSET_DELTA_INDEX) + 1;
   }
 
   /** Returns whether the batch at the reader index, which may be invalid, claims to be compressed. */
@@ -97,6 +97,16 @@ public final class RecordBatches {
     }
     compressBatch(builder.finishBatch(), startIndex, getCompression(batch, batch.readerIndex()));
     return output;
+  }
+
+  /** Returns the uncompressed form of a compressed batch, for a {@link RecordCursor}. Its checksum is invalid. */
+  public static byte[] decompressBatch(ByteBuf batch) {
+    int index = batch.readerIndex();
+    ByteBuffer records = new DecompressionBuffer(false).decompress(getCompression(batch, index),
+        ByteBufUtil.getBytes(batch, index + HEADER_BYTES, batch.readableBytes() - HEADER_BYTES));
+    ByteBuffer result = ByteBuffer.allocate(HEADER_BYTES + records.limit());
+    return result.put(batch.nioBuffer(index, HEADER_BYTES)).put(records.position(0))
+        .putInt(LENGTH_INDEX, result.capacity() - LENGTH_END_INDEX).putShort(ATTRIBUTES_INDEX, (short) 0).array();
   }
 
   /** Completes the batch that ends at the writer index. */

@@ -31,6 +31,9 @@ public final class RecordCursor {
   private int recordCount;
   private int nextRecordIndex;
   private long baseOffset;
+  /** The number of offsets that the batch covers, which exceeds {@code recordCount} if a filter removed records. */
+  private int offsetCount;
+  private long offsetDelta;
   private long baseTimestamp;
 
   private long timestamp;
@@ -70,9 +73,10 @@ public final class RecordCursor {
    */
   public boolean advance() {
     position = recordEnd;
-    if (nextRecordIndex == recordCount) {
+    while (nextRecordIndex == recordCount) {
       checkFormat(position == batchEnd, "bytes follow the last record");
       if (nextBatchIndex == batches.limit()) {
+        recordEnd = batchEnd;
         return false;
       }
       readBatchHeader();
@@ -82,7 +86,7 @@ public final class RecordCursor {
   }
 
   public long getOffset() {
-    return baseOffset + nextRecordIndex - 1;
+    return baseOffset + offsetDelta;
   }
 
   /** Returns the producer's timestamp in milliseconds since the epoch. */
@@ -151,6 +155,30 @@ public final class RecordCursor {
     return Collections.unmodifiableList(headers);
   }
 
+  boolean hasKeyPrefix(byte[] prefix) {
+    return keyLength >= prefix.length && hasBytesAt(keyIndex, prefix);
+  }
+
+  boolean hasHeader(byte[] name, byte[] value) {
+    position = headersIndex;
+    for (int index = 0; index < headerCount; index++) {
+      boolean hasName = skipField(0) == name.length && hasBytesAt(position - name.length, name);
+      if (skipField(-1) == value.length && hasName && hasBytesAt(position - value.length, value)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasBytesAt(int startIndex, byte[] expected) {
+    for (int index = 0; index < expected.length; index++) {
+      if (buffer.get(startIndex + index) != expected[index]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns the encoded key, value and headers. */
   ByteBuffer sliceFields() {
     return buffer.slice(fieldsIndex, recordEnd - fieldsIndex);
@@ -164,7 +192,9 @@ public final class RecordCursor {
     baseOffset = batches.getLong(start);
     baseTimestamp = batches.getLong(start + RecordBatches.BASE_TIMESTAMP_INDEX);
     recordCount = batches.getInt(start + RecordBatches.RECORD_COUNT_INDEX);
-    checkFormat(recordCount > 0, "the batch is empty");
+    offsetCount = batches.getInt(start + RecordBatches.LAST_OFFSET_DELTA_INDEX) + 1;
+    checkFormat(offsetCount > 0 && recordCount >= 0, "the batch is empty");
+    offsetDelta = -1;
     nextRecordIndex = 0;
     nextBatchIndex = start + (int) size;
     buffer = batches;
@@ -193,7 +223,10 @@ public final class RecordCursor {
     recordEnd = position + length;
     position++; // The record attributes are unused.
     timestamp = baseTimestamp + readVarint(MAX_VARLONG_BYTES);
-    checkFormat(readVarint(MAX_VARINT_BYTES) == nextRecordIndex, "its offset delta differs from its index");
+    long previousDelta = offsetDelta;
+    offsetDelta = readVarint(MAX_VARINT_BYTES);
+    checkFormat(offsetDelta > previousDelta && offsetDelta - nextRecordIndex <= offsetCount - recordCount,
+        "its offset delta differs from its index");
     fieldsIndex = position;
     keyLength = skipField(-1);
     keyIndex = position - Math.max(keyLength, 0);

@@ -93,7 +93,7 @@ public final class NodeProcess implements AutoCloseable {
           pools.createContext(config, network.getAllocator(), createRandom()),
           logId -> MappedDurabilityMarkerStore.open(getWitnessDirectory(config), config.clusterId(), config.nodeId(),
               logId),
-          createRandom(), onFatalError, _ -> {}, warmUp, NodeEnvironment.THREAD_PER_TASK, maxFormatVersion,
+          createRandom(), onFatalError, _ -> {}, warmUp, NodeEnvironment.COMPUTE_POOL, maxFormatVersion,
           readResourceLimits(), createMarkerStore(config), objectStores::openStore);
       var process = new NodeProcess(config.nodeId(), Node.start(config, environment), network, pools, objectStores);
       pools.startPacedDeletion();

@@ -1,5 +1,6 @@
 package io.tidemark.server.read;
 
+import io.netty.buffer.ByteBuf;
 import io.tidemark.core.state.LeaderEpochIndex;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 
 /**
  * The subscriptions to one {@link RecordSource}. It hands new records once to each event loop that has subscribers, and
@@ -34,6 +36,7 @@ public final class FanOut {
   private final ReadContext context;
   private final Map<EventLoop, SubscriberGroup> groups = new LinkedHashMap<>();
   private final BacklogReader backlog;
+  private final DecompressedBatches decompressedBatches = new DecompressedBatches();
   private final ForwardedStripes forwardedStripes = new ForwardedStripes();
   private List<RecordChunk> unpublished = new ArrayList<>();
   private long unpublishedBytes;
@@ -51,6 +54,12 @@ public final class FanOut {
   }
 
   public void openSubscription(Subscription subscription) {
+    try {
+      subscription.getRequest().filter().requireValid();
+    } catch (IllegalArgumentException e) {
+      subscription.fail(Failure.of(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
+      return;
+    }
     if (subscription.getRequest().local()) {
       startSubscription(subscription, source.canServeReads());
     } else {
@@ -185,6 +194,14 @@ public final class FanOut {
         group.releaseStripes();
       }
     });
+  }
+
+  /** May be called from any thread. */
+  FilteredSender createFilteredSender(Subscription subscription, long startOffset,
+      BiConsumer<ReadResponse.Records, ByteBuf> sendMessage) {
+    return new FilteredSender(subscription,
+        new BatchFilter(subscription.getRequest().filter(), startOffset, decompressedBatches), context.filterExecutor(),
+        sendMessage);
   }
 
   static ReadResponse.Records createRecordsHeader(RecordSource source) {

@@ -14,4 +14,10 @@ import java.util.concurrent.Executor;
  * @param readTimeout the duration of an uncached read above which the subscriptions that wait for one fail
  */
 public record ReadContext(String serverName, String logName, EventLoop eventLoop, Executor guardedExecutor,
-    CatchUpBudget catchUpBudget, Duration stalenessTimeout, Duration readTimeout) {}
+    CatchUpBudget catchUpBudget, Duration stalenessTimeout, Duration readTimeout, Executor filterExecutor) {
+  /** Runs each filter on its reader's event loop, which suits a process that takes no appends. */
+  public ReadContext(String serverName, String logName, EventLoop eventLoop, Executor guardedExecutor,
+      CatchUpBudget catchUpBudget, Duration stalenessTimeout, Duration readTimeout) {
+    this(serverName, logName, eventLoop, guardedExecutor, catchUpBudget, stalenessTimeout, readTimeout, Runnable::run);
+  }
+}

@@ -39,6 +39,7 @@ public final class Subscription {
   private final AtomicInteger unsentCount = new AtomicInteger();
 
   private @Nullable SubscriberGroup group;
+  private @Nullable FilteredSender filteredSender;
   /** Absent while the reader takes the whole stream. */
   private @Nullable StripeCursor stripe;
   /** In a stripe, the lowest offset of any slot. */
@@ -73,9 +74,10 @@ public final class Subscription {
 
   /** Applies {@link io.tidemark.protocol.message.StreamControl.AssignSlots}. */
   public void assignSlots(long slotMask, long fromOffset) {
-    if (group == null || fromOffset < 0) {
+    if (group == null || fromOffset < 0 || filteredSender != null) {
       fail(Failure.of(ErrorCode.INVALID_ARGUMENT,
-          "AssignSlots with fromOffset=" + fromOffset + " needs an open subscription and an offset of at least 0"));
+          "AssignSlots with fromOffset=" + fromOffset
+              + " needs an open, unfiltered subscription and an offset from 0"));
       return;
     }
     if (stripe == null) {
@@ -138,6 +140,9 @@ public final class Subscription {
     group = owner;
     nextOffset = opening.startOffset();
     visibleOffset = opening.endOffset();
+    if (!request.filter().matchesAll()) {
+      filteredSender = owner.getFanOut().createFilteredSender(this, nextOffset, this::sendFilteredMessage);
+    }
     connection.send(requestId, opening);
     readIfBehind();
   }
@@ -256,10 +261,22 @@ public final class Subscription {
       message = new ReadResponse.Records(header.visibleOffset(), header.fromLeader(), last.leaderEpochId(),
           isCongested, last.endOffset(), last.slotMask(), StripeCursor.sumBaseOffsets(chunks));
     }
+    if (filteredSender != null) {
+      filteredSender.submitMessage(message, payload, reservation, this::onChunksSent);
+      return;
+    }
     if (reservation != null) {
       payload.add(reservation.attachTo(payload.removeLast(), this::onChunksSent));
     }
     connection.send(requestId, message, payload);
+  }
+
+  private void sendFilteredMessage(ReadResponse.Records message, ByteBuf batches) {
+    if (closed) {
+      batches.release();
+    } else {
+      connection.send(requestId, message, List.of(batches));
+    }
   }
 
   /** Called on any thread. */

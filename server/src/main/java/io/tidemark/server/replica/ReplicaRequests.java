@@ -8,11 +8,14 @@ import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.replica.Replica;
+import io.tidemark.core.shard.ShardCoordinator;
 import io.tidemark.core.state.DataEntries;
 import io.tidemark.core.state.Proposal;
 import io.tidemark.core.watermark.Watermarks;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PolicyCommand;
@@ -69,6 +72,7 @@ final class ReplicaRequests {
   private final List<ReplicaService> services;
   private final TimestampLookups timestampLookups;
   private final ArchiveAccess archive;
+  private final ShardCoordinator shardCoordinator = new ShardCoordinator();
   private final Set<OpenRequest> openRequests = new LinkedHashSet<>();
 
   ReplicaRequests(ReplicaContext context, List<ReplicaService> services, ArchiveAccess archive) {
@@ -89,6 +93,8 @@ final class ReplicaRequests {
     openRequests.add(responder);
     switch (request) {
       case LogRequest.Control control -> handleControl(control, responder);
+      case LogRequest.RenewShards renew -> responder.respond(raft.getLeader() == null ? replica.createNotLeaderFailure()
+          : shardCoordinator.renewShards(renew, raft.getTerm(), context.eventLoop().getNanoTime()));
       case ReplicaRequest.ChangeMembership change -> responder.respond(replica.changeMembership(change));
       case LogRequest.Inspect inspect -> raft.addReadBarrier(passed -> {
         if (passed) {
@@ -126,6 +132,11 @@ final class ReplicaRequests {
     }
     if (control.command() instanceof SessionCommand.OpenSession(String name) && !name.isEmpty()) {
       Names.requireValidName("session name", name);
+    }
+    if (control.command() instanceof ConsumerCommand.RegisterConsumer register
+        && (register.shardCount() != 0 || !register.filter().matchesAll())
+        && replica.getClusterFormat() < FormatVersion.V3) {
+      throw new IllegalArgumentException("a consumer cannot have a filter or shards until every node is upgraded");
     }
     if (control.command() instanceof SessionCommand.DeleteSession delete) {
       Names.requireValidName("session name", delete.name());

@@ -60,7 +60,8 @@ final class ReplicaServices {
     recordSource = new ArchivedRecordSource(replica, archive);
     fanOut = new FanOut(recordSource,
         new ReadContext("node " + config.nodeId(), setup.descriptor().name(), loop.eventLoop(), guardedExecutor,
-            catchUpBudget, config.electionTimeout().multipliedBy(2), config.leaderStallTimeout()));
+            catchUpBudget, config.electionTimeout().multipliedBy(2), config.leaderStallTimeout(),
+            setup.environment().computeExecutor()));
     requests = new ReplicaRequests(context, all, archive);
   }
 

@@ -11,6 +11,7 @@ final class ReplicaHandlers {
 
   static void registerHandlers(RequestTable.Builder table) {
     table.addHandler(LogRequest.Control.class, ReplicaHandlers::submitToReplica);
+    table.addHandler(LogRequest.RenewShards.class, ReplicaHandlers::submitToReplica);
     table.addHandler(LogRequest.Inspect.class, ReplicaHandlers::submitToReplica);
     table.addHandler(ReplicaRequest.DescribeReplica.class, ReplicaHandlers::submitToReplica);
     table.addHandler(ReplicaRequest.TrustDisk.class, ReplicaHandlers::submitToReplica);

@@ -8,6 +8,7 @@ import io.tidemark.storage.io.StorageContext;
 import io.tidemark.storage.marker.PersistentMarkerStore;
 import io.tidemark.transport.Network;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -20,7 +21,7 @@ import java.util.random.RandomGenerator;
  * @param random used only during {@code Node.start}, to seed other generators
  * @param onFatalError stops the process; called after a failed flush or a violated invariant
  * @param objectStores opens the store of an archive, by URI
- * @param computeExecutor runs rare, long computations, which must wait neither for an event loop nor for a disk
+ * @param computeExecutor runs filters and long computations, which must wait for no event loop or disk
  * @param formatVersion the newest format that the node announces; the simulator lowers it to imitate an older release
  */
 public record NodeEnvironment(Network network, StorageContext storage,
@@ -28,9 +29,10 @@ public record NodeEnvironment(Network network, StorageContext storage,
     RandomGenerator random, Consumer<Throwable> onFatalError, Consumer<ReplicaEvent> onReplicaEvent,
     WarmUpControl warmUp, Executor computeExecutor, int formatVersion, ResourceLimits limits,
     PersistentMarkerStore markerStore, Function<String, ObjectStore> objectStores) {
-  /** Starts a thread for each task, so that a node keeps none for this purpose. */
-  public static final Executor THREAD_PER_TASK =
-      task -> Thread.ofPlatform().name("tidemark-compute").daemon().start(task);
+  /** Leaves most processors to the event loops. Its threads start on demand. */
+  public static final Executor COMPUTE_POOL =
+      Executors.newFixedThreadPool(Math.max(2, Runtime.getRuntime().availableProcessors() / 4),
+          Thread.ofPlatform().name("tidemark-compute").daemon().factory());
 
   /** For a node that hosts no log with an archive. */
   public static final Function<String, ObjectStore> NO_OBJECT_STORES = uri -> {
@@ -41,7 +43,7 @@ public record NodeEnvironment(Network network, StorageContext storage,
   public NodeEnvironment(Network network, StorageContext storage,
       LongFunction<DurabilityMarkerStore> durabilityMarkerStores,
       RandomGenerator random, Consumer<Throwable> onFatalError) {
-    this(network, storage, durabilityMarkerStores, random, onFatalError, _ -> {}, WarmUpControl.NONE, THREAD_PER_TASK,
+    this(network, storage, durabilityMarkerStores, random, onFatalError, _ -> {}, WarmUpControl.NONE, COMPUTE_POOL,
         FormatVersion.CURRENT, ResourceLimits.UNLIMITED, PersistentMarkerStore.NONE, NO_OBJECT_STORES);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.server.security;
 
+import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Right;
 
@@ -47,6 +48,6 @@ public sealed interface Permission {
 
   /** Returns the right to move one consumer. */
   static Permission ofCheckpoint(String logName, String consumerName) {
-    return new LogRight(Right.CHECKPOINT, logName, consumerName);
+    return new LogRight(Right.CHECKPOINT, logName, ShardNames.getConsumerName(consumerName));
   }
 }

@@ -129,6 +129,7 @@ public final class Permissions {
       case LogRequest.Append _,LogRequest.ConditionalAppend _ -> Permission.of(Right.APPEND, logName);
       case LogRequest.Produce _ -> Permission.of(Right.APPEND, logName);
       case LogRequest.Control control -> forCommand(control.command(), logName);
+      case LogRequest.RenewShards renew -> Permission.ofCheckpoint(logName, renew.consumerName());
       case LogRequest.Subscribe _ -> Permission.of(Right.READ, logName);
       case SnapshotRequest.ReadSnapshotChunk _ -> Permission.of(Right.READ, logName);
       case SnapshotRequest.WriteSnapshotChunk _ -> Permission.of(Right.SNAPSHOT, logName);

@@ -110,7 +110,7 @@ final class HostileRequestGenerator extends MessageGenerator {
     if (type == String.class && random.nextBoolean()) {
       return chooseElement(HOSTILE_TEXTS);
     }
-    if (type == Map.class && isPlausible) {
+    if (type == Map.class && isPlausible && !component.getName().equals("headerValues")) {
       return Map.of(chooseElement(List.copyOf(LogSettings.DEFAULTS.toMap().keySet())), chooseElement(SETTING_VALUES));
     }
     if (component.getGenericType().getTypeName().equals("java.util.List<java.lang.Integer>") && isPlausible) {

@@ -1,6 +1,7 @@
 package io.tidemark.simulation.invariant;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.RecordBatches;
@@ -9,7 +10,9 @@ import io.tidemark.protocol.record.RecordBatches;
 final class ReadsAreCommitted extends Invariant {
   @Override
   void onResponse(CommittedLog log, SentRequest request, Response response, ByteBuf payload) {
-    if (response instanceof ReadResponse.Records) {
+    // FilteredReader checks the batches that a filter has built.
+    if (response instanceof ReadResponse.Records
+        && !(request.message() instanceof LogRequest.Subscribe subscribe && !subscribe.filter().matchesAll())) {
       for (int start = 0; start < payload.writerIndex(); start += RecordBatches.getSize(payload, start)) {
         long baseOffset = RecordBatches.getBaseOffset(payload, start);
         ByteBuf committed = log.findBatch(baseOffset);

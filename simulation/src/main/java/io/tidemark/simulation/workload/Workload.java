@@ -62,12 +62,14 @@ public final class Workload {
     user.scheduleStep(user::start);
   }
 
-  /** Starts producers whose conditional appends race. */
+  /** Starts producers whose conditional appends race, and a reader of some of their keys. */
   public void startConditionalProducers() {
     for (int count = 0; count < 3; count++) {
       Actor producer = new ConditionalProducer(context);
       producer.scheduleStep(producer::start);
     }
+    Actor reader = new FilteredReader(context);
+    reader.scheduleStep(reader::start);
   }
 
   /** Makes some of the users' commands arrive a second time, up to seconds later. */

@@ -1,0 +1,238 @@
+package io.tidemark.client;
+
+import io.tidemark.client.internal.CheckpointWriter;
+import io.tidemark.client.internal.Failures;
+import io.tidemark.client.internal.ShardMembership;
+import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.ShardNames;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.RecordFilter;
+import io.tidemark.protocol.record.RecordMatcher;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of the instances that share a consumer's key shards, or its log's partitions. Shards change hands only within
+ * {@link #poll}, and continue at their checkpoints, so checkpoint before the next poll to avoid repetitions. It has one
+ * subscription per partition. Not thread-safe.
+ */
+public final class ShardedConsumer implements AutoCloseable {
+  private static final long ASSIGNMENT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final class Shard {
+    final ConsumerInfo consumer;
+    final CheckpointWriter checkpoints;
+    long nextOffset;
+    long leaderEpochId;
+    CompletableFuture<Long> lastCheckpoint = CompletableFuture.completedFuture(0L);
+
+    Shard(ConsumerInfo consumer, CheckpointWriter checkpoints) {
+      this.consumer = consumer;
+      this.checkpoints = checkpoints;
+      nextOffset = consumer.checkpointOffset();
+    }
+  }
+
+  private final BlockingClient client;
+  private final String logName;
+  private final ReadOptions options;
+  private final List<Response.LogLocation> partitions;
+  private final boolean hasKeyShards;
+  private final int shardsPerPartition;
+  private final ShardMembership membership;
+  private final NavigableMap<Integer, Shard> shards = new TreeMap<>();
+  private @Nullable PartitionedReader reader;
+  private long leaseId;
+  private int partition;
+  private boolean closed;
+
+  ShardedConsumer(BlockingClient client, String logName, ReadOptions options) {
+    this.client = client;
+    this.logName = logName;
+    this.options = options;
+    String name = options.getConsumerName();
+    partitions = client.resolvePartitions(logName);
+    Optional<ConsumerInfo> firstShard = findStart(ShardNames.formatName(name, 0)).consumer();
+    if (firstShard.isEmpty()) {
+      ReadOptions.requireConsumer(findStart(name), partitions.get(0), name);
+    }
+    hasKeyShards = firstShard.isPresent();
+    shardsPerPartition = firstShard.map(shard -> shard.filter().shardCount()).orElse(1);
+    membership = new ShardMembership(client.async, partitions.get(0), name, shardsPerPartition * partitions.size());
+  }
+
+  /** Returns the next records of this instance's shards in one partition, or none after {@code timeout}. */
+  public RecordBatch poll(Duration timeout) {
+    long startNanos = System.nanoTime();
+    long remainingNanos = TimeUnit.NANOSECONDS.convert(timeout);
+    do {
+      try {
+        updateShards();
+        Optional<PartitionBatch> batch = pollReader(Duration.ofNanos(Math.min(remainingNanos, ASSIGNMENT_CHECK_NANOS)));
+        if (batch.isPresent()) {
+          partition = batch.get().partition();
+          return batch.get().records();
+        }
+      } catch (TidemarkException e) {
+        closeReader();
+        if (!Failures.isTransient(e.getFailure())) {
+          throw e;
+        }
+      }
+      remainingNanos = TimeUnit.NANOSECONDS.convert(timeout) - (System.nanoTime() - startNanos);
+    } while (remainingNanos > 0);
+    return new RecordBatch(List.of(), 0);
+  }
+
+  /** Returns the partition of the last records; 0 in a log without partitions. */
+  public int getPartition() {
+    return partition;
+  }
+
+  /** Returns {@link LogReader#getPositionToken()} of the last records. */
+  public PositionToken getPositionToken() {
+    return Objects.requireNonNull(reader, "the last poll returned no records").getPositionToken(partition);
+  }
+
+  /** Returns the shards of the last poll. Those of partition P are numbered from P times the number of key shards. */
+  public List<Integer> listShards() {
+    return List.copyOf(shards.keySet());
+  }
+
+  /**
+   * Checkpoints all polled records, and those that the filter has skipped. It ignores a shard that another instance
+   * has taken over, which repeats those records.
+   */
+  public void checkpoint() {
+    client.await(checkpointAsync());
+  }
+
+  /** Like {@link #checkpoint}, without waiting. The result is the number of shards that had progress. */
+  public CompletableFuture<Integer> checkpointAsync() {
+    List<CompletableFuture<Long>> commits = new ArrayList<>();
+    for (Shard shard : shards.values()) {
+      if (shard.nextOffset > shard.checkpoints.getCommittedOffset()) {
+        shard.lastCheckpoint = shard.checkpoints.commitCheckpoint(shard.nextOffset, shard.leaderEpochId);
+        commits.add(shard.lastCheckpoint.exceptionallyCompose(
+            error -> Failures.unwrapFailure(error).code() == ErrorCode.CONSUMER_FENCED
+                ? CompletableFuture.completedFuture(0L) : CompletableFuture.failedFuture(error)));
+      }
+    }
+    return CompletableFuture.allOf(commits.toArray(new CompletableFuture<?>[0])).thenApply(unused -> commits.size());
+  }
+
+  /** Waits for the requested checkpoints, and hands the shards to the other instances. */
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    CompletableFuture<Response> departure;
+    try {
+      closeReader();
+      listShards().forEach(this::removeShard);
+    } finally {
+      departure = membership.leave();
+    }
+    client.await(departure);
+  }
+
+  private void updateShards() {
+    if (closed) {
+      throw TidemarkException.of(ErrorCode.CLOSED, "the consumer is closed");
+    }
+    ShardMembership.Assignment assignment = membership.claimAssignment();
+    new TreeMap<>(shards).forEach((index, shard) -> {
+      if (assignment.leaseId() != leaseId || !assignment.shards().contains(index)
+          || shard.checkpoints.getRevocation() != null) {
+        removeShard(index);
+      }
+    });
+    leaseId = assignment.leaseId();
+    membership.releaseShardsExcept(assignment.shards());
+    for (int index : assignment.shards()) {
+      if (!shards.containsKey(index)) {
+        closeReader();
+        Response.LogLocation location = partitions.get(index / shardsPerPartition);
+        String name = options.getConsumerName();
+        var open = new ConsumerCommand.OpenConsumer(
+            hasKeyShards ? ShardNames.formatName(name, index % shardsPerPartition) : name);
+        ConsumerInfo consumer = client.commitCommand(location, open, ConsumerResponse.ConsumerResult.class).consumer();
+        shards.put(index, new Shard(consumer, new CheckpointWriter(client.async, location, consumer)));
+      }
+    }
+  }
+
+  private void removeShard(int index) {
+    closeReader();
+    client.await(Objects.requireNonNull(shards.remove(index)).lastCheckpoint.exceptionally(ignored -> 0L));
+  }
+
+  private Optional<PartitionBatch> pollReader(Duration timeout) {
+    PartitionedReader current = reader == null ? PartitionedReader.open(client, logName, this::openPartition) : reader;
+    reader = current;
+    Optional<PartitionBatch> batch = current.poll(timeout);
+    // The process may have been paused during the poll.
+    if (membership.claimAssignment().leaseId() != leaseId) {
+      return Optional.empty();
+    }
+    shards.forEach((index, shard) -> {
+      if (current.getNextOffset(index / shardsPerPartition) > shard.nextOffset) {
+        shard.nextOffset = current.getNextOffset(index / shardsPerPartition);
+        shard.leaderEpochId = current.getPositionToken(index / shardsPerPartition).getLeaderEpochId();
+      }
+    });
+    return batch;
+  }
+
+  /** Subscribes from the lowest position of the partition's shards. Each shard skips the records below its own. */
+  private void openPartition(PartitionedReader target, Response.LogLocation location) {
+    int index = Partitions.findIndex(location.name()).orElse(0);
+    Map<Integer, Shard> held = shards.subMap(index * shardsPerPartition, (index + 1) * shardsPerPartition);
+    if (held.isEmpty()) {
+      return;
+    }
+    Shard lowest = Collections.min(held.values(), Comparator.comparingLong(shard -> shard.nextOffset));
+    RecordFilter filter = !hasKeyShards ? lowest.consumer.filter() : lowest.consumer.filter()
+        .withShards(held.keySet().stream().map(shard -> shard % shardsPerPartition).toList(), shardsPerPartition);
+    SubscriptionSpec spec = options.createSpec(location, lowest.nextOffset, client.timeout)
+        .withLeaderEpochId(lowest.leaderEpochId).withFilter(filter);
+    LogReader opened = LogReader.open(client, location, spec, 0, null, target.getMemory(), unused -> {});
+    if (hasKeyShards) {
+      long[] startOffsets = new long[shardsPerPartition];
+      held.forEach((shardIndex, shard) -> startOffsets[shardIndex % shardsPerPartition] = shard.nextOffset);
+      RecordMatcher matcher = new RecordMatcher(filter);
+      opened.addSelector(record -> record.getOffset() >= startOffsets[matcher.computeShard(record)]);
+    }
+    target.addReader(index, opened);
+  }
+
+  private void closeReader() {
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
+  }
+
+  private ConsumerResponse.StartPoint findStart(String name) {
+    return client.queryLog(partitions.get(0), new Query.FindStart(name), ConsumerResponse.StartPoint.class);
+  }
+}

@@ -1,0 +1,113 @@
+package io.tidemark.client.internal;
+
+import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.message.ConsumerResponse;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Renews the lease of one instance of a consumer on the client's event loop, and keeps its assignment. Thread-safe. */
+public final class ShardMembership {
+  private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final Duration RENEWAL_TIMEOUT = Duration.ofSeconds(2);
+  /** An instance that has not asked for its assignment for this long is blocked, and lets its lease expire. */
+  private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  /** {@code leaseId} changes when a lease has expired, so that others may have held the shards meanwhile. */
+  public record Assignment(long leaseId, List<Integer> shards) {}
+
+  private final AsyncClient client;
+  private final Response.LogLocation location;
+  private final String consumerName;
+  private final int shardCount;
+  private final Set<Integer> heldShards = new TreeSet<>();
+  private Assignment assignment = new Assignment(0, List.of());
+  private @Nullable Failure failure;
+  private long instanceId;
+  private long sequence;
+  private long leaseStartNanos;
+  private long lastUseNanos;
+  private boolean hasLeft;
+
+  /** Joins at the leader of {@code location}. */
+  public ShardMembership(AsyncClient client, Response.LogLocation location, String consumerName, int shardCount) {
+    this.client = client;
+    this.location = location;
+    this.consumerName = consumerName;
+    this.shardCount = shardCount;
+    lastUseNanos = client.getEventLoop().getNanoTime();
+    client.getEventLoop().execute(this::renewLease);
+  }
+
+  /** Returns the shards to read. Each counts as held until {@link #releaseShardsExcept} omits it. */
+  public synchronized Assignment claimAssignment() {
+    if (failure != null) {
+      throw TidemarkException.of(failure);
+    }
+    lastUseNanos = client.getEventLoop().getNanoTime();
+    expireLease();
+    heldShards.addAll(assignment.shards());
+    return assignment;
+  }
+
+  public synchronized void releaseShardsExcept(Collection<Integer> shards) {
+    heldShards.retainAll(shards);
+  }
+
+  /** Releases all shards. The result never fails, because the lease expires anyway. */
+  public synchronized CompletableFuture<Response> leave() {
+    hasLeft = true;
+    return sendRenewal(0, List.of()).exceptionally(ignored -> Response.DONE);
+  }
+
+  private void expireLease() {
+    if (!assignment.shards().isEmpty()
+        && client.getEventLoop().getNanoTime() - leaseStartNanos > Limits.SHARD_LEASE.toNanos()) {
+      assignment = new Assignment(assignment.leaseId() + 1, List.of());
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every outcome.
+  private synchronized void renewLease() {
+    long sendNanos = client.getEventLoop().getNanoTime();
+    instanceId = instanceId == 0 ? client.getContext().random.nextLong() : instanceId;
+    if (hasLeft) {
+      return;
+    }
+    if (sendNanos - lastUseNanos > MAX_IDLE_NANOS) {
+      handleResponse(Response.DONE, sendNanos);
+    } else {
+      sendRenewal(shardCount, Stream.concat(heldShards.stream(), assignment.shards().stream()).distinct().toList())
+          .exceptionally(Failures::unwrapFailure).thenAccept(response -> handleResponse(response, sendNanos));
+    }
+  }
+
+  private CompletableFuture<Response> sendRenewal(int count, List<Integer> shards) {
+    return client.callLeader(location,
+        new LogRequest.RenewShards(location.logId(), consumerName, instanceId, sequence++, count, shards),
+        RENEWAL_TIMEOUT);
+  }
+
+  private synchronized void handleResponse(Response response, long sendNanos) {
+    if (response instanceof Failure refusal && !Failures.isTransient(refusal)) {
+      failure = refusal;
+      return;
+    }
+    if (response instanceof ConsumerResponse.ShardAssignment assigned) {
+      expireLease();
+      leaseStartNanos = sendNanos;
+      assignment = new Assignment(assignment.leaseId(), assigned.shards());
+    }
+    client.getEventLoop().schedule(RENEWAL_INTERVAL_NANOS, this::renewLease);
+  }
+}

@@ -1,0 +1,103 @@
+package io.tidemark.core.retention;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.ShardNames;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.model.RecordFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Turns a command on a sharded consumer into one for each shard that it changes. Each shard is a consumer. */
+record ShardCommands(RetentionData data) {
+  /**
+   * Returns at least one command. If the first succeeds, so do the others.
+   *
+   * @throws RefusedException if {@code command} is invalid
+   */
+  List<? extends Command> expandCommand(Command command) {
+    return switch (command) {
+      case ConsumerCommand.RegisterConsumer register -> expandRegistration(register);
+      case ConsumerCommand.UnregisterConsumer(String name) when ShardNames.isShard(name) ->
+          throw new RefusedException(ErrorCode.INVALID_ARGUMENT,
+              Names.quote(name) + " is a shard; unregister its consumer, which removes all shards");
+      case ConsumerCommand.UnregisterConsumer(String name) ->
+          expandToShards(command, name, _ -> true, ConsumerCommand.UnregisterConsumer::new);
+      case ConsumerCommand.EvictConsumer evict -> expandToShards(command, evict.name(), ConsumerRecord::isRegistered,
+          name -> new ConsumerCommand.EvictConsumer(name, evict.reason()));
+      case ConsumerCommand.RewindConsumer rewind when rewind.kafkaCommit().isEmpty() ->
+          expandToShards(command, rewind.name(),
+              shard -> shard.isRegistered() && shard.getCheckpointOffset() >= rewind.offset(),
+              name -> new ConsumerCommand.RewindConsumer(name, rewind.offset()));
+      default -> List.of(command);
+    };
+  }
+
+  private List<Command> expandToShards(Command command, String name, Predicate<ConsumerRecord> isAffected,
+      Function<String, Command> createCommand) {
+    List<ConsumerRecord> shards = listShards(name);
+    List<Command> commands = shards.stream().filter(isAffected).map(ConsumerRecord::name).map(createCommand).toList();
+    // Without an affected shard, the first one gives the reason.
+    return commands.isEmpty() ? List.of(shards.isEmpty() ? command : createCommand.apply(shards.getFirst().name()))
+        : commands;
+  }
+
+  private List<? extends Command> expandRegistration(ConsumerCommand.RegisterConsumer command) {
+    String name = command.name();
+    ConsumerRecord existing = data.consumers.get(name);
+    if (existing != null && ShardNames.isShard(name)) {
+      return List.of(createRegistration(command, name, existing.filter(), command.snapshotKind()));
+    }
+    RefusedException.validateName("consumer name", name);
+    RecordFilter filter = RefusedException.validateInput(command.filter()::requireValid);
+    int shardCount = command.shardCount();
+    if (shardCount < 0 || shardCount > RecordFilter.MAX_SHARD_COUNT || shardCount > 0 && filter.shardCount() > 0) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "shardCount=" + shardCount + " must be from 1 to "
+          + RecordFilter.MAX_SHARD_COUNT + ", and excludes a filter by shard");
+    }
+    List<ConsumerRecord> shards = listShards(name);
+    if ((existing != null || !shards.isEmpty()) && shards.size() != shardCount
+        || !shards.isEmpty() && shards.stream().allMatch(ConsumerRecord::isRegistered)
+        || !shards.isEmpty() && !shards.getFirst().filter().equals(filter.withShard(0, shardCount))) {
+      throw new RefusedException(ErrorCode.CONSUMER_EXISTS, "consumer '" + name + "' exists with " + shards.size()
+          + " shards; unregister it to change their number or filter");
+    }
+    if (shardCount == 0) {
+      return List.of(filter.matchesAll() ? command
+          : createRegistration(command, name, filter, filter.qualifySnapshotKind(command.snapshotKind())));
+    }
+    int maxCount = Math.min(ConsumerCommands.MAX_CONSUMER_COUNT - data.consumers.size() + shards.size(),
+        command.snapshotKind().isEmpty() ? shardCount : SnapshotCommands.MAX_KIND_COUNT);
+    if (shardCount > maxCount) {
+      throw new RefusedException(ErrorCode.LIMIT_EXCEEDED, "shardCount=" + shardCount + " exceeds the " + maxCount
+          + " consumers or snapshot kinds for which the log has room");
+    }
+    List<Command> commands = new ArrayList<>();
+    for (int index = 0; index < shardCount; index++) {
+      RecordFilter shardFilter = filter.withShard(index, shardCount);
+      String kind = shardFilter.qualifySnapshotKind(command.snapshotKind());
+      if (shards.isEmpty() || !shards.get(index).isRegistered()) {
+        commands.add(createRegistration(command, ShardNames.formatName(name, index), shardFilter,
+            kind.isEmpty() ? kind : SnapshotCommands.validateKind(kind)));
+      }
+    }
+    return commands;
+  }
+
+  private static Command createRegistration(ConsumerCommand.RegisterConsumer command, String name, RecordFilter filter,
+      String snapshotKind) {
+    return new ConsumerCommand.RegisterConsumer(name, command.fromOffset(), command.evictable(), snapshotKind,
+        command.owner(), Optional.empty(), filter, 0);
+  }
+
+  private List<ConsumerRecord> listShards(String name) {
+    return IntStream.range(0, RecordFilter.MAX_SHARD_COUNT)
+        .mapToObj(index -> Optional.ofNullable(data.consumers.get(ShardNames.formatName(name, index))))
+        .takeWhile(Optional::isPresent).map(Optional::orElseThrow).toList();
+  }
+}

@@ -1,0 +1,85 @@
+package io.tidemark.core.shard;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.ConsumerResponse;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Divides the shards of each consumer of one log among its instances. The state is not replicated: a new leader learns
+ * it from the renewals. A shard is assigned only once its last holder has released it, or that one's lease has expired.
+ */
+public final class ShardCoordinator {
+  /** How long a new group assigns no free shard, so that every holder has reported. */
+  private static final long DISCOVERY_NANOS = Limits.SHARD_LEASE.toNanos() / 3;
+  private static final int MAX_INSTANCE_COUNT = 4096;
+  private static final int MAX_SHARD_COUNT = 16_384;
+
+  private static final class Instance {
+    long sequence = -1;
+    long renewalNanos;
+    boolean hasLeft;
+    /** Reported as held, or assigned since. */
+    final BitSet shards = new BitSet();
+  }
+
+  private record Group(long creationNanos, Map<Long, Instance> instances) {}
+
+  private final Map<String, Group> groups = new HashMap<>();
+  private long term;
+
+  /** Answers an instance, as the leader of {@code leaderTerm}. */
+  public Response renewShards(LogRequest.RenewShards request, long leaderTerm, long nowNanos) {
+    int shardCount = request.shardCount();
+    if (shardCount < 0 || shardCount > MAX_SHARD_COUNT || !Names.isValidName(request.consumerName())
+        || request.heldShards().stream().anyMatch(shard -> shard < 0 || shard >= shardCount)) {
+      return Failure.of(ErrorCode.INVALID_ARGUMENT, "consumer " + Names.quote(request.consumerName()) + " needs a valid"
+          + " name, and shardCount=" + shardCount + " must exceed each held shard and be at most " + MAX_SHARD_COUNT);
+    }
+    removeExpiredInstances(leaderTerm, nowNanos);
+    Group group = groups.computeIfAbsent(request.consumerName(), _ -> new Group(nowNanos, new LinkedHashMap<>()));
+    if (!group.instances().containsKey(request.instanceId())
+        && groups.values().stream().mapToInt(other -> other.instances().size()).sum() >= MAX_INSTANCE_COUNT) {
+      return Failure.of(ErrorCode.LIMIT_EXCEEDED, "the log's consumers have " + MAX_INSTANCE_COUNT + " instances");
+    }
+    Instance instance = group.instances().computeIfAbsent(request.instanceId(), _ -> new Instance());
+    if (request.sequence() < instance.sequence) {
+      return Failure.of(ErrorCode.OVERLOADED, "renewal " + request.sequence() + " was overtaken by a later one");
+    }
+    instance.sequence = request.sequence();
+    instance.renewalNanos = nowNanos;
+    instance.hasLeft = shardCount == 0;
+    instance.shards.clear();
+    request.heldShards().forEach(instance.shards::set);
+    List<Integer> assigned = instance.hasLeft ? List.of()
+        : selectShards(group, instance, shardCount, nowNanos - group.creationNanos() >= DISCOVERY_NANOS);
+    assigned.forEach(instance.shards::set);
+    return new ConsumerResponse.ShardAssignment(assigned);
+  }
+
+  private void removeExpiredInstances(long leaderTerm, long nowNanos) {
+    groups.values().forEach(group -> group.instances().values()
+        .removeIf(instance -> term != leaderTerm || nowNanos - instance.renewalNanos > Limits.SHARD_LEASE.toNanos()));
+    groups.values().removeIf(group -> group.instances().isEmpty());
+    term = leaderTerm;
+  }
+
+  /** The oldest instances get the remainder of the division, and each keeps its own shards first. */
+  private static List<Integer> selectShards(Group group, Instance instance, int shardCount, boolean assignsFreeShards) {
+    List<Instance> instances = group.instances().values().stream().filter(other -> !other.hasLeft).toList();
+    int quota = shardCount / instances.size() + (instances.indexOf(instance) < shardCount % instances.size() ? 1 : 0);
+    BitSet otherShards = new BitSet();
+    instances.stream().filter(other -> !other.equals(instance)).forEach(other -> otherShards.or(other.shards));
+    return IntStream.concat(instance.shards.stream(), IntStream.range(0, assignsFreeShards ? shardCount : 0))
+        .filter(shard -> !otherShards.get(shard)).distinct().limit(quota).sorted().boxed().toList();
+  }
+}

@@ -1,0 +1,206 @@
+package io.tidemark.examples;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.AppendSession;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.ConsumerRegistration;
+import io.tidemark.client.LogConsumer;
+import io.tidemark.client.LogReader;
+import io.tidemark.client.LogRecord;
+import io.tidemark.client.NewRecord;
+import io.tidemark.client.Projection;
+import io.tidemark.client.ProjectionOptions;
+import io.tidemark.client.ReadOptions;
+import io.tidemark.client.RecordBatch;
+import io.tidemark.client.ShardedConsumer;
+import io.tidemark.client.ShardedProjectionRunner;
+import io.tidemark.client.TidemarkAdmin;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.model.RecordFilter;
+import io.tidemark.protocol.record.Compression;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Checks docs/filters-and-shards.md against real nodes. */
+@ExtendWith(TestCluster.Resolver.class)
+class FiltersAndShardsTest {
+  private static final int RECORD_COUNT = 3000;
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
+
+  private final TidemarkClient client;
+  private final TidemarkAdmin admin;
+  private final String logName;
+
+  FiltersAndShardsTest(TestCluster cluster) {
+    client = cluster.client;
+    admin = cluster.admin;
+    logName = cluster.createLog();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "GZIP"})
+  void sendsOnlyTheMatchingRecordsFromEveryStart(Compression compression) {
+    try (TidemarkClient writer = TidemarkClient.connect(List.of(admin.resolveLog(logName).replicas().get(0).address()),
+        ClientOptions.builder().compression(compression).build())) {
+      appendRecords(writer, logName);
+    }
+    RecordFilter filter = RecordFilter.ALL.withKey(encode("key-7"));
+    for (long start : List.of(0L, 7L, 8L, 1500L, 2957L, 2958L)) {
+      assertThat(readOffsets(ReadOptions.fromOffset(start).filter(filter)))
+          .isEqualTo(listOffsets(offset -> offset >= start && offset % 50 == 7));
+    }
+    assertThat(readOffsets(ReadOptions.fromFloor()
+        .filter(RecordFilter.ALL.withKeyPrefix(encode("key-4")).withHeader("type", encode("type-1")))))
+        .isEqualTo(listOffsets(offset -> (offset % 50 == 4 || offset % 50 >= 40) && offset % 3 == 1));
+    assertThat(IntStream.range(0, 3).mapToObj(shard -> RecordFilter.ALL.withShard(shard, 3))
+        .flatMap(shard -> readOffsets(ReadOptions.fromFloor().filter(shard)).stream()).sorted().toList())
+        .isEqualTo(listOffsets(offset -> true));
+  }
+
+  @Test
+  void advancesTheCheckpointOfAConsumerWithoutMatches() {
+    appendRecords(client, logName);
+    admin.registerConsumer(logName,
+        ConsumerRegistration.fromFloor("exporter").withFilter(RecordFilter.ALL.withKey(encode("absent"))));
+    try (LogConsumer consumer = client.openConsumer(logName, ReadOptions.fromCheckpoint("exporter"))) {
+      while (!consumer.isAtEnd()) {
+        RecordBatch batch = consumer.poll(TestCluster.TIMEOUT);
+        assertThat(batch).isEmpty();
+        consumer.checkpoint(batch.nextOffset());
+      }
+    }
+    assertThat(admin.listConsumers(logName).get(0).checkpointOffset()).isEqualTo(RECORD_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 4", "4, 0"})
+  void movesShardsToAnotherInstanceAndBackWithUncheckpointedRecords(int partitionCount, int shardCount)
+      throws Exception {
+    String name = partitionCount == 0 ? logName : logName + "-partitioned";
+    List<String> partitionNames = partitionCount == 0 ? List.of(name)
+        : IntStream.range(0, partitionCount).mapToObj(index -> Partitions.formatName(name, index)).toList();
+    if (partitionCount > 0) {
+      admin.createPartitionedLog(name, partitionCount, Map.of());
+    }
+    admin.registerConsumer(name, ConsumerRegistration.fromFloor("indexer").withShardCount(shardCount));
+    List<String> processed = new ArrayList<>();
+    try (ShardedConsumer first = client.joinConsumer(name, "indexer")) {
+      IntSupplier pollFirst = () -> {
+        first.poll(POLL_TIMEOUT).forEach(record -> processed.add(first.getPartition() + "/" + record.offset()));
+        first.checkpoint();
+        return first.listShards().size();
+      };
+      TestCluster.waitUntil("all shards", () -> pollFirst.getAsInt() == 4);
+      try (ShardedConsumer second = client.joinConsumer(name, "indexer")) {
+        TestCluster.waitUntil("the handover", () -> pollFirst.getAsInt() == 2);
+        partitionNames.forEach(partition -> appendRecords(client, partition));
+        TestCluster.waitUntil("records for both",
+            () -> pollFirst.getAsInt() == 2 && !processed.isEmpty() && !second.poll(POLL_TIMEOUT).isEmpty());
+        assertThat(second.listShards()).doesNotContainAnyElementsOf(first.listShards());
+      }
+      TestCluster.waitUntil("all records",
+          () -> pollFirst.getAsInt() == 4 && processed.size() >= RECORD_COUNT * partitionNames.size());
+    }
+    assertThat(processed).doesNotHaveDuplicates();
+    admin.unregisterConsumer(name, "indexer");
+    assertThat(admin.listConsumers(partitionNames.get(0))).isEmpty();
+  }
+
+  @Test
+  void restoresEachShardOfAProjectionFromItsOwnSnapshot() throws Exception {
+    admin.registerConsumer(logName, ConsumerRegistration.fromFloor("counter").withShardCount(3));
+    var options = ProjectionOptions.of(logName, "counter", "counts").withSnapshotInterval(Duration.ZERO);
+    for (long endOffset : List.of((long) RECORD_COUNT, 2L * RECORD_COUNT)) {
+      Map<Integer, OffsetSum> sums = new ConcurrentHashMap<>();
+      var runner = new ShardedProjectionRunner(client, options, shard -> {
+        OffsetSum sum = new OffsetSum();
+        sums.put(shard, sum);
+        return sum;
+      });
+      CompletableFuture<Void> run = CompletableFuture.runAsync(runner::run, task -> new Thread(task).start());
+      appendRecords(client, logName);
+      TestCluster.waitUntil("the cut", () -> run.isDone() || admin.trimLog(logName).floorOffset() == endOffset);
+      runner.stop();
+      run.join();
+      assertThat(sums.values().stream().mapToLong(sum -> sum.value).sum())
+          .isEqualTo(LongStream.range(0, endOffset).sum());
+    }
+  }
+
+  private static final class OffsetSum implements Projection {
+    long value;
+
+    @Override
+    public void applyRecord(LogRecord record) {
+      value += record.offset();
+    }
+
+    @Override
+    public void writeSnapshot(OutputStream output) throws IOException {
+      new DataOutputStream(output).writeLong(value);
+    }
+
+    @Override
+    public void restoreSnapshot(long offset, InputStream input) throws IOException {
+      value = new DataInputStream(input).readLong();
+    }
+  }
+
+  private static void appendRecords(TidemarkClient writer, String name) {
+    Random random = new Random(1);
+    try (AppendSession session = writer.openSession(name)) {
+      for (int index = 0; index < RECORD_COUNT; index++) {
+        byte[] value = new byte[500];
+        random.nextBytes(value);
+        session.append(NewRecord.of(encode("key-" + index % 50), Arrays.copyOf(value, 1000)).withHeader("type",
+            encode("type-" + index % 3)));
+      }
+    }
+  }
+
+  /** Also checks that the replica has removed the other records. */
+  private List<Long> readOffsets(ReadOptions options) {
+    List<Long> offsets = new ArrayList<>();
+    long receivedBytes = 0;
+    try (LogReader reader = client.openReader(logName, options)) {
+      while (!reader.isAtEnd()) {
+        RecordBatch batch = reader.poll(TestCluster.TIMEOUT);
+        batch.forEach(record -> offsets.add(record.offset()));
+        receivedBytes += batch.getSizeBytes();
+      }
+    }
+    assertThat(receivedBytes).isLessThan(1100L * (offsets.size() + 1));
+    return offsets;
+  }
+
+  private static List<Long> listOffsets(LongPredicate isExpected) {
+    return LongStream.range(0, RECORD_COUNT).filter(isExpected).boxed().toList();
+  }
+
+  private static byte[] encode(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+}
