@@ -78,3 +78,4 @@
 | [141 Archive](141-archive.md) | Objects, the index tree, the order of manifest and commit, and restores |
 | [145 Conditional appends](145-conditional-appends.md) | Stored refusals, and a table of keys that only the leader has |
 | [146 Filters and shards](146-filters-and-shards.md) | Sparse batches; a consumer per shard, and leases in memory |
+| [152 Fair overload](152-fair-overload.md) | A commit window bounded in time, fair queueing, and a definite error |

@@ -82,7 +82,8 @@ final class CongestionDetector {
     }
     deliveredBytes += confirmedBytes;
     boolean hasTrialFailed = backoffNanos > 0 && backlogStartNanos - lastChangeNanos < 2 * MAX_BURST_NANOS;
-    if (now - backlogStartNanos >= (hasTrialFailed ? MAX_BURST_NANOS / 4 : MAX_BURST_NANOS)) {
+    boolean exceedsBurst = now - unreceived.getOldestSentNanos() > getTargetLatencyNanos() + MAX_BURST_NANOS;
+    if (now - backlogStartNanos >= (hasTrialFailed || exceedsBurst ? MAX_BURST_NANOS / 4 : MAX_BURST_NANOS)) {
       linkBytesPerNano = (double) deliveredBytes / (now - backlogStartNanos);
       backoffNanos = Math.clamp(now - lastChangeNanos < TRIAL_NANOS ? backoffNanos * BACKOFF_FACTOR : 0,
           MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
