@@ -31,7 +31,12 @@ final class BacklogCursors {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private record Fetch(Response.LogLocation location, long offset, long leaderEpochId, int maxBytes,
+      Consumer<List<RecordChunk>> onFetched) {}
+
   private final AsyncClient client;
+  /** The fetches that need a new cursor while all are in use. The reader of a log has one per read policy at most. */
+  private final Deque<Fetch> queuedFetches = new ArrayDeque<>();
   /** The least recently used first. */
   private final SequencedSet<Cursor> cursors = new LinkedHashSet<>();
 
@@ -46,28 +51,47 @@ final class BacklogCursors {
    */
   void fetchRecords(Response.LogLocation location, long offset, long leaderEpochId, int maxBytes,
       Consumer<List<RecordChunk>> onFetched) {
-    Optional<Cursor> existing =
-        cursors.stream().filter(cursor -> cursor.logId == location.logId() && cursor.canSupply(offset)).findFirst();
-    if (existing.isEmpty() && cursors.size() >= MAX_CURSOR_COUNT) {
-      Optional<Cursor> idle = cursors.stream().filter(cursor -> cursor.waiters.isEmpty()).findFirst();
-      if (idle.isEmpty()) {
-        onFetched.accept(List.of());
-        return;
-      }
-      idle.get().close();
-    }
-    Cursor cursor = existing.orElseGet(() -> new Cursor(location, offset, leaderEpochId));
-    cursors.addLast(cursor);
-    cursor.readRecords(offset, maxBytes, onFetched);
+    var fetch = new Fetch(location, offset, leaderEpochId, maxBytes, onFetched);
+    findCursor(fetch).ifPresentOrElse(cursor -> startFetch(fetch, cursor), () -> {
+      queuedFetches.add(fetch);
+      startQueuedFetches();
+    });
   }
 
   void closeCursors(long logId) {
+    List<Fetch> cancelled = queuedFetches.stream().filter(fetch -> fetch.location().logId() == logId).toList();
+    queuedFetches.removeAll(cancelled);
+    cancelled.forEach(fetch -> fetch.onFetched().accept(List.of()));
     cursors.stream().filter(cursor -> cursor.logId == logId).toList().forEach(Cursor::close);
   }
 
   void closeIdleCursors(long nowNanos) {
     cursors.stream().filter(cursor -> cursor.waiters.isEmpty() && nowNanos - cursor.lastReadNanos > IDLE_TIMEOUT_NANOS)
         .toList().forEach(Cursor::close);
+  }
+
+  private Optional<Cursor> findCursor(Fetch fetch) {
+    return cursors.stream()
+        .filter(cursor -> cursor.logId == fetch.location().logId() && cursor.canSupply(fetch.offset())).findFirst();
+  }
+
+  private void startFetch(Fetch fetch, Cursor cursor) {
+    cursors.addLast(cursor);
+    cursor.readRecords(fetch.offset(), fetch.maxBytes(), fetch.onFetched());
+  }
+
+  private void startQueuedFetches() {
+    while (!queuedFetches.isEmpty()) {
+      if (cursors.size() >= MAX_CURSOR_COUNT) {
+        Optional<Cursor> idle = cursors.stream().filter(cursor -> cursor.waiters.isEmpty()).findFirst();
+        if (idle.isEmpty()) {
+          return;
+        }
+        idle.get().close();
+      }
+      Fetch fetch = queuedFetches.remove();
+      startFetch(fetch, new Cursor(fetch.location(), fetch.offset(), fetch.leaderEpochId()));
+    }
   }
 
   private final class Cursor implements SubscriptionListener {
@@ -159,6 +183,10 @@ final class BacklogCursors {
     private void resumeWaiters() {
       for (int count = waiters.size(); count > 0; count--) {
         waiters.remove().run();
+      }
+      if (!queuedFetches.isEmpty()) {
+        // It may close this cursor, so it must not run inside a callback of its subscription.
+        client.getEventLoop().execute(BacklogCursors.this::startQueuedFetches);
       }
     }
   }

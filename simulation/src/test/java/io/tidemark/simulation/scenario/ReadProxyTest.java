@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,24 @@ class ReadProxyTest extends Scenario {
 
     assertThat(readers).allSatisfy(reader -> assertThat(reader.servingNodeId).isEqualTo(proxy.getHostId()));
     assertThat(upstreamBytes.get()).isBetween(20L * SEGMENT_BYTES, 40L * SEGMENT_BYTES);
+  }
+
+  @Test
+  void servesBacklogsOfMoreLogsThanItHasCursors() {
+    List<Response.LogLocation> logs = IntStream.range(0, 20)
+        .mapToObj(index -> cluster.createLog("log-" + index, Map.of("max-bytes", "4MiB"))).toList();
+    logs.forEach(location -> new Producer(cluster, client, location).appendRecord());
+    MessageRule records = holdFramesToProxy(ReadResponse.Records.class);
+    MessageRule refusals = cluster.getNetwork()
+        .addRule(frame -> frame.senderId() == proxy.getHostId() && frame.message() instanceof Failure);
+
+    var reads = logs.stream().map(location -> client.readRecords(location, createSpec(0, ""))).toList();
+    cluster.runFor(ofMillis(200));
+    records.remove();
+    records.deliverMessages();
+
+    assertThat(refusals.getMatchCount()).isZero();
+    assertThat(reads).allSatisfy(read -> assertThat(cluster.awaitResult(read)).hasSize(1));
   }
 
   @ParameterizedTest
