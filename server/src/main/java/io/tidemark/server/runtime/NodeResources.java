@@ -40,8 +40,8 @@ public final class NodeResources {
     requestQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop);
     readQuota = new MemoryQuota(limits.directBytes() / 4, timerLoop, readStallSeconds);
     catalogReadQuota = new MemoryQuota(Long.MAX_VALUE, timerLoop);
-    httpReceiveQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop);
-    httpRecordQuota = new MemoryQuota(limits.heapBytes() / 4, timerLoop);
+    httpReceiveQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop, readStallSeconds);
+    httpRecordQuota = new MemoryQuota(limits.heapBytes() / 4, timerLoop, readStallSeconds);
     readerEgress = new ReaderEgress(timerLoop);
     openRequestLimit = new OpenRequestLimit(limits.heapBytes() / 16 / OPEN_REQUEST_BYTES);
     responseBudget = new ResponseBudget(Math.max(limits.directBytes() / 16, Limits.MAX_FRAME_BYTES / 2),

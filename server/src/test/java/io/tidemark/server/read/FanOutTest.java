@@ -1,6 +1,7 @@
 package io.tidemark.server.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.watermark.Floor;
@@ -21,19 +22,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class FanOutTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final int CREDIT_BYTES = 1 << 20;
+  private static final long QUOTA_BYTES = 1L << 30;
 
   /** Records what one subscription sends. */
   private final class Subscriber implements Connection {
     final List<Message> messages = new ArrayList<>();
     final List<Long> offsets = new ArrayList<>();
     final List<ErrorCode> errorCodes = new ArrayList<>();
+    final List<ByteBuf> unsentBuffers = new ArrayList<>();
     final Subscription subscription;
+    boolean paused;
 
     Subscriber(LogRequest.Subscribe request) {
       subscription = new Subscription(this, 1, request, quota, () -> {});
@@ -44,6 +49,10 @@ class FanOutTest {
       messages.add(message);
       if (message instanceof Failure failure) {
         errorCodes.add(failure.code());
+      }
+      if (paused) {
+        unsentBuffers.addAll(payload);
+        return;
       }
       for (ByteBuf batches : payload) {
         for (RecordCursor cursor = new RecordCursor(batches.nioBuffer()); cursor.advance();) {
@@ -69,11 +78,13 @@ class FanOutTest {
     @Override
     public void close() {
       subscription.close();
+      unsentBuffers.forEach(ByteBuf::release);
+      unsentBuffers.clear();
     }
   }
 
   private final VirtualTimeLoop loop = new VirtualTimeLoop();
-  private final MemoryQuota quota = new MemoryQuota(1L << 30, loop);
+  private final MemoryQuota quota = new MemoryQuota(QUOTA_BYTES, loop);
   private final InMemoryRecordSource source = new InMemoryRecordSource();
   private final FanOut fanOut =
       new FanOut(source, new ReadContext("server", "orders", loop, loop, new CatchUpBudget(0, 0), TIMEOUT, TIMEOUT));
@@ -99,6 +110,25 @@ class FanOutTest {
     assertThat(subscriber.messages.getLast())
         .isEqualTo(new ReadResponse.Records(6, false, InMemoryRecordSource.LEADER_EPOCH_ID));
     assertThat(source.pendingReads).isEmpty();
+  }
+
+  /** A known issue: the quota counts a shared buffer once for each reader that has yet to take it. */
+  @Test
+  void expectedToFailDeliversWithoutDelayWhileOtherReadersArePaused() {
+    try (MemoryQuota.Reservation otherReads = quota.reserve(1)) {
+      // Leaves 1 KiB for small reservations, which is several times the size of the chunk.
+      otherReads.resize(QUOTA_BYTES / 2 - 1024);
+      List<Subscriber> pausedReaders = Stream.generate(() -> subscribeFrom(0)).limit(50).toList();
+      pausedReaders.forEach(reader -> reader.paused = true);
+      Subscriber active = subscribeFrom(0);
+
+      appendRecords(1);
+
+      assertThatThrownBy(() -> assertThat(active.offsets).containsExactly(0L)).isInstanceOf(AssertionError.class);
+      loop.runFor(Duration.ofMinutes(2));
+      assertThat(active.offsets).containsExactly(0L);
+      pausedReaders.forEach(Subscriber::close);
+    }
   }
 
   @Test
