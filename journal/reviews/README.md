@@ -17,3 +17,4 @@
 | [Position tokens](position-tokens.md) | Stale requests, projections after a restore, and `--exec` |
 | [Kafka fixes](kafka-fixes-review.md) | Forwarding, suspended commits and re-created logs, with stock clients |
 | [Benchmark, files and pipes](benchmark-files-and-pipes.md) | Wrong `verified` results, stalls that outlived a run, and checksums |
+| [153 Read proxies](153-read-proxies.md) | Refused backlog reads of many logs, and delays behind paused HTTP readers |
