@@ -100,18 +100,22 @@ public final class VoteTable {
    * earlier replica is deleted instead: its term may belong to a discarded history.
    */
   RecoveredReplica recoverVote(long logId, RecoveredReplica replica) throws IOException {
-    removeRow(logId);
     Row row = durableRows.get(logId);
     HardState state = replica.log().hardState();
+    RecoveredReplica recovered = replica;
     if (row != null && state.lost()) {
+      removeRow(logId);
       writeRows();
     } else if (row != null
         && (row.term() > state.term() || (row.term() == state.term() && row.voted() && !state.voted()))) {
       HardState merged = state.withVote(row.term(), row.voted());
       replica.hardStateFile().writeValue(merged);
-      return new RecoveredReplica(replica.hardStateFile(), replica.directory(), replica.log().withHardState(merged));
+      recovered =
+          new RecoveredReplica(replica.hardStateFile(), replica.directory(), replica.log().withHardState(merged));
     }
-    return replica;
+    // Another log's vote can rewrite the table at any time, so the row stays until the replica's file is durable.
+    removeRow(logId);
+    return recovered;
   }
 
   /** Frees the row of a replica that is closed. */
