@@ -188,7 +188,7 @@ final class Follower {
   void onInstallSnapshot(RaftSnapshot checkpoint) {
     LogPosition base = checkpoint.tail().position();
     if (base.index() > log.getCommittedPrefix().index() && !log.contains(base)) {
-      if (requiredStartTerm > 0) {
+      if (requiredStartTerm > 0 && matched.term() < term) {
         // The entries that could be compared are deleted, and the snapshot would replace this log in any case.
         discardUnverifiableDisk();
         return;

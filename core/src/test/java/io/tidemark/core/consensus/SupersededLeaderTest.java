@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.Activation;
@@ -46,6 +48,27 @@ class SupersededLeaderTest extends ReplicaFixture {
   void discardsItsReplicaInsteadOfTruncatingThatStart() {
     assertThat(receiveCommittedEntries(createEntries(FIRST_HISTORY_TERM, LEADER_TERM))).contains("discard");
     assertThat(raft.getTail().position()).isEqualTo(createPosition(3, SECOND_HISTORY_TERM));
+  }
+
+  @Test
+  void discardsItsReplicaInsteadOfInstallingASnapshotBeforeLogMatching() {
+    receiveFromLeader(createHeartbeat(createPosition(3, LEADER_TERM), 1), List.of());
+
+    assertThat(receiveSnapshot()).contains("discard");
+  }
+
+  @Test
+  void installsASnapshotOnceLogMatchingHasConfirmedThatStart() {
+    receiveCommittedEntries(createEntries(FIRST_HISTORY_TERM, SECOND_HISTORY_TERM, LEADER_TERM));
+
+    assertThat(receiveSnapshot()).doesNotContain("discard");
+    assertThat(raft.getTail().position()).isEqualTo(createPosition(9, LEADER_TERM));
+  }
+
+  private List<String> receiveSnapshot() {
+    var snapshot = new RaftSnapshot(new LogTail(createPosition(9, LEADER_TERM), 9_000, 0), new byte[0]);
+    return receiveFromLeader(new ConsensusMessage.InstallSnapshot(RaftSnapshot.CODEC.encode(snapshot), Map.of()),
+        List.of());
   }
 
   private List<String> receiveCommittedEntries(List<Entry> entries) {
