@@ -63,7 +63,8 @@ class FailoverCostTest {
     assertThat(duration).isLessThan(Duration.ofSeconds(NODE_COUNT <= 300 ? 1 : 3));
     assertThat(campaigns.size() / electionCount).as("campaigns per election").isBetween(1.0, 1.1);
     // Without sharing, each of at least three voters flushes its vote twice and the first entry once.
-    assertThat(flushCount).as("flushes per election").isLessThan(9);
+    // Above 60 nodes, the count can include the flushes of the controller's commands.
+    assertThat(flushCount).as("flushes per election").isLessThan(NODE_COUNT <= 60 ? 8 : 9);
   }
 
   @Test
