@@ -31,3 +31,24 @@ busiest producer's window of eight batches.
 
 Runs with `rack-relay=rotate`, at a higher rate and with release 0.2.0 gave no result. My script replaced the cluster without waiting for all machines, and its steps then
 ran at different times; probably clients had pinned the old cluster. Stop all nodes in one step, and start them in the next. The machines were held for 15.7 core-hours.
+
+## Before the route planner
+
+Five nodes and an 8-core client, joined by tunnels that use the machines' own cores and have a round trip of about 3 ms. Machines
+differ in speed by a factor of two, and the leader's machine decides the result. The workload is `peak` with
+`bench --bootstrap --log-set retain-bytes=256MiB`, 40 s long and measured from second 20. Times are in ms.
+
+| Cores per node | Appends/s | Readers | Commit | Append p50 / p99, by run |
+| --- | --- | --- | --- | --- |
+| 4 | 40,000 | 3 | `823c09f` | 9 / 18, 13 / 28, 19 / 48, 27 / 100, 36 / 104; each node led once |
+| 4 | 40,000 | 3 | `d9a0c1f` | 9 / 19, 10 / 21, 13 / 33, 11 / 36, 33 / 92; each node led once |
+| 4 | 60,000 | 1 | `d9a0c1f` | 12 / 38 |
+| 4 | 80,000 | 1 | `b0c78c6` with the present relay rule | 13 / 27 |
+| 4 | 110,000 | 1 | The same | Overloaded, at 31,000 and 92,000/s |
+| 8 | 40,000 | 3 | The same | 7 / 15, 8 / 15, 15 / 43 |
+| 8 | 55,000 | 1 | The same | 22 / 38 |
+| 8 | 100,000 to 150,000 | 1 | The same | Overloaded in four runs, at 60,000 to 95,000/s |
+
+The goal, a p99 of 25 ms at 40,000/s on 4 cores, is met in three runs of these ten. In three others, readers fell 6 to 11 s behind.
+No size holds 150,000/s, because each follower and reader needs 150 MB/s on one link. One TCP stream between two nodes carries 54 to
+130 MB/s, and one node sends 195 to 387 MB/s to four others.
