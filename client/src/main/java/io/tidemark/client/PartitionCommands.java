@@ -11,10 +11,12 @@ import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.LogSettings;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -26,12 +28,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  */
 final class PartitionCommands {
   private final BlockingClient client;
+  private final List<Response.LogLocation> partitions;
   private final Response.LogLocation first;
   private final List<Response.LogLocation> others;
 
   PartitionCommands(BlockingClient client, String logName) {
     this.client = client;
-    List<Response.LogLocation> partitions = client.resolvePartitions(logName);
+    partitions = client.resolvePartitions(logName);
     first = partitions.get(0);
     others = partitions.subList(1, partitions.size());
   }
@@ -45,6 +48,9 @@ final class PartitionCommands {
 
   /** Copies the settings of partition 0 until they are unchanged, so that concurrent updates converge. */
   Response.Settings updateSettings(Map<String, String> changes) {
+    if (changes.getOrDefault("snapshot-policy", "").strip().equalsIgnoreCase("none")) {
+      client.await(ConcurrentCalls.callEach(others, this::requireNoSnapshot));
+    }
     Response.Settings result =
         client.commitCommand(first, new PolicyCommand.UpdateSettings(new TreeMap<>(changes)), Response.Settings.class);
     try {
@@ -68,9 +74,7 @@ final class PartitionCommands {
     if (others.isEmpty()) {
       return client.commitCommand(first, registration, ConsumerResponse.ConsumerResult.class).consumer();
     }
-    if (registration.fromOffset() >= 0) {
-      client.await(ConcurrentCalls.callEach(others, partition -> requireOffset(partition, registration.fromOffset())));
-    }
+    validateRegistration(registration);
     Queue<Response.LogLocation> changed = new ConcurrentLinkedQueue<>();
     try {
       commitEach(List.of(first), registration, ErrorCode.CONSUMER_EXISTS, changed);
@@ -107,7 +111,50 @@ final class PartitionCommands {
     }
   }
 
-  /** Finds the usual cause of a refusal before any partition is changed. */
+  /**
+   * Finds the usual causes of a refusal before any partition is changed. Returns the consumer if the partition has it
+   * already.
+   */
+  private CompletableFuture<Optional<ConsumerInfo>> checkPartition(Response.LogLocation partition,
+      ConsumerCommand.RegisterConsumer registration) {
+    return client.async.queryLog(partition, new Query.FindStart(registration.name()), client.timeout)
+        .thenApply(response -> Failures.castResponse(response, ConsumerResponse.StartPoint.class).consumer()
+            .filter(consumer -> consumer.state() == ConsumerInfo.State.REGISTERED))
+        .thenCompose(consumer -> consumer.isPresent() || registration.fromOffset() < 0 || partition.equals(first)
+            ? CompletableFuture.completedFuture(consumer)
+            : requireOffset(partition, registration.fromOffset()).thenApply(unused -> consumer));
+  }
+
+  /** Refuses to complete a registration with other options, since the result would misstate the protection. */
+  private void validateRegistration(ConsumerCommand.RegisterConsumer registration) {
+    List<Optional<ConsumerInfo>> consumers =
+        client.await(ConcurrentCalls.callEach(partitions, partition -> checkPartition(partition, registration)));
+    if (consumers.stream().allMatch(Optional::isPresent)) {
+      return;
+    }
+    for (int index = 0; index < partitions.size(); index++) {
+      ConsumerInfo consumer = consumers.get(index).orElse(null);
+      if (consumer != null && (consumer.evictable() != registration.evictable()
+          || !consumer.snapshotKind().equals(registration.snapshotKind()))) {
+        throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT, "consumer " + Names.quote(consumer.name())
+            + " is registered on partition " + Names.quote(partitions.get(index).name()) + " with evictable="
+            + consumer.evictable() + " and snapshot kind " + Names.quote(consumer.snapshotKind())
+            + "; use those options, or unregister it first");
+      }
+    }
+  }
+
+  /** Partition 0 would otherwise report snapshot-policy=none for a log whose other partition can still be cut. */
+  private CompletableFuture<Response> requireNoSnapshot(Response.LogLocation partition) {
+    return client.async.queryLog(partition, new Query.ListSnapshots(), client.timeout).thenApply(response -> {
+      if (!Failures.castResponse(response, SnapshotResponse.SnapshotList.class).snapshots().isEmpty()) {
+        throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT,
+            "partition " + Names.quote(partition.name()) + " has a snapshot, which snapshot-policy=none excludes");
+      }
+      return response;
+    });
+  }
+
   private CompletableFuture<Response> requireOffset(Response.LogLocation partition, long requestedOffset) {
     return client.async.queryLog(partition, new Query.GetOffsets(), client.timeout).thenApply(response -> {
       Response.Offsets offsets = Failures.castResponse(response, Response.Offsets.class);
@@ -123,9 +170,9 @@ final class PartitionCommands {
   }
 
   /** Adds the partitions that accept {@code command} to {@code changed}. {@code unchangedCode} is no failure. */
-  private void commitEach(List<Response.LogLocation> partitions, Command command, ErrorCode unchangedCode,
+  private void commitEach(List<Response.LogLocation> targets, Command command, ErrorCode unchangedCode,
       Queue<Response.LogLocation> changed) {
-    client.await(ConcurrentCalls.callEach(partitions,
+    client.await(ConcurrentCalls.callEach(targets,
         partition -> commitCommand(partition, command).thenApply(unused -> changed.add(partition))
             .exceptionallyCompose(error -> Failures.unwrapFailure(error).code() == unchangedCode
                 ? CompletableFuture.completedFuture(false)

@@ -100,6 +100,41 @@ class PartitionedClientTest {
   }
 
   @Test
+  void refusesARegistrationThatOnePartitionHasWithOtherOptions() {
+    cluster.admin.createPartitionedLog("mixed", 2, SETTINGS);
+    ConsumerRegistration registration = ConsumerRegistration.fromFloor("billing");
+    cluster.admin.registerConsumer("mixed:1", registration.withEvictable(true));
+
+    assertThatThrownBy(() -> cluster.admin.registerConsumer("mixed", registration))
+        .hasMessageContaining("on partition 'mixed:1' with evictable=true");
+    assertThat(cluster.admin.listConsumers("mixed:0")).isEmpty();
+  }
+
+  @Test
+  void reportsAnExistingConsumerAfterItsFirstOffsetIsCut() {
+    cluster.admin.createPartitionedLog("advanced", 2, Map.of("max-bytes", "16MiB", "snapshot-policy", "position"));
+    ConsumerRegistration registration = ConsumerRegistration.fromOffset("billing", 0);
+    cluster.admin.registerConsumer("advanced", registration);
+    cluster.appendValues("advanced:1", List.of("a"));
+    cluster.admin.checkpointConsumer("advanced:1", "billing", 1);
+    assertThat(cluster.admin.trimLog("advanced:1").floorOffset()).isEqualTo(1);
+
+    assertThatThrownBy(() -> cluster.admin.registerConsumer("advanced", registration))
+        .hasMessageContaining("already registered on every partition");
+  }
+
+  @Test
+  void changesNoSnapshotPolicyWhileOnePartitionHasASnapshot() {
+    cluster.admin.createPartitionedLog("uncompacted", 2, SETTINGS);
+    cluster.client.getSnapshots().publishSnapshot("uncompacted:1", 0, "search", new byte[1]);
+
+    assertThatThrownBy(() -> cluster.admin.updateSettings("uncompacted", Map.of("snapshot-policy", "none")))
+        .hasMessageContaining("'uncompacted:1' has a snapshot");
+    assertThat(cluster.admin.getSettings("uncompacted").settings().toMap())
+        .containsEntry("snapshot-policy", "required");
+  }
+
+  @Test
   void changesTheSettingsOfAllPartitions() {
     cluster.admin.createPartitionedLog("configured", PARTITION_COUNT, SETTINGS);
     cluster.admin.updateSettings("configured", Map.of("max-record-bytes", "10"));

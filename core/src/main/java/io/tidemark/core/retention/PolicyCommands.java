@@ -8,7 +8,6 @@ import io.tidemark.core.space.Budget;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.MalformedDataException;
-import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
@@ -67,11 +66,10 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     return new Response.Settings(data.budget.settings(), data.budget.totalBytes());
   }
 
-  Response markDeleted(PolicyCommand.MarkDeleted command) {
+  Response markDeleted() {
     List<String> names = data.consumers.values().stream().filter(ConsumerRecord::isRegistered)
         .map(ConsumerRecord::name).toList();
-    boolean followsFirstPartition = command.ignoresConsumers() && Partitions.findIndex(data.getLogName()).orElse(0) > 0;
-    if (!names.isEmpty() && !followsFirstPartition) {
+    if (!names.isEmpty()) {
       throw new RefusedException(ErrorCode.LOG_IN_USE, "log '" + data.getLogName() + "' has " + names.size()
           + " registered consumer(s), including "
           + String.join(", ", names.subList(0, Math.min(names.size(), MAX_LISTED_CONSUMERS)))

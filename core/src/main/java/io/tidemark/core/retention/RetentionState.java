@@ -116,7 +116,7 @@ public final class RetentionState {
       case SnapshotCommand.PublishExternalSnapshot publish -> snapshots.publishExternal(publish);
       case PolicyCommand.Trim trim -> new FloorCommands(data, entry).trimLog(actor, trim.toOffset());
       case PolicyCommand.UpdateSettings update -> policy.updateSettings(update);
-      case PolicyCommand.MarkDeleted deletion -> policy.markDeleted(deletion);
+      case PolicyCommand.MarkDeleted _ -> policy.markDeleted();
       case PolicyCommand.RecordLogDeletion deletion -> policy.recordLogDeletion(deletion);
       case PolicyCommand.RecordTrustedDisk trust -> policy.recordTrustedDisk(trust);
       case PolicyCommand.SetBudget budget -> policy.setBudget(budget);

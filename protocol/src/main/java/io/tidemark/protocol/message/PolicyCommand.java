@@ -15,12 +15,7 @@ public sealed interface PolicyCommand extends Command.RetentionCommand {
 
   /** Refuses all later appends and commands, unless consumers are registered. Answered with {@link Response.Done}. */
   @WireTag(32)
-  record MarkDeleted(boolean ignoresConsumers) implements PolicyCommand {
-    /** Creates a deletion that a consumer prevents. Only the siblings of a deleted partition ignore consumers. */
-    public MarkDeleted() {
-      this(false);
-    }
-  }
+  record MarkDeleted() implements PolicyCommand {}
 
   /** Records that a replica was made active without proof. Answered with {@link Response.Done}. */
   @WireTag(33)

@@ -6,13 +6,11 @@ import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
-import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.server.catalog.Catalog;
 import io.tidemark.server.catalog.CatalogRecord;
 import io.tidemark.server.catalog.CreateLogParser;
@@ -72,25 +70,10 @@ public final class LogAdministration {
       if (partitions.getFirst().getLogId() != request.logId()) {
         throw new IllegalArgumentException("partition '" + log.get().getName() + "' is deleted only with its log");
       }
-      return ConcurrentCalls.callEach(partitions.subList(1, partitions.size()), this::requireNoConsumer)
+      return ConcurrentCalls
+          .callEach(partitions.subList(1, partitions.size()), later -> removal.requireNoConsumer(log.get(), later))
           .thenCompose(_ -> markAndRemove(log.get(), request));
     });
-  }
-
-  /** A partition that is lost or removed has no consumers. */
-  private CompletableFuture<Response> requireNoConsumer(LogMetadata partition) {
-    return removal
-        .callUnlessLost(partition, location -> client.queryLog(location, new Query.ListConsumers(), STEP_TIMEOUT))
-        .thenApply(answer -> {
-          if (answer.orElse(Response.DONE) instanceof ConsumerResponse.ConsumerList list) {
-            list.consumers().stream().filter(consumer -> consumer.state() == ConsumerInfo.State.REGISTERED).findFirst()
-                .ifPresent(consumer -> {
-                  throw TidemarkException.of(ErrorCode.LOG_IN_USE, "partition '" + partition.getName()
-                      + "' has the registered consumer " + consumer.name() + "; unregister or evict it first");
-                });
-          }
-          return Response.DONE;
-        });
   }
 
   /** A log whose every replica is lost and empty has no state to decide with, so it is only unlisted. */

@@ -1,5 +1,6 @@
 package io.tidemark.server.metadata;
 
+import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.client.internal.Failures;
@@ -8,11 +9,13 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.server.catalog.Catalog;
 import io.tidemark.server.catalog.CatalogRecord;
@@ -31,14 +34,15 @@ import java.util.function.Function;
 public record LogRemoval(NodeDirectory nodeDirectory, AsyncClient client, MetadataLog metadataLog) {
   /**
    * Keeps the log's last decision in the metadata log, and then removes the log from the catalog. If it is a first
-   * partition, the others commit their deletion in between, and one record removes all.
+   * partition, the others commit their deletion before that, and one record removes all. Fails with LOG_IN_USE while
+   * one of them has a consumer.
    */
   public CompletableFuture<Catalog> removeLog(LogMetadata log) {
     List<LogMetadata> partitions = metadataLog.getCatalog().listPartitions(log.getName()).stream()
         .filter(partition -> partition.getFirstPartitionId() == log.getFirstPartitionId()).toList();
-    return copyLastDecision(log)
-        .thenCompose(_ -> ConcurrentCalls.callEach(partitions,
-            partition -> readEndOffset(partition, partition.getLogId() == log.getLogId())))
+    return ConcurrentCalls.callEach(partitions.stream().skip(1).toList(), later -> markDeleted(log, later))
+        .thenCompose(_ -> copyLastDecision(log))
+        .thenCompose(_ -> ConcurrentCalls.callEach(partitions, this::readEndOffset))
         .thenCompose(endOffsets -> metadataLog.appendRecord(
             new CatalogRecord.LogDeleted(log.getLogId(), endOffsets.stream().reduce(0L, Math::max)),
             LogAdministration.STEP_TIMEOUT));
@@ -64,12 +68,47 @@ public record LogRemoval(NodeDirectory nodeDirectory, AsyncClient client, Metada
     });
   }
 
+  /** Fails with LOG_IN_USE if {@code later} has a registered consumer. A partition that is lost or removed has none. */
+  CompletableFuture<Response> requireNoConsumer(LogMetadata first, LogMetadata later) {
+    return queryUnlessLost(later, new Query.ListConsumers()).thenCompose(answer -> {
+      Optional<ConsumerInfo> consumer = answer.orElse(Response.DONE) instanceof ConsumerResponse.ConsumerList list
+          ? list.consumers().stream().filter(found -> found.state() == ConsumerInfo.State.REGISTERED).findFirst()
+          : Optional.empty();
+      if (consumer.isEmpty()) {
+        return CompletableFuture.completedFuture(Response.DONE);
+      }
+      return isMarkedDeleted(first).thenApply(hasBegun -> {
+        String prefix = hasBegun
+            ? "the deletion of log '" + Partitions.getLogName(first.getName()) + "' has begun, and waits because "
+            : "";
+        throw TidemarkException.of(ErrorCode.LOG_IN_USE, prefix + "partition '" + later.getName()
+            + "' has the registered consumer " + consumer.get().name() + "; unregister or evict it first");
+      });
+    });
+  }
+
+  /** Queries first, so that the controller's retries add no entries while a consumer delays the deletion. */
+  private CompletableFuture<Optional<Response>> markDeleted(LogMetadata first, LogMetadata later) {
+    return isMarkedDeleted(later).thenCompose(isMarked -> isMarked
+        ? CompletableFuture.completedFuture(Optional.of(Response.DONE))
+        : requireNoConsumer(first, later).thenCompose(_ -> callUnlessLost(later, location -> client
+            .commitCommand(location, new PolicyCommand.MarkDeleted(), LogAdministration.STEP_TIMEOUT))));
+  }
+
+  private CompletableFuture<Boolean> isMarkedDeleted(LogMetadata log) {
+    return queryUnlessLost(log, new Query.GetUsage())
+        .thenApply(answer -> answer.orElse(Response.DONE) instanceof RetentionResponse.Usage usage && usage.deleted());
+  }
+
+  private CompletableFuture<Optional<Response>> queryUnlessLost(LogMetadata log, Query query) {
+    return callUnlessLost(log, location -> client.queryLog(location, query, LogAdministration.STEP_TIMEOUT));
+  }
+
   private CompletableFuture<Response> copyLastDecision(LogMetadata log) {
     if (metadataLog.getCatalog().getFormatVersion() < FormatVersion.V2) {
       return CompletableFuture.completedFuture(Response.DONE);
     }
-    return callUnlessLost(log,
-        location -> client.queryLog(location, new Query.FindDecision(Long.MAX_VALUE), LogAdministration.STEP_TIMEOUT))
+    return queryUnlessLost(log, new Query.FindDecision(Long.MAX_VALUE))
         .thenCompose(answer -> answer.orElse(Response.DONE) instanceof RetentionResponse.DecisionList list
             ? recordDecision(Partitions.getLogName(log.getName()), list.decisions().stream().findFirst().orElseThrow(
                 () -> new IllegalArgumentException("log '" + log.getName() + "' has not committed its deletion")))
@@ -77,11 +116,8 @@ public record LogRemoval(NodeDirectory nodeDirectory, AsyncClient client, Metada
   }
 
   /** No record follows the log's deletion entry. Completes with 0 if a concurrent removal has recorded the offset. */
-  private CompletableFuture<Long> readEndOffset(LogMetadata log, boolean isMarkedDeleted) {
-    return callUnlessLost(log, location -> (isMarkedDeleted
-        ? CompletableFuture.<Response>completedFuture(Response.DONE)
-        : client.commitCommand(location, new PolicyCommand.MarkDeleted(true), LogAdministration.STEP_TIMEOUT))
-        .thenCompose(_ -> client.queryLog(location, new Query.GetOffsets(), LogAdministration.STEP_TIMEOUT)))
+  private CompletableFuture<Long> readEndOffset(LogMetadata log) {
+    return queryUnlessLost(log, new Query.GetOffsets())
         .thenApply(
             answer -> answer.map(response -> response instanceof Response.Offsets offsets ? offsets.endOffset() : 0L)
                 .orElse(log.descriptor().firstOffset() + Catalog.LOST_RECORD_COUNT));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import java.time.Duration;
 import java.util.List;
@@ -83,6 +84,43 @@ class PartitionedLogTest extends RestoreScenario {
 
     assertThat(listLogs()).isEmpty();
     assertThat(createPartitions(4)).extracting(Response.LogLocation::firstOffset).containsOnly(2L);
+  }
+
+  @Test
+  void keepsAPartitionWhoseConsumerRegisteredDuringTheDeletion() {
+    startCluster(5, 5);
+    List<Response.LogLocation> partitions = createPartitions(3);
+    Response.LogLocation consumed = partitions.getLast();
+    appendValue(consumed, "unread");
+    // The state after a registration between the deletion's check for consumers and its entry in partition 0.
+    commitCommand(consumed, new ConsumerCommand.RegisterConsumer("billing", 0, false, "", ""));
+    commitCommand(partitions.getFirst(), new PolicyCommand.MarkDeleted());
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(listLogs()).hasSize(3);
+    assertThat(readValues(consumed)).containsExactly("unread");
+    assertThatThrownBy(() -> awaitResult(cluster.client.getAsyncClient().deleteLog(partitions.getFirst(), TIMEOUT)))
+        .hasMessageContaining("the deletion of log 'orders' has begun")
+        .hasMessageContaining("partition 'orders:2' has the registered consumer billing");
+
+    commitCommand(consumed, new ConsumerCommand.UnregisterConsumer("billing"));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(listLogs()).isEmpty();
+  }
+
+  /** A known issue: a partition does not know the consumers of partition 0, where a registration begins. */
+  @Test
+  void expectedToFailInterruptedRegistrationHoldsTheFloorOfEveryPartition() {
+    startCluster(5, 5);
+    List<Response.LogLocation> partitions = createPartitions(2);
+    commitCommand(partitions.getLast(), new PolicyCommand.UpdateSettings(Map.of("snapshot-policy", "position")));
+    appendValue(partitions.getLast(), "unread");
+    commitCommand(partitions.getFirst(), new ConsumerCommand.RegisterConsumer("billing", 0, false, "", ""));
+    commitCommand(partitions.getLast(), new PolicyCommand.Trim(1));
+    var offsets = (Response.Offsets) awaitResult(
+        cluster.client.getAsyncClient().queryLog(partitions.getLast(), new Query.GetOffsets(), TIMEOUT));
+
+    assertThatThrownBy(() -> assertThat(offsets.floorOffset()).isZero()).isInstanceOf(AssertionError.class);
   }
 
   private List<Response.LogLocation> listLogs() {

@@ -13,7 +13,7 @@ final class ScenarioLauncher {
   private static final String SCENARIO_PACKAGE = "io.tidemark.simulation.scenario";
   /** Scenarios that are in the package of their fixture. */
   private static final List<String> OTHER_SCENARIO_CLASSES =
-      List.of("io.tidemark.simulation.cluster.RecreatedLogTest",
+      List.of("io.tidemark.simulation.cluster.RecreatedLogTest", "io.tidemark.simulation.cluster.PartitionedLogTest",
           "io.tidemark.simulation.cluster.DiscardedMembershipTest", "io.tidemark.simulation.cluster.RestoreTest",
           "io.tidemark.simulation.disk.WriteAheadLogTest", "io.tidemark.simulation.cluster.LateCommandTest",
           "io.tidemark.simulation.cluster.RestoredOffsetTest", "io.tidemark.simulation.cluster.RestoredConsumerTest");
