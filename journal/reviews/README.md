@@ -19,3 +19,4 @@
 | [Benchmark, files and pipes](benchmark-files-and-pipes.md) | Wrong `verified` results, stalls that outlived a run, and checksums |
 | [153 Read proxies](153-read-proxies.md) | Refused backlog reads of many logs, and delays behind paused HTTP readers |
 | [151 Leadership and shared votes](151-leadership-and-shared-votes.md) | A vote that could be lost, a needless discard, idle cost, and relaxed limits |
+| [Partitioned logs](154-partitioned-logs.md) | A deletion that ignored a consumer, partial registrations, rights and topic settings |
