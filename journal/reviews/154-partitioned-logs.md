@@ -5,7 +5,8 @@ A model that had not written the feature ran this review.
 ## Method
 
 Three nodes with TLS and logs of two or three partitions, used through the command line, HTTP, kcat and Sarama. The simulator reproduced
-the states that a race or an interruption leaves.
+the states that a race or an interruption leaves. Concurrent HTTP requests reproduced the race with a deletion on real nodes, twice before
+the fix and twice after it.
 
 ## Findings
 
