@@ -190,6 +190,20 @@ class FullLogTest {
     assertThat(checkCommand(0, new PolicyCommand.SetBudget(BUDGET_BYTES / 4))).isEmpty();
   }
 
+  /** A known issue: on full disks, a first snapshot must fit into the quota plus 4% of the budget. */
+  @Test
+  void expectedToFailFullLogAcceptsAFirstSnapshotOfAnUndeclaredKind() {
+    long sizeBytes = BUDGET_BYTES / 10;
+    log.registerConsumer("indexer", 0, false, "");
+    assertThat(checkCommand(0, new SnapshotCommand.BeginSnapshot(0, "index", sizeBytes))).isEmpty();
+    assertThat(log.appendRecords(BUDGET_RECORD_COUNT)).isPresent();
+
+    Optional<Failure> failure =
+        checkCommand(0, new SnapshotCommand.BeginSnapshot(log.tail.getEndOffset(), "index", sizeBytes));
+
+    assertThatThrownBy(() -> assertThat(failure).isEmpty()).isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void fullLogAcceptsAFirstSnapshotWithinTheDefaultQuota() {
     log.applyCommand(new PolicyCommand.UpdateSettings(Map.of("snapshot-kinds", "index")));

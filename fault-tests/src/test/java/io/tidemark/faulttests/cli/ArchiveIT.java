@@ -155,6 +155,23 @@ class ArchiveIT {
     }
   }
 
+  /** A known issue: the archive does not record the deletion of a log. */
+  @Test
+  void expectedToFailClusterRestoreSkipsADeletedLog(@TempDir Path directory) throws IOException {
+    String uri = directory.toUri().toString();
+    try (var cluster = new TestCluster(
+        "--nodes 1 --racks 1 --set archive-roots=" + uri + " --base-port " + TestCluster.findBasePort())) {
+      cluster.getClient().getAdmin().createLog(LOG_NAME, Map.of("archive-uri", uri, "archive-interval", "200ms"));
+      relayOutbox(cluster, 10);
+      awaitArchive(cluster);
+      cluster.getClient().getAdmin().deleteLog(LOG_NAME);
+
+      String output = cluster.runCommand("cluster restore --reason test --uri", uri).expectSuccess();
+
+      assertThatThrownBy(() -> assertThat(output).doesNotContain("Restored log")).isInstanceOf(AssertionError.class);
+    }
+  }
+
   @Test
   void directoryKeepsTheContractOfAStore(@TempDir Path directory) {
     try (var stores = new ObjectStores(new S3Options("", "", "", ""))) {

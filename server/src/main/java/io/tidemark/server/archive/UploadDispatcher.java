@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Sends a leader's upload requests to its followers in turn, and repeats each until one succeeds. */
 final class UploadDispatcher {
@@ -89,6 +90,16 @@ final class UploadDispatcher {
     int attempt = task.failureCount;
     task.nodeId = worker.nodeId();
     String uri = replica.getState().getSettings().archiveUri();
+    if (attempt == 0) {
+      sendRequest(task, attempt, worker, uri);
+    } else {
+      // Otherwise each retry would add an unreachable object to a replaced store, such as an empty mount point.
+      verifyObjects(uri, listLastRoot(), () -> sendRequest(task, attempt, worker, uri),
+          failure -> failAttempt(task, attempt, failure.message()));
+    }
+  }
+
+  private void sendRequest(Task task, int attempt, NodeInfo worker, String uri) {
     // The timeout grows, so that a store of any speed succeeds in the end.
     Duration timeout = BASE_TIMEOUT.plusSeconds(task.sizeBytes / MIN_BYTES_PER_SECOND)
         .multipliedBy(1 + Math.min(attempt / 2, MAX_BACKOFF_EXPONENT));
@@ -98,15 +109,25 @@ final class UploadDispatcher {
         return;
       }
       List<ArchiveRef> objects = response instanceof ArchiveMessage.Uploaded uploaded ? uploaded.objects() : List.of();
-      // Reading the end of each object proves that it is complete, and that both nodes use the same store.
-      archive.runOnStore(uri,
-          store -> Futures.runInParallel(objects, object -> SliceCache.loadSlice(store, object.slice())),
-          _ -> {
-            task.objects = task.objects.or(() -> Optional.of(objects));
-            onSuccess.run();
-          }, failure -> failAttempt(task, attempt,
-              failure.message() + ", after node " + worker.nodeId() + " uploaded it; all nodes must share the store"));
+      // The end of each object proves that it is complete, and that both nodes use the same store. The last committed
+      // root proves that this store has not been emptied or replaced.
+      verifyObjects(uri, Stream.concat(objects.stream(), listLastRoot().stream()).toList(), () -> {
+        task.objects = task.objects.or(() -> Optional.of(objects));
+        onSuccess.run();
+      }, failure -> failAttempt(task, attempt, failure.message() + ", after an upload by node " + worker.nodeId()
+          + "; all nodes must share the store that holds the archive"));
     });
+  }
+
+  /** The result is empty before the first commit. */
+  private List<ArchiveRef> listLastRoot() {
+    return archive.findState().stream().flatMap(state -> state.roots().reversed().stream()).limit(1).toList();
+  }
+
+  private void verifyObjects(String uri, List<ArchiveRef> objects, Runnable onVerified, Consumer<Failure> onFailed) {
+    archive.runOnStore(uri,
+        store -> Futures.runInParallel(objects, object -> SliceCache.loadSlice(store, object.slice())),
+        _ -> onVerified.run(), onFailed);
   }
 
   private void failAttempt(Task task, int attempt, String problem) {

@@ -151,6 +151,31 @@ class ArchiveTest extends Scenario {
   }
 
   @Test
+  void replacedStorePermitsNoDeletionUntilTheOriginalReturns() {
+    appendAndArchive(2);
+    cluster.runFor(TIMEOUT);
+    // This entry lets ArchiveIsComplete check the last sweep while the store is intact.
+    commitCommand(new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
+    Map<String, byte[]> originalObjects = Map.copyOf(store.getObjects());
+    store.getObjects().clear();
+
+    appendLargeRecords(6);
+    cluster.runFor(OBSERVATION_TIME);
+    int objectCount = store.getObjects().size();
+    cluster.runFor(TIMEOUT);
+
+    assertThat(getStatus(nodeB).firstStoredOffset()).isLessThanOrEqualTo(2);
+    assertThat(store.getObjects()).hasSize(objectCount);
+    assertThat(explainRetention(new Query.ExplainRetention()).archive().orElseThrow().problem()).contains("is missing");
+
+    store.getObjects().clear();
+    store.getObjects().putAll(originalObjects);
+    awaitArchive();
+    assertThat(verifyArchive().endOffset()).isEqualTo(8);
+    assertThat(readRecords(nodeB, 0)).hasSize(8);
+  }
+
+  @Test
   void operatorGivesUpUnarchivedRecordsWithADecision() {
     fillLogWithoutStore();
 
