@@ -20,3 +20,4 @@
 | [153 Read proxies](153-read-proxies.md) | Refused backlog reads of many logs, and delays behind paused HTTP readers |
 | [151 Leadership and shared votes](151-leadership-and-shared-votes.md) | A vote that could be lost, a needless discard, idle cost, and relaxed limits |
 | [Partitioned logs](154-partitioned-logs.md) | A deletion that ignored a consumer, partial registrations, rights and topic settings |
+| [156 Archive](156-archive.md) | Records lost to a replaced store, restores, and the tests of the snapshot quota |
