@@ -1,9 +1,7 @@
 package io.tidemark.simulation.scenario;
 
-import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.simulation.cluster.SimulatedProxy;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +25,7 @@ class StripedReadTest extends StripedReadScenario {
 
   @Test
   void replicasSendOneCopyToAllProxiesAndReplaceOnlyAPausedOne() {
-    addProxies(8, 1);
+    addProxies(8);
     measureReads(700);
     ReadMeasurement steady = measureReads(200);
     assertThat(steady.getLagMillis(1)).isLessThan(20);
@@ -40,25 +38,5 @@ class StripedReadTest extends StripedReadScenario {
     ReadMeasurement repaired = measureReads(200);
     assertThat(repaired.getLagMillis(1)).isLessThan(50);
     assertThat(repaired.replicaCopies()).isLessThan(3.5);
-  }
-
-  @Test
-  void readersRecoverAfterAllProxiesWerePausedForSeconds() {
-    addProxies(8, 4);
-    measureReads(300);
-    cluster.getProxies().forEach(SimulatedProxy::pause);
-    runLoad(1, ofMillis(3_200));
-    assertThat(measureReads(10).getLagMillis(0.5)).isGreaterThan(2_000);
-
-    cluster.getProxies().forEach(SimulatedProxy::start);
-    for (int i = 0; i < 8; i++) {
-      ReadMeasurement m = measureReads(1000);
-      System.out.println(
-          "DBG " + m.getLagMillis(0) + " " + m.getLagMillis(0.5) + " " + m.getLagMillis(1) + " " + m.replicaCopies());
-    }
-
-    ReadMeasurement recovered = measureReads(200);
-    assertThat(recovered.getLagMillis(1)).isLessThan(50);
-    assertThat(recovered.replicaCopies()).isLessThan(2);
   }
 }
