@@ -23,3 +23,4 @@
 | [100 Cost of the fixes](100-cost-of-the-fixes.md) | Alternating runs against release 0.1.0 |
 | [108 Cost of the format 3 fixes](108-cost-of-the-format-3-fixes.md) | The whole job on unlimited links, in turn with release 0.2.0 |
 | [150 Relays on separate machines](150-relays-on-separate-machines.md) | Replication and the read tier at the full rate |
+| [158 Full job](158-full-job.md) | 120 readers behind proxies |
