@@ -21,3 +21,4 @@
 | [151 Leadership and shared votes](151-leadership-and-shared-votes.md) | A vote that could be lost, a needless discard, idle cost, and relaxed limits |
 | [Partitioned logs](154-partitioned-logs.md) | A deletion that ignored a consumer, partial registrations, rights and topic settings |
 | [156 Archive](156-archive.md) | Records lost to a replaced store, restores, and the tests of the snapshot quota |
+| [157 Changed tests](157-changed-tests.md) | Weaker relay and filter tests, snapshot kinds of shards, and a changed shard count; by reading only |
