@@ -1,15 +1,23 @@
 # Open work
 
-What is unfinished, unexplained or next, as of `01efd9ea`. Disk format 3 is the only new version of release 0.3.0, and is not released yet.
+What is unfinished, unexplained or next, as of `a9b84152`. Disk format 3 is the only new version of release 0.3.0, and is not released yet.
 
 ## Correctness, first
 
 | Item | State |
 | --- | --- |
-| An intact replica is discarded if it alone knows the rejoin of its leader's replacement | Reproduced in `HealthyDiskTest`; no record is lost. No fix was built. Waiting for log matching before the discard looks best, and needs a Spin check ([entry](bugs/restores/restore-checks-harm-healthy-disks.md)) |
-| A cut cannot pass commands behind a retained record | Not built. Advancing checkpoints took a log of 1 MiB without a snapshot to 1.2 MiB and `DISK_FULL`. It has no known-issues row or test of its own ([entry](bugs/cluster/plain-use-stops-log.md)) |
+| An interrupted registration on a partitioned log leaves partitions that can be cut | Reproduced ([review](reviews/README.md), 154). Each partition must learn the log's consumers before a cut. No fix was tried |
+| `cluster restore` brings deleted logs back | Reproduced (review 156). Mark the deletion in the manifest |
+| An archive store that is swapped before the first commit, or between the leader's check and the commit | By reading; no row or test |
+| A filtered HTTP consumer without matches holds the floor; HTTP and dry runs reject a sharded consumer's name | Known-issue rows without tests |
 | A Kafka reader with `assign` skips records after a restore | Given up, with an attempt and a [proof](bugs/kafka/kafka-topic-ids-miss-restore.md) |
 | A token misses a restore that looks like a power loss, after a wrong clock and 256 leaderships | Given up; recorded restores are fixed |
+| Commands behind a retained record cannot be cut | Given up, with a [proof](bugs/cluster/plain-use-stops-log.md), a row and a test |
+
+**No independent test on real processes yet:** the route planner and the control connection, fair overload, the append path's changes, conditional appends,
+filters and sharded consumers. The command-line options of the last three have never run, and neither has a lease's expiry. `FiltersAndShardsTest`,
+`PartitionedClientsSuite` and the proxies' case of `ProcessFaultsIT` have not had five runs in a row. The mutants have not run together, several new ones
+never, and the external reproduction scripts not since `98c7fc7d`.
 
 Smaller, and without a test:
 
@@ -23,42 +31,63 @@ Smaller, and without a test:
 - librdkafka still ends, with a visible error, on error 59 after a retry on another connection. Sarama hides fetch errors by default.
 - `session list` against 0.2.0 reports `NO_QUORUM`. `consumer checkpoint LOG NAME 0` on a re-created log prints offset 0.
 - `RELEASE_COMMIT=45135c7 fault-tests/run-upgrade` was not run, and should fail at the end, since format 3 refuses that release's clients.
-- docs/kafka.md must say that librdkafka can report a stored record [without an offset](bugs/kafka/delivery-without-offset-stops-recorder.md).
-- The 79 mutants all apply and compile, but were not all run after the restructuring.
-- Campaigns do not check the answers of timestamp lookups. Forwarded appends and rotating relays have no mutant.
+- After a kill during the creation of the vote table, the next start needs 32 KiB free.
+- While a deletion waits, `consumer unregister` without `--partition` works but reports `OUTCOME_UNKNOWN`.
+- Above 80% of its budget, a log refuses Kafka commits that change only metadata.
+- Campaigns check no timestamp lookups, and have no bandwidth limits, partitions or shards. The history checker lacks the archive, partitions and shards.
 
 ## Unexplained
 
 - One of 15 stalls on an existing cluster counted no blocked flush, although acknowledgements stopped.
 - One campaign failed `IntactDiskIsNotRolledBack` in seed 1231 near `39924365`, but a clean build of that commit passes it. The suspected
   cause was scripted and fixed.
+- CPU time per election doubles at 1,000 simulated nodes.
 
 ## Next: the main job
 
-`rack-relay=rotate` ([entry](decisions/107-rotating-relays.md)) holds the full append rate on limited links. It is off by default, and
-has had no independent test or run with real faults. It still needs:
+FIGURES
 
-1. A choice between direct and relayed sends for each run, so that it can be the default and replace `RackRelay`. Direct sends then need
-   receipts too. `EntrySender` is still separate from `Replicator`.
-2. A connection of its own for reports, receipts, heartbeats and votes.
-3. Its tail: the p99 was 4.5, 138 and 40 ms. Record when three disks stall together before blaming the routes.
-4. Its constants at ten times the rate, with a round trip of 3 ms. Its timeouts belong in `Timeouts`, and it uses streams on the hot path.
-5. Limited link bandwidth in the simulator.
+**Read tier**
 
-Readers are now the limit: each takes the whole stream over one link. Striped subscriptions come next, then proxies on `RecordSource`.
-Fair overload, one leadership policy, the append path, partitions, the archive, conditions, filters and quotas are not started.
+1. Proxies do not recover from a lag of seconds. [Entry 155](decisions/155-proxy-recovery.md) has four causes and a reverted partial fix.
+2. A proxy's cache holds 0.65 s at 150 MB/s, and its misses are not shared between proxies. A striped cold read makes each source read the whole range.
+3. Without its proxy, a host with eight readers needs eight copies of the stream, which its link cannot carry. Clients in one process could share a subscription.
+4. Not built: Kafka readers through a proxy; subscribing again when the log advances without a delivery; cheaper delivered bytes (start with the copy in
+   `UpstreamStream.onRecords`); charging a cached chunk once, so that paused readers delay no others.
+5. Not measured: any fault with proxies on limited links, 120 readers without proxies, `fan-out`, TLS, and the full job on separate machines.
+
+**Replication**
+
+1. On separate machines the rate holds, at six to ten times the probe's p99 ([entry 150](measurements/150-relays-on-separate-machines.md)). Compare
+   `rack-relay=rotate`, smaller runs and a larger session window first. Release 0.2.0 and Kafka have not run beside it.
+2. A catch-up at the full rate delays appends by up to 1 s in the simulator, and does not yield the disk. Very slow saturated links still cause elections.
+3. Not compared: a second copy, split entries, socket buffers. A read replica has one source.
+4. The Java client reports `OVERLOADED` only after 27 s by default ([entry 152](decisions/152-fair-overload.md)).
+
+**Append path and failover**
+
+- No target of `stall`, `peak`, `light` or `cost` is met; `ceiling` and BookKeeper were not measured. Next, stagger segment maintenance and deletion across replicas.
+- Asynchronous writes were probed, for a gain of 0.07 to 0.15 ms, but not built. Neither were cumulative acknowledgements.
+- A killed leader costs 85 to 90 ms, a paused one 420 to 545, and a transfer 57 to 74, which may be a regression; compare `shared-flush=off`.
+- Huge pages raise an idle node's memory from about 215 to 290 MiB.
+
+**Many logs**
+
+- Not started: shared segments for quiet logs, one message per node pair, one request per node from a producer, batched votes, and an incremental controller on its
+  own event loop. The `many-logs` workload has not run since the election timeout stopped doubling.
+- Creating 4,096 partitions takes 29 s on a loaded machine. Idle cost and client memory per partition are unmeasured.
+
+**Archive:** a session's last archived number, archived tokens, expiry of a restore's source objects, and the append p99, memory and cold-read figures.
+
+**Conditions and shards:** the PostgreSQL example, the workload fields, all measurements, joining over HTTP, and one subscription for all shards of a projection.
+
+**Not started:** the console's charts, quotas per user, the manual and the soak.
 
 ## Structure
 
 - A new wire tag needs a line in `wire-tags.txt`, and a new package a position in `PackageDependencyTest`.
-- `RaftReplica` is two lines below the limit of 500.
-- `client` and `client.internal` still form a cycle, through four public classes. The command-line tests stay in `fault-tests`, because
-  they start the packaged server.
-- Awake replicas still run a check every 100 ms, and coalescing still doubles the election timeout.
-- `server.lookup` reads the replica directly, not through `RecordSource`. The archive must also revisit the callers of `LocalFloor.covers`.
-- `pom.xml` still has version 0.1.0-SNAPSHOT.
-- The benchmark across machines has run only on one machine and at low rates. Each process keeps 8 bytes per record.
-- `mvn verify` was not timed on two cores after this round's new tests.
+- `client` and `client.internal` still form a cycle. `pom.xml` still has version 0.1.0-SNAPSHOT, and `conf/cli.classlist` is outdated.
+- `mvn verify` has not been timed on two cores with the new tests. CITIME
 
 ## Reproduction scripts that need a change
 
@@ -76,6 +105,6 @@ These use an interface that a fix has changed. Each passes with this change, and
 
 ## Working in parallel
 
-Nine checkouts that each ran the static checks before a merge took the load to 100 on 32 cores. Waiting for the message files, the
-changelog and `docs/kafka.md` delayed more merges than any conflict did. `simulation/run-campaign` lets each JVM take half of the memory,
-so pass `-Xmx4g` in `TIDEMARK_JAVA_OPTIONS` when several run.
+Nine checkouts take the load above 100 on 32 cores, which makes local runs of the full job useless; give that job the quiet machine first. Static checks before a
+merge missed several test failures, so run the simulation module's tests too. The Maven suites finish in about ten minutes when `fault-tests` runs in five groups.
+`simulation/run-campaign` lets each JVM take half of the memory, so pass `-Xmx4g` in `TIDEMARK_JAVA_OPTIONS` when several run.

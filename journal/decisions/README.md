@@ -79,3 +79,4 @@
 | [145 Conditional appends](145-conditional-appends.md) | Stored refusals, and a table of keys that only the leader has |
 | [146 Filters and shards](146-filters-and-shards.md) | Sparse batches; a consumer per shard, and leases in memory |
 | [152 Fair overload](152-fair-overload.md) | A commit window bounded in time, fair queueing, and a definite error |
+| [155 Proxy recovery](155-proxy-recovery.md) | Why a lag of seconds did not end |
