@@ -7,6 +7,8 @@ What is unfinished, unexplained or next, as of `a9b84152`. Disk format 3 is the 
 | Item | State |
 | --- | --- |
 | An interrupted registration on a partitioned log leaves partitions that can be cut | Reproduced ([review](reviews/README.md), 154). Each partition must learn the log's consumers before a cut. No fix was tried |
+| A sharded consumer's instance keeps its shard count after a new registration, and can checkpoint past unread records | [By reading](reviews/157-changed-tests.md); no row or test. Compare the count after `OpenConsumer` |
+| Two teams' sharded consumers can declare one snapshot kind, and restore each other's state | The same. `SnapshotKindCheck` sees the kind without its shard suffix |
 | `cluster restore` brings deleted logs back | Reproduced (review 156). Mark the deletion in the manifest |
 | An archive store that is swapped before the first commit, or between the leader's check and the commit | By reading; no row or test |
 | A filtered HTTP consumer without matches holds the floor; HTTP and dry runs reject a sharded consumer's name | Known-issue rows without tests |
@@ -18,6 +20,9 @@ What is unfinished, unexplained or next, as of `a9b84152`. Disk format 3 is the 
 filters and sharded consumers. The command-line options of the last three have never run, and neither has a lease's expiry. `FiltersAndShardsTest`,
 `PartitionedClientsSuite` and the proxies' case of `ProcessFaultsIT` have not had five runs in a row. The mutants have not run together, several new ones
 never, and the external reproduction scripts not since `98c7fc7d`.
+
+**Tests that became weaker** are listed in reviews 151, 153, 156 and 157, and must be made as strict again. The worst is `LimitedBandwidthTest`, whose failing
+limit on the catch-up's p99 became an expected failure.
 
 Smaller, and without a test:
 
@@ -41,20 +46,23 @@ Smaller, and without a test:
 - One of 15 stalls on an existing cluster counted no blocked flush, although acknowledgements stopped.
 - One campaign failed `IntactDiskIsNotRolledBack` in seed 1231 near `39924365`, but a clean build of that commit passes it. The suspected
   cause was scripted and fixed.
+- One of three runs of `stall` had a p99 of 1.3 s, without an election (entry 150).
 - CPU time per election doubles at 1,000 simulated nodes.
 
 ## Next: the main job
 
-FIGURES
+Replication meets its target on limited links, and holds 150,000/s on separate machines at a p99 of 62 to 98 ms. **The full job does not hold:** it verified in one
+of three runs on limited links, and in none on separate machines ([entry 158](measurements/158-full-job.md)).
 
 **Read tier**
 
 1. Proxies do not recover from a lag of seconds. [Entry 155](decisions/155-proxy-recovery.md) has four causes and a reverted partial fix.
+   Apply `6d967e5d` again, which verified three of three. Then keep `limit-readers` from starving proxies, and find what holds them at 133 MB/s.
 2. A proxy's cache holds 0.65 s at 150 MB/s, and its misses are not shared between proxies. A striped cold read makes each source read the whole range.
 3. Without its proxy, a host with eight readers needs eight copies of the stream, which its link cannot carry. Clients in one process could share a subscription.
 4. Not built: Kafka readers through a proxy; subscribing again when the log advances without a delivery; cheaper delivered bytes (start with the copy in
    `UpstreamStream.onRecords`); charging a cached chunk once, so that paused readers delay no others.
-5. Not measured: any fault with proxies on limited links, 120 readers without proxies, `fan-out`, TLS, and the full job on separate machines.
+5. Not measured: any fault with proxies on limited links, 120 readers without proxies, `fan-out` and TLS.
 
 **Replication**
 
@@ -87,7 +95,7 @@ FIGURES
 
 - A new wire tag needs a line in `wire-tags.txt`, and a new package a position in `PackageDependencyTest`.
 - `client` and `client.internal` still form a cycle. `pom.xml` still has version 0.1.0-SNAPSHOT, and `conf/cli.classlist` is outdated.
-- `mvn verify` has not been timed on two cores with the new tests. CITIME
+- `mvn verify` has not been timed on two cores with the new tests. `.ci/run` takes over 30 of its 35 minutes; run `fault-tests` in parallel before adding to it.
 
 ## Reproduction scripts that need a change
 

@@ -32,6 +32,18 @@ busiest producer's window of eight batches.
 Runs with `rack-relay=rotate`, at a higher rate and with release 0.2.0 gave no result. My script replaced the cluster without waiting for all machines, and its steps then
 ran at different times; probably clients had pinned the old cluster. Stop all nodes in one step, and start them in the next. The machines were held for 15.7 core-hours.
 
+## On one machine
+
+`f40b94fd` on an otherwise idle 32-core guest; every run verified. With limited links, a tenth of the rate and three readers, seeds 1 to 3 had an append p99 of
+5.9, 8.1 and 6.0 ms, and a delivery p99 of 11.5, 30.8 and 11.9. Both meet their targets, 10 and 50.
+
+| `stall`, alternating | Append p50 | p99 | CPU seconds per million | Seconds of waiting for the host |
+| --- | --- | --- | --- | --- |
+| Release 0.2.0 | 5.4, 2.6, 2.5 | 284, 7.4, 9.5 | 33, 38, 38 | 273, 8, 4 |
+| `f40b94fd` | 3.2, 2.7, 3.2 | 9.7, 7.3, **1,263** | 37, 39, 34 | 41, 19, 20, with the run on limited links |
+
+The last run is unexplained, so these do not show that one machine is as fast as before.
+
 ## Before the route planner
 
 Five nodes and an 8-core client, joined by tunnels that use the machines' own cores and have a round trip of about 3 ms. Machines
