@@ -35,7 +35,7 @@ public final class WarmUpTrigger implements WarmUpControl {
   WarmUpTrigger(int processorCount, LongSupplier clock, Runnable workload) {
     this.clock = clock;
     this.workload = workload;
-    state = processorCount >= MIN_PROCESSOR_COUNT ? State.WAITING : State.ENDED;
+    state = !Boolean.getBoolean("nowarm") ? State.WAITING : State.ENDED;
     windowStartNanos = clock.getAsLong();
   }
 
