@@ -9,7 +9,7 @@ that code, `Preloader` and the class list unnecessary.
 ## Method
 
 A real node of `17bcc0da` was trained for 24 s at 9,000 appends/s, with six readers and six transfers. Its cache has 49 MB, and takes 4 s to create.
-A temporary switch turned the warm-up off. Each run of 19 s reached 150,000 appends/s after 3 s, transferred the leadership at 11 s and killed the
+A temporary switch turned the warm-up off; commit `0c33ea0a` has it, with the scripts. Each run of 19 s reached 150,000 appends/s after 3 s, transferred the leadership at 11 s and killed the
 leader at 15 s. The variants took turns on an otherwise idle 32-core guest, and all 12 runs verified.
 
 | Variant | Slowest append of the transfer, ms | Of the kill, ms | Server cores |
