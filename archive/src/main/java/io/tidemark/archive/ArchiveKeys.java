@@ -30,6 +30,13 @@ public record ArchiveKeys(String logName, String instance) {
     return String.format(Locale.ROOT, "%019d-%019d", first, second);
   }
 
+  /** Returns whether both are instances of one log, whose {@code archive-uri} was set again for this one. */
+  boolean isLaterEpochOf(ArchiveKeys other) {
+    int epochStart = instance.lastIndexOf('-') + 1;
+    return other.instance.lastIndexOf('-') + 1 == epochStart && instance.regionMatches(0, other.instance, 0, epochStart)
+        && Long.parseLong(instance.substring(epochStart)) > Long.parseLong(other.instance.substring(epochStart));
+  }
+
   /** Returns the directory of entries and index nodes, named by their last index and the uploading leader's term. */
   public String getEntryDirectory() {
     return getDirectory() + "entries/";

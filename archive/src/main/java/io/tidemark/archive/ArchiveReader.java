@@ -25,7 +25,8 @@ public final class ArchiveReader {
   }
 
   public List<String> listLogNames() {
-    return awaitResult(store.listNames("", "", Integer.MAX_VALUE));
+    return awaitResult(store.listNames("", "", Integer.MAX_VALUE)).stream()
+        .filter(name -> !name.equals(IdentifiedStore.MARKER_DIRECTORY)).toList();
   }
 
   /** Returns the newest manifest of each instance of a log. */
@@ -36,7 +37,7 @@ public final class ArchiveReader {
 
   /**
    * Returns the newest manifest of {@code instance}. If that is empty, it selects the only instance that no other one
-   * continues from its end.
+   * continues from its end. Deleted logs count only if there are no others.
    *
    * @throws IllegalArgumentException if there is no such instance, or more than one
    */
@@ -48,9 +49,9 @@ public final class ArchiveReader {
   public Manifest selectManifest(List<String> logNames, String instance) {
     String logName = logNames.getFirst();
     List<Manifest> all = logNames.stream().flatMap(name -> listManifests(name).stream()).toList();
-    List<Manifest> candidates = all.stream().filter(manifest -> instance.isEmpty()
-        ? all.stream().noneMatch(other -> continuesFrom(other, manifest))
-        : manifest.keys().instance().equals(instance)).toList();
+    List<Manifest> candidates = instance.isEmpty()
+        ? selectLatest(all)
+        : all.stream().filter(manifest -> manifest.keys().instance().equals(instance)).toList();
     if (candidates.size() == 1) {
       return candidates.getFirst();
     }
@@ -60,8 +61,15 @@ public final class ArchiveReader {
         : "pass --instance with one of the instances of log " + Names.quote(logName) + " in " + subject + ": "
             + all.stream()
                 .map(manifest -> manifest.keys().instance() + " (end offset " + manifest.getRange().endOffset()
-                    + ", written " + Instant.ofEpochMilli(manifest.timeMillis()) + ")")
+                    + (manifest.deleted() ? ", deleted " : ", written ") + Instant.ofEpochMilli(manifest.timeMillis())
+                    + ")")
                 .collect(Collectors.joining(", ")));
+  }
+
+  /** Returns whether every instance of {@code logNames} that no other one continues has been deleted. */
+  public boolean isDeleted(List<String> logNames) {
+    return selectLatest(logNames.stream().flatMap(name -> listManifests(name).stream()).toList()).stream()
+        .anyMatch(Manifest::deleted);
   }
 
   /** Passes the entries from the one with {@code fromOffset} on to {@code visitor}, until it returns false. */
@@ -119,7 +127,17 @@ public final class ArchiveReader {
     return new ArchiveTree(store, cache, manifest.roots());
   }
 
+  private List<Manifest> selectLatest(List<Manifest> all) {
+    List<Manifest> latest =
+        all.stream().filter(manifest -> all.stream().noneMatch(other -> continuesFrom(other, manifest))).toList();
+    List<Manifest> existing = latest.stream().filter(manifest -> !manifest.deleted()).toList();
+    return existing.isEmpty() ? latest : existing;
+  }
+
   private boolean continuesFrom(Manifest restored, Manifest source) {
+    if (restored.keys().isLaterEpochOf(source.keys())) {
+      return true;
+    }
     if (restored.descriptor().initialSettings().archiveOrigin().isEmpty()) {
       return false;
     }

@@ -38,6 +38,16 @@ public record ArchiveTree(ObjectStore store, SliceCache cache, List<ArchiveRef> 
     });
   }
 
+  /** Fails if the store is another one, or an older copy: it must hold the last root, or without roots its marker. */
+  public CompletableFuture<?> checkStore() {
+    if (!roots.isEmpty()) {
+      return SliceCache.loadSlice(store, roots.getLast().slice());
+    }
+    return store instanceof IdentifiedStore identified
+        ? identified.checkMarker()
+        : CompletableFuture.completedFuture(null);
+  }
+
   /** Returns the node of the first object that {@code selects} accepts, which must exist. */
   public CompletableFuture<IndexNode> readObjectNode(Predicate<ArchiveRange> selects) {
     return findPath(selects, 1).thenCompose(path -> readNode(path.getLast()));

@@ -17,9 +17,10 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param floorOffset the log's floor when the manifest was written, which the archived entries may not have reached
  * @param snapshotIds the archived stored snapshots; one that was replaced before its upload is not among them
+ * @param deleted whether the entries include the deletion of the log
  */
 public record Manifest(ArchiveKeys keys, LogDescriptor descriptor, List<ArchiveRef> roots, long floorOffset,
-    List<Long> snapshotIds, long timeMillis, List<Grant> grants) {
+    List<Long> snapshotIds, long timeMillis, List<Grant> grants, boolean deleted) {
   private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
 
   /** Returns the newest manifest of an instance, if it has one. */

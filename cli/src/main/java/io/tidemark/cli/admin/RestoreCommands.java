@@ -86,8 +86,7 @@ public final class RestoreCommands {
 
     /** Returns the manifest of an unpartitioned log, or those of all partitions, whose log ids are consecutive. */
     private List<Manifest> selectPartitions(ArchiveReader reader, String logName) {
-      Manifest first =
-          reader.selectManifest(List.of(logName, Partitions.formatName(logName, 0)), archive.getInstance());
+      Manifest first = reader.selectManifest(listFirstNames(logName), archive.getInstance());
       List<Manifest> manifests = new ArrayList<>(List.of(first));
       while (manifests.size() < first.descriptor().partitionCount()) {
         String name = Partitions.formatName(logName, manifests.size());
@@ -108,6 +107,11 @@ public final class RestoreCommands {
               .stream().map(lost -> "\nThe archive lacks " + Formats.describeSnapshot(lost) + ".")
               .collect(Collectors.joining()));
       getOutput().flush();
+    }
+
+    /** Returns the names under which a log or its first partition is archived. */
+    static List<String> listFirstNames(String logName) {
+      return List.of(logName, Partitions.formatName(logName, 0));
     }
 
     static Set<String> listExistingNames(TidemarkClient client) {
@@ -140,7 +144,8 @@ public final class RestoreCommands {
   }
 
   /** Can be repeated after a failure. */
-  @Command(name = "restore", description = "Restore every log of an archive that the selected, running cluster lacks.")
+  @Command(name = "restore", description = "Restore every log of an archive that the selected, running cluster lacks, "
+      + "except deleted ones.")
   public static final class RestoreCluster extends RestoreCommand {
     @Override
     protected void run(TidemarkClient client) {
@@ -150,6 +155,9 @@ public final class RestoreCommands {
             if (existingNames.contains(name)) {
               getOutput().printResult(Results.createLogResult(name).put("restored", false),
                   "Skipped log " + name + ", which exists.");
+            } else if (archive.getInstance().isEmpty() && reader.isDeleted(listFirstNames(name))) {
+              getOutput().printResult(Results.createLogResult(name).put("restored", false).put("deleted", true),
+                  "Skipped log " + name + ", which was deleted; 'log restore' brings it back.");
             } else {
               restoreLog(client, reader, name, Long.MAX_VALUE).forEach(client.getAccess()::addGrant);
             }

@@ -3,11 +3,14 @@ package io.tidemark.core.retention;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.watermark.ArchivedPoint;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ArchiveRange;
 import io.tidemark.protocol.model.ArchiveRef;
 import io.tidemark.protocol.model.LogSettings;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +34,14 @@ record ArchiveCommands(RetentionData data, EntryHeader entry) {
     data.archive = Optional.of(new ArchiveState(archive.epoch(), new ArchivedPoint(last.lastIndex(), last.endOffset()),
         roots, archive.localFloorOffset(), isFloorArchived ? archive.pendingFloor().offset() : archive.expiredOffset(),
         isFloorArchived ? new ArchivedPoint(entry.index(), data.floorOffset) : archive.pendingFloor(),
-        command.snapshotIds(), command.nextPageIndex(), "", entry.index()));
+        command.snapshotIds(), command.nextPageIndex(), "", entry.index(), archive.storeId(), command.closes()));
+    return Response.DONE;
+  }
+
+  Response identifyStore(LeaderCommand.IdentifyArchiveStore command) {
+    ArchiveState archive = requireEpoch(command.epoch());
+    long storeId = archive.storeId() == 0 ? command.storeId() : archive.storeId();
+    data.archive = Optional.of(archive.withStoreId(storeId, entry.index()));
     return Response.DONE;
   }
 
@@ -48,6 +58,12 @@ record ArchiveCommands(RetentionData data, EntryHeader entry) {
     return Response.DONE;
   }
 
+  /** A deletion waits for the archive, so a deleted log still accepts the command that gives the archive up. */
+  static boolean removesArchive(RetentionData data, Command command) {
+    return data.archive.isPresent() && command instanceof PolicyCommand.UpdateSettings update
+        && update.changes().equals(Map.of("archive-uri", ""));
+  }
+
   /** Starts, ends or replaces the archive. It throws before any change, and precedes the change of the settings. */
   void applySettings(LogSettings settings) {
     LogSettings previous = data.budget.settings();
@@ -55,6 +71,10 @@ record ArchiveCommands(RetentionData data, EntryHeader entry) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "only 'tidemark log restore' sets archive-origin");
     }
     if (settings.archiveUri().equals(previous.archiveUri())) {
+      return;
+    }
+    if (data.deleted) {
+      data.archive = data.archive.map(ArchiveState::toClosed);
       return;
     }
     if (data.getLocalFloorOffset() > data.floorOffset) {

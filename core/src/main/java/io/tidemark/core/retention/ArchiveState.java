@@ -18,24 +18,36 @@ import java.util.List;
  * @param nextPageIndex the decision pages below it are archived
  * @param problem why uploads fail, or empty
  * @param commandIndex the index of the last entry that changed nothing but this state
+ * @param storeId the id of the marker object that identifies the store; 0 until it is known, and nothing is uploaded
+ * @param closed whether the log is deleted, and the deletion is archived or an operator has given that up
  */
 public record ArchiveState(long epoch, ArchivedPoint archived, List<ArchiveRef> roots, long localFloorOffset,
     long expiredOffset, ArchivedPoint pendingFloor, List<Long> snapshotIds, long nextPageIndex, String problem,
-    long commandIndex) {
+    long commandIndex, long storeId, boolean closed) {
   static ArchiveState createEmpty(long epoch, long floorOffset) {
     ArchivedPoint start = new ArchivedPoint(0, floorOffset);
-    return new ArchiveState(epoch, start, List.of(), floorOffset, floorOffset, start, List.of(), 0, "", 0);
+    return new ArchiveState(epoch, start, List.of(), floorOffset, floorOffset, start, List.of(), 0, "", 0, 0, false);
   }
 
   /** Returns the state of a restored log, whose disks hold none of the entries under {@code roots}. */
   static ArchiveState createRestored(List<ArchiveRef> roots, long floorOffset) {
     ArchiveRange last = roots.getLast().range();
     return new ArchiveState(0, new ArchivedPoint(last.lastIndex(), last.endOffset()), roots, last.endOffset(),
-        floorOffset, new ArchivedPoint(0, floorOffset), List.of(), 0, "", 0);
+        floorOffset, new ArchivedPoint(0, floorOffset), List.of(), 0, "", 0, 0, false);
   }
 
   ArchiveState withProgress(long newLocalFloorOffset, String newProblem, long entryIndex) {
     return new ArchiveState(epoch, archived, roots, newLocalFloorOffset, expiredOffset, pendingFloor, snapshotIds,
-        nextPageIndex, newProblem, entryIndex);
+        nextPageIndex, newProblem, entryIndex, storeId, closed);
+  }
+
+  ArchiveState toClosed() {
+    return new ArchiveState(epoch, archived, roots, localFloorOffset, expiredOffset, pendingFloor, snapshotIds,
+        nextPageIndex, problem, commandIndex, storeId, true);
+  }
+
+  ArchiveState withStoreId(long newStoreId, long entryIndex) {
+    return new ArchiveState(epoch, archived, roots, localFloorOffset, expiredOffset, pendingFloor, snapshotIds,
+        nextPageIndex, problem, entryIndex, newStoreId, closed);
   }
 }

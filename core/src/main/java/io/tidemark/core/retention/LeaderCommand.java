@@ -86,11 +86,12 @@ public sealed interface LeaderCommand {
    * Moves the archived point, if it is still at {@code previousIndex}. This and the next commands need format 3.
    *
    * @param addedRoots replace the roots after the first {@code keptRootCount}
+   * @param closes whether the entries include the deletion of the log
    * @see ArchiveState
    */
   @WireTag(227)
   record CommitArchive(long epoch, long previousIndex, int keptRootCount, List<ArchiveRef> addedRoots,
-      List<Long> snapshotIds, long nextPageIndex) implements LeaderCommand {}
+      List<Long> snapshotIds, long nextPageIndex, boolean closes) implements LeaderCommand {}
 
   /** Lets replicas delete archived segments. No record becomes unreadable, so it is no decision. */
   @WireTag(228)
@@ -103,6 +104,10 @@ public sealed interface LeaderCommand {
   /** Cuts to the lower of {@code toOffset} and the safe limit, if {@code archive-retain} is still as planned. */
   @WireTag(230)
   record ExpireArchive(long toOffset, long retainMillis) implements LeaderCommand {}
+
+  /** Records which store holds the archive, unless that is known. */
+  @WireTag(231)
+  record IdentifyArchiveStore(long epoch, long storeId) implements LeaderCommand {}
 
   /** The first entry of a term that may have followed a restore, which format 1 could not record. */
   record PossibleRestore(long index, long endOffset) {}

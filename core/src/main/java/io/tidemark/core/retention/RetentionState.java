@@ -85,7 +85,8 @@ public final class RetentionState {
 
   /** Applies a client's committed command. A {@link Failure} means that nothing changed. */
   public Response applyCommand(EntryHeader entry, String actor, Command.RetentionCommand command) {
-    if (data.deleted && !(command instanceof PolicyCommand.MarkDeleted)) {
+    if (data.deleted && !(command instanceof PolicyCommand.MarkDeleted)
+        && !ArchiveCommands.removesArchive(data, command)) {
       return createDeletedFailure();
     }
     if (data.isMetadataLog() && !(command instanceof PolicyCommand.RecordTrustedDisk
@@ -172,7 +173,9 @@ public final class RetentionState {
   /** Applies a committed {@link LeaderCommand}, without moving the indexes of {@code payload}. */
   public Response applyLeaderCommand(EntryHeader entry, ByteBuf payload) {
     LeaderCommand command = LEADER_COMMAND_CODEC.decode(payload.duplicate());
-    if (data.deleted && !(command instanceof LeaderCommand.RaiseFormat)) {
+    if (data.deleted && !(command instanceof LeaderCommand.RaiseFormat || command instanceof LeaderCommand.CommitArchive
+        || command instanceof LeaderCommand.IdentifyArchiveStore
+        || command instanceof LeaderCommand.RecordArchiveProblem)) {
       return createDeletedFailure();
     }
     SnapshotCommands snapshots = new SnapshotCommands(data, entry, DecisionWriter.SYSTEM_ACTOR);
@@ -190,6 +193,7 @@ public final class RetentionState {
       case LeaderCommand.CommitArchive commit -> new ArchiveCommands(data, entry).commitArchive(commit);
       case LeaderCommand.AdvanceLocalFloor advance -> new ArchiveCommands(data, entry).advanceLocalFloor(advance);
       case LeaderCommand.RecordArchiveProblem problem -> new ArchiveCommands(data, entry).recordProblem(problem);
+      case LeaderCommand.IdentifyArchiveStore identify -> new ArchiveCommands(data, entry).identifyStore(identify);
       case LeaderCommand.ExpireArchive expire -> new FloorCommands(data, entry).expireArchive(expire);
     });
   }

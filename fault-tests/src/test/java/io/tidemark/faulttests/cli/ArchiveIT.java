@@ -155,20 +155,23 @@ class ArchiveIT {
     }
   }
 
-  /** A known issue: the archive does not record the deletion of a log. */
   @Test
-  void expectedToFailClusterRestoreSkipsADeletedLog(@TempDir Path directory) throws IOException {
+  void clusterRestoreSkipsADeletedLogWhoseLastRecordsAreArchived(@TempDir Path directory) throws IOException {
     String uri = directory.toUri().toString();
     try (var cluster = new TestCluster(
         "--nodes 1 --racks 1 --set archive-roots=" + uri + " --base-port " + TestCluster.findBasePort())) {
-      cluster.getClient().getAdmin().createLog(LOG_NAME, Map.of("archive-uri", uri, "archive-interval", "200ms"));
+      cluster.getClient().getAdmin().createLog(LOG_NAME, Map.of("archive-uri", uri, "archive-interval", "1h"));
+      cluster.runCommand("log create events --partitions 2 --set archive-uri=" + uri).expectSuccess();
       relayOutbox(cluster, 10);
-      awaitArchive(cluster);
       cluster.getClient().getAdmin().deleteLog(LOG_NAME);
+      cluster.getClient().getAdmin().deleteLog("events");
 
-      String output = cluster.runCommand("cluster restore --reason test --uri", uri).expectSuccess();
-
-      assertThatThrownBy(() -> assertThat(output).doesNotContain("Restored log")).isInstanceOf(AssertionError.class);
+      assertThat(cluster.runCommand("cluster restore --json --reason test --uri", uri).expectObjects()).hasSize(2)
+          .allMatch(result -> result.path("deleted").asBoolean());
+      assertThat(cluster.getClient().getAdmin().listLogs()).isEmpty();
+      cluster.runCommand("log restore orders --reason mistake --uri", uri).expectSuccess();
+      relayOutbox(cluster, 20);
+      assertThat(runProjection(cluster, "ledger").recordCount).isEqualTo(20);
     }
   }
 

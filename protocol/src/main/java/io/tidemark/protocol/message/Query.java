@@ -99,4 +99,8 @@ public sealed interface Query {
   /** Answered with {@link RetentionResponse.Usage}. */
   @WireTag(17)
   record GetUsage() implements RetentionQuery {}
+
+  /** Fails, retriably, while a deleted log's archive lacks the deletion. Needs format 3. */
+  @WireTag(227)
+  record CheckArchiveClosed() implements Query {}
 }

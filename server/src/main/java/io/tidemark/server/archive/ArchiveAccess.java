@@ -3,6 +3,7 @@ package io.tidemark.server.archive;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveTree;
 import io.tidemark.archive.ArchivedBlob;
+import io.tidemark.archive.IdentifiedStore;
 import io.tidemark.archive.RestorePoint;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
@@ -13,6 +14,7 @@ import io.tidemark.core.retention.BlobNames;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.model.ArchiveRef;
@@ -68,6 +70,15 @@ public record ArchiveAccess(ReplicaAccess replica, ArchiveResources resources, R
         chunk -> onRead.accept(Response.DONE, chunk), failure -> onRead.accept(failure, new byte[0]));
   }
 
+  /** Answers {@link Query.CheckArchiveClosed}. */
+  public Response checkClosed() {
+    return findState().filter(state -> replica.getState().isDeleted() && !state.closed())
+        .<Response>map(state -> replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE,
+            "its deletion has begun, and waits for the last upload to its archive; to give that up, run 'log update' "
+                + "with --set archive-uri=" + (state.problem().isEmpty() ? "" : ". Uploads fail: " + state.problem())))
+        .orElse(Response.DONE);
+  }
+
   Optional<ArchiveState> findState() {
     return replica.getState().findArchive();
   }
@@ -88,7 +99,10 @@ public record ArchiveAccess(ReplicaAccess replica, ArchiveResources resources, R
   /** Like {@link #runOnTree}, for any store. */
   <T> void runOnStore(String uri, Function<ObjectStore, CompletableFuture<T>> operation, Consumer<T> onSuccess,
       Consumer<Failure> onFailure) {
-    CompletableFuture.completedFuture(uri).thenApply(resources::openStore).thenCompose(operation)
+    long storeId = findState().filter(_ -> uri.equals(replica.getState().getSettings().archiveUri()))
+        .map(ArchiveState::storeId).orElse(0L);
+    CompletableFuture.completedFuture(uri).thenApply(resources::openStore)
+        .thenCompose(store -> operation.apply(storeId == 0 ? store : new IdentifiedStore(store, storeId)))
         .whenComplete((result, error) -> replica.context().guardedExecutor().execute(
             error == null ? () -> onSuccess.accept(result) : () -> onFailure.accept(translateFailure(error))));
   }

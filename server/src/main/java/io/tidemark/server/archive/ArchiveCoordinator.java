@@ -1,6 +1,7 @@
 package io.tidemark.server.archive;
 
 import io.tidemark.archive.ArchiveKeys;
+import io.tidemark.archive.IdentifiedStore;
 import io.tidemark.archive.IndexExtension;
 import io.tidemark.archive.Manifest;
 import io.tidemark.core.consensus.Leader;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -42,6 +44,7 @@ final class ArchiveCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveCoordinator.class);
   private static final int MAX_ENTRY_TASK_COUNT = 16;
   private static final int MAX_ACTIVE_BLOB_COUNT = 4;
+  private static final long MAX_STORE_ID = 1L << 62;
 
   /** Failures are recorded in the log once no commit has succeeded for this long. */
   private static final long PROBLEM_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -59,6 +62,9 @@ final class ArchiveCoordinator {
 
   /** The last entry that is a reason to upload. The archive's own commands are none, or no log would be idle. */
   private long dueIndex;
+
+  /** An index at or after the deletion of the log, or {@link Long#MAX_VALUE}. */
+  private long deletionIndex = Long.MAX_VALUE;
   private long intervalStartNanos;
   private long manifestCount;
   private boolean committing;
@@ -77,7 +83,7 @@ final class ArchiveCoordinator {
     term = replica.getRaft().getTerm();
     ArchiveState state = archive.findState().orElseThrow();
     epoch = state.epoch();
-    dispatcher = new UploadDispatcher(archive, leader, this::continueUploads, this::recordFailure);
+    dispatcher = new UploadDispatcher(archive, leader, this::isCurrent, this::continueUploads, this::recordFailure);
     cleaner = new ArchiveCleaner(archive, this::isCurrent);
     plannedIndex = state.roots().isEmpty()
         ? replica.getExtent().findSegmentStart(state.archived().offset()).getIndex()
@@ -89,10 +95,10 @@ final class ArchiveCoordinator {
     grantCheckNanos = replica.getNanoTime();
   }
 
-  /** Returns false once the leadership, the archive or the log has ended. */
+  /** Returns false once the leadership or the archive has ended. */
   boolean isCurrent() {
-    return replica.findReadyLeader() == leader && !replica.getState().isDeleted()
-        && archive.findState().filter(state -> state.epoch() == epoch).isPresent();
+    return replica.findReadyLeader() == leader
+        && archive.findState().filter(state -> state.epoch() == epoch && !state.closed()).isPresent();
   }
 
   void onEntryApplied(EntryHeader header) {
@@ -103,7 +109,8 @@ final class ArchiveCoordinator {
   }
 
   OptionalLong getDeadlineNanos() {
-    if (!entryTasks.isEmpty() || replica.getRaft().getSegments().getLastStart().getIndex() > plannedIndex) {
+    if (!entryTasks.isEmpty() || !isStoreIdentified() || replica.getState().isDeleted()
+        || replica.getRaft().getSegments().getLastStart().getIndex() > plannedIndex) {
       return OptionalLong.of(replica.getNanoTime());
     }
     return Deadlines.findEarliest(cleaner.getDeadlineNanos(),
@@ -116,13 +123,43 @@ final class ArchiveCoordinator {
     if (!isCurrent()) {
       return;
     }
+    boolean canCommit = !committing && replica.getNanoTime() - commitRetryNanos >= 0;
+    if (!isStoreIdentified()) {
+      if (canCommit) {
+        identifyStore();
+      }
+      return;
+    }
+    if (replica.getState().isDeleted() && deletionIndex == Long.MAX_VALUE) {
+      deletionIndex = replica.getVisibleTail().getIndex();
+      dueIndex = deletionIndex;
+    }
     refreshGrants();
     planEntryTasks();
     entryTasks.forEach(dispatcher::continueTask);
-    if (!entryTasks.isEmpty() && continueBlobTasks() && !committing && replica.getNanoTime() - commitRetryNanos >= 0) {
+    if (!entryTasks.isEmpty() && continueBlobTasks() && canCommit) {
       commitUploads();
     }
     cleaner.runDueWork();
+  }
+
+  private boolean isStoreIdentified() {
+    return archive.findState().orElseThrow().storeId() != 0;
+  }
+
+  /** The store must be the one that this node's other logs use, and hold what the log was restored from. */
+  private void identifyStore() {
+    OptionalLong knownId = archive.resources().findStoreId(replica.getState().getSettings().archiveUri());
+    long newId = archive.random().nextLong(1, MAX_STORE_ID);
+    committing = true;
+    archive.runOnTree(tree -> tree.checkStore()
+        .thenCompose(_ -> knownId.isPresent()
+            ? new IdentifiedStore(tree.store(), knownId.getAsLong()).checkMarker().thenApply(_ -> knownId.getAsLong())
+            : IdentifiedStore.findOrCreateId(tree.store(), newId)),
+        storeId -> proposeCommit(new LeaderCommand.IdentifyArchiveStore(epoch, storeId), () -> {
+          committing = false;
+          continueUploads();
+        }), this::failCommit);
   }
 
   /** Grants are not entries of this log, so a change causes an upload of the last commit's own entry. */
@@ -147,8 +184,10 @@ final class ArchiveCoordinator {
     dueIndex = index;
   }
 
+  /** The removal of a deleted log waits for its last upload. */
   private long getIntervalNanos() {
-    return TimeUnit.MILLISECONDS.toNanos(replica.getState().getSettings().archiveIntervalMillis());
+    return replica.getState().isDeleted() ? 0
+        : TimeUnit.MILLISECONDS.toNanos(replica.getState().getSettings().archiveIntervalMillis());
   }
 
   /** A task ends with its segment, or with the applied entries once the interval has passed. */
@@ -212,20 +251,26 @@ final class ArchiveCoordinator {
     ArchiveKeys keys = archive.getKeys();
     var index = IndexExtension.appendObjects(state.roots(), objects, keys, term, archive.random().nextLong());
     List<Long> snapshotIds = listPlannedSnapshots().stream().map(SnapshotInfo::snapshotId).toList();
+    boolean closes = objects.getLast().range().lastIndex() >= deletionIndex;
     var manifest = new Manifest(keys, replica.context().descriptor(), index.roots(),
-        replica.getState().getFloor().offset(), snapshotIds, replica.context().replica().getTimeMillis(), grants);
+        replica.getState().getFloor().offset(), snapshotIds, replica.context().replica().getTimeMillis(), grants,
+        closes);
     String manifestName = ArchiveKeys.formatName(term, ++manifestCount);
     var command = new LeaderCommand.CommitArchive(epoch, state.archived().index(), index.keptRootCount(),
-        index.listAddedRoots(), snapshotIds,
-        replica.getState().getDecisions().getNextPageIndex());
+        index.listAddedRoots(), snapshotIds, replica.getState().getDecisions().getNextPageIndex(), closes);
     committing = true;
     archive.runOnTree(
-        tree -> index.putNodes(tree.store()).thenCompose(_ -> manifest.putManifest(tree.store(), manifestName)),
-        _ -> proposeCommit(command, finished, manifestName), this::failCommit);
+        tree -> (commitFailureCount == 0 ? CompletableFuture.completedFuture(null) : tree.checkStore())
+            .thenCompose(_ -> index.putNodes(tree.store()))
+            .thenCompose(_ -> manifest.putManifest(tree.store(), manifestName)),
+        _ -> proposeCommit(command, () -> {
+          entryTasks.removeAll(finished);
+          completeCommit(manifestName);
+        }), this::failCommit);
   }
 
   /** A later leader may have stored a newer manifest, so this one must be committed within its term or never. */
-  private void proposeCommit(LeaderCommand command, List<UploadDispatcher.Task> finished, String manifestName) {
+  private void proposeCommit(LeaderCommand command, Runnable onCommitted) {
     if (!isCurrent()) {
       return;
     }
@@ -233,8 +278,7 @@ final class ArchiveCoordinator {
       if (response instanceof Failure failure) {
         failCommit(failure);
       } else if (isCurrent()) {
-        entryTasks.removeAll(finished);
-        completeCommit(manifestName);
+        onCommitted.run();
       }
     }));
   }

@@ -3,6 +3,7 @@ package io.tidemark.server.archive;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.retention.ArchiveState;
 import io.tidemark.protocol.ArchiveUris;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.ArchiveMessage;
@@ -24,6 +25,7 @@ public final class ArchiveService implements ReplicaService {
   private final ArchiveUploader uploader;
   private final Predicate<String> isBlobVerified;
   private @Nullable ArchiveCoordinator coordinator;
+  private long publishedStoreId;
 
   /** {@code isBlobVerified} tells whether this replica's copy of a blob is known to be of the current history. */
   public ArchiveService(ArchiveAccess archive, Predicate<String> isBlobVerified) {
@@ -53,11 +55,12 @@ public final class ArchiveService implements ReplicaService {
 
   @Override
   public void onActivity() {
+    publishStoreId(archive.findState().map(ArchiveState::storeId).orElse(0L));
     if (coordinator != null && !coordinator.isCurrent()) {
       coordinator = null;
     }
     Leader leader = replica.findReadyLeader();
-    if (coordinator == null && leader != null && archive.findState().isPresent() && !replica.getState().isDeleted()) {
+    if (coordinator == null && leader != null && archive.findState().filter(state -> !state.closed()).isPresent()) {
       coordinator = new ArchiveCoordinator(archive, leader);
     }
   }
@@ -87,6 +90,14 @@ public final class ArchiveService implements ReplicaService {
   @Override
   public void close() {
     uploader.close();
+    publishStoreId(0);
+  }
+
+  private void publishStoreId(long storeId) {
+    if (storeId != publishedStoreId) {
+      publishedStoreId = storeId;
+      archive.resources().setStoreId(replica.getLogId(), replica.getState().getSettings().archiveUri(), storeId);
+    }
   }
 
   private boolean refuseUnlistedUri(PolicyCommand.UpdateSettings update, Responder responder) {

@@ -1,5 +1,6 @@
 package io.tidemark.server.archive;
 
+import io.tidemark.archive.ArchiveTree;
 import io.tidemark.archive.Futures;
 import io.tidemark.archive.SliceCache;
 import io.tidemark.core.consensus.FollowerStatus;
@@ -13,10 +14,10 @@ import io.tidemark.server.service.ReplicaAccess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-
 /** Sends a leader's upload requests to its followers in turn, and repeats each until one succeeds. */
 final class UploadDispatcher {
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(10);
@@ -46,13 +47,16 @@ final class UploadDispatcher {
   private final ArchiveAccess archive;
   private final ReplicaAccess replica;
   private final Leader leader;
+  private final BooleanSupplier isCurrent;
   private final Runnable onSuccess;
   private final Consumer<String> onFailure;
   private int attemptCount;
 
-  UploadDispatcher(ArchiveAccess archive, Leader leader, Runnable onSuccess, Consumer<String> onFailure) {
+  UploadDispatcher(ArchiveAccess archive, Leader leader, BooleanSupplier isCurrent, Runnable onSuccess,
+      Consumer<String> onFailure) {
     this.archive = archive;
     this.leader = leader;
+    this.isCurrent = isCurrent;
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
     replica = archive.replica();
@@ -89,17 +93,16 @@ final class UploadDispatcher {
   private void startAttempt(Task task, NodeInfo worker) {
     int attempt = task.failureCount;
     task.nodeId = worker.nodeId();
-    String uri = replica.getState().getSettings().archiveUri();
     if (attempt == 0) {
-      sendRequest(task, attempt, worker, uri);
+      sendRequest(task, attempt, worker);
     } else {
       // Otherwise each retry would add an unreachable object to a replaced store, such as an empty mount point.
-      verifyObjects(uri, listLastRoot(), () -> sendRequest(task, attempt, worker, uri),
+      archive.runOnTree(ArchiveTree::checkStore, _ -> sendRequest(task, attempt, worker),
           failure -> failAttempt(task, attempt, failure.message()));
     }
   }
 
-  private void sendRequest(Task task, int attempt, NodeInfo worker, String uri) {
+  private void sendRequest(Task task, int attempt, NodeInfo worker) {
     // The timeout grows, so that a store of any speed succeeds in the end.
     Duration timeout = BASE_TIMEOUT.plusSeconds(task.sizeBytes / MIN_BYTES_PER_SECOND)
         .multipliedBy(1 + Math.min(attempt / 2, MAX_BACKOFF_EXPONENT));
@@ -108,26 +111,18 @@ final class UploadDispatcher {
         failAttempt(task, attempt, failure.message());
         return;
       }
+      if (!isCurrent.getAsBoolean()) {
+        return;
+      }
       List<ArchiveRef> objects = response instanceof ArchiveMessage.Uploaded uploaded ? uploaded.objects() : List.of();
-      // The end of each object proves that it is complete, and that both nodes use the same store. The last committed
-      // root proves that this store has not been emptied or replaced.
-      verifyObjects(uri, Stream.concat(objects.stream(), listLastRoot().stream()).toList(), () -> {
-        task.objects = task.objects.or(() -> Optional.of(objects));
-        onSuccess.run();
-      }, failure -> failAttempt(task, attempt, failure.message() + ", after an upload by node " + worker.nodeId()
-          + "; all nodes must share the store that holds the archive"));
+      // The end of each object proves that it is complete, and that both nodes use the same store.
+      archive.runOnTree(tree -> CompletableFuture.allOf(tree.checkStore(),
+          Futures.runInParallel(objects, object -> SliceCache.loadSlice(tree.store(), object.slice()))), _ -> {
+            task.objects = task.objects.or(() -> Optional.of(objects));
+            onSuccess.run();
+          }, failure -> failAttempt(task, attempt, failure.message() + ", after an upload by node " + worker.nodeId()
+              + "; all nodes must share the store that holds the archive"));
     });
-  }
-
-  /** The result is empty before the first commit. */
-  private List<ArchiveRef> listLastRoot() {
-    return archive.findState().stream().flatMap(state -> state.roots().reversed().stream()).limit(1).toList();
-  }
-
-  private void verifyObjects(String uri, List<ArchiveRef> objects, Runnable onVerified, Consumer<Failure> onFailed) {
-    archive.runOnStore(uri,
-        store -> Futures.runInParallel(objects, object -> SliceCache.loadSlice(store, object.slice())),
-        _ -> onVerified.run(), onFailed);
   }
 
   private void failAttempt(Task task, int attempt, String problem) {

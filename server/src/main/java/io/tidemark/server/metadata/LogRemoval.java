@@ -41,6 +41,7 @@ public record LogRemoval(NodeDirectory nodeDirectory, AsyncClient client, Metada
     List<LogMetadata> partitions = metadataLog.getCatalog().listPartitions(log.getName()).stream()
         .filter(partition -> partition.getFirstPartitionId() == log.getFirstPartitionId()).toList();
     return ConcurrentCalls.callEach(partitions.stream().skip(1).toList(), later -> markDeleted(log, later))
+        .thenCompose(_ -> ConcurrentCalls.callEach(partitions, this::awaitArchiveClosed))
         .thenCompose(_ -> copyLastDecision(log))
         .thenCompose(_ -> ConcurrentCalls.callEach(partitions, this::readEndOffset))
         .thenCompose(endOffsets -> metadataLog.appendRecord(
@@ -93,6 +94,13 @@ public record LogRemoval(NodeDirectory nodeDirectory, AsyncClient client, Metada
         ? CompletableFuture.completedFuture(Optional.of(Response.DONE))
         : requireNoConsumer(first, later).thenCompose(_ -> callUnlessLost(later, location -> client
             .commitCommand(location, new PolicyCommand.MarkDeleted(), LogAdministration.STEP_TIMEOUT))));
+  }
+
+  /** Otherwise the last records would be deleted before their upload, and a restore would bring the log back. */
+  private CompletableFuture<Optional<Response>> awaitArchiveClosed(LogMetadata log) {
+    return metadataLog.getCatalog().getFormatVersion() < FormatVersion.V3
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : queryUnlessLost(log, new Query.CheckArchiveClosed());
   }
 
   private CompletableFuture<Boolean> isMarkedDeleted(LogMetadata log) {

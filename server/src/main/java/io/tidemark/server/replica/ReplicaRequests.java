@@ -165,6 +165,7 @@ final class ReplicaRequests {
           () -> AppendTimeLookup.findOffset(context, find.timeMillis(), responder));
       case Query.FindTimestamp find -> new ArchiveLookups(archive).findRecord(find.minTimestamp(), responder,
           () -> timestampLookups.findRecord(find.minTimestamp(), responder));
+      case Query.CheckArchiveClosed _ -> responder.respond(archive.checkClosed());
       case Query.ListNumberedBatches list -> listNumberedBatches(list, responder);
       case Query.ListSessions list -> responder.respond(replica.listSessions(list.afterName()));
       case Query.RetentionQuery _ -> delegateRequest(inspect, Unpooled.EMPTY_BUFFER, responder);

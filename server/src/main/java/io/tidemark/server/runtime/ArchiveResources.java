@@ -6,6 +6,9 @@ import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.server.config.ArchiveConfig;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -17,10 +20,13 @@ public final class ArchiveResources {
   /** The node's copy of the grants, by log name, and a number that changes with it. */
   public record GrantSource(LongSupplier getVersion, Function<String, List<Grant>> listGrants) {}
 
+  private record KnownStore(String uri, long storeId) {}
+
   private final ArchiveConfig config;
   private final Function<String, ObjectStore> stores;
   private final SliceCache cache;
   private final AsyncSemaphore uploadMemory;
+  private final Map<Long, KnownStore> knownStoresByLogId = new ConcurrentSkipListMap<>();
   private volatile GrantSource grantSource = new GrantSource(() -> 0, _ -> List.of());
 
   public ArchiveResources(ArchiveConfig config, NodeEnvironment environment) {
@@ -35,6 +41,17 @@ public final class ArchiveResources {
   public ObjectStore openStore(String uri) {
     config.checkUri(uri);
     return stores.apply(uri);
+  }
+
+  /** Records the store that a replica of this node uses. {@code storeId} is 0 if it has none. */
+  public void setStoreId(long logId, String uri, long storeId) {
+    knownStoresByLogId.compute(logId, (_, _) -> storeId == 0 ? null : new KnownStore(uri, storeId));
+  }
+
+  /** Returns the id of the store that the oldest log on this node with {@code uri} uses. */
+  public OptionalLong findStoreId(String uri) {
+    return knownStoresByLogId.values().stream().filter(known -> known.uri().equals(uri)).mapToLong(KnownStore::storeId)
+        .findFirst();
   }
 
   public SliceCache getCache() {

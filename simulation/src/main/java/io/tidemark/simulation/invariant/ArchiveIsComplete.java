@@ -64,7 +64,7 @@ final class ArchiveIsComplete extends Invariant {
         "the archive lacks a retained snapshot among %s", lostIds);
     long floorOffset = log.getRetention().floorOffset();
     reader.visitEntries(
-        new Manifest(newest.keys(), newest.descriptor(), archive.roots(), floorOffset, List.of(), 0, List.of()),
+        new Manifest(newest.keys(), newest.descriptor(), archive.roots(), floorOffset, List.of(), 0, List.of(), false),
         floorOffset, entry -> {
           require(ByteBufUtil.equals(entry.frame(), log.getEntry(entry.getIndex()).frame()),
               "the archive has %s, which is not committed", entry.header());

@@ -31,6 +31,7 @@ public final class SimulatedObjectStore {
   }
 
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  private final NavigableMap<String, byte[]> replacementObjects = new TreeMap<>();
   private final Map<Operation, Long> requestCounts = new EnumMap<>(Operation.class);
   private final Scheduler scheduler;
   private final SeededRandom random;
@@ -39,6 +40,9 @@ public final class SimulatedObjectStore {
   private long maxLatencyNanos = 5_000_000;
   private double failureProbability;
   private long deletionCount;
+  private long appliedCount;
+  private long replacementStart;
+  private long replacementEnd;
 
   public SimulatedObjectStore(Scheduler scheduler, long seed) {
     this.scheduler = scheduler;
@@ -84,6 +88,12 @@ public final class SimulatedObjectStore {
     isRefused = filter;
   }
 
+  /** After {@code skippedCount} more requests, the next {@code requestCount} reach another, initially empty store. */
+  public void replaceContent(int skippedCount, int requestCount) {
+    replacementStart = appliedCount + skippedCount;
+    replacementEnd = replacementStart + requestCount;
+  }
+
   private final class Connection implements ObjectStore {
     private final @Nullable SimulatedProcess process;
 
@@ -99,13 +109,13 @@ public final class SimulatedObjectStore {
     @Override
     public CompletableFuture<Void> putObject(String key, List<byte[]> parts) {
       byte[] content = ByteBufUtil.getBytes(Unpooled.wrappedBuffer(parts.toArray(byte[][]::new)));
-      return sendRequest(Operation.PUT, key, () -> objects.merge(key, content, (_, newer) -> newer))
+      return sendRequest(Operation.PUT, key, () -> selectObjects().merge(key, content, (_, newer) -> newer))
           .thenAccept(_ -> {});
     }
 
     @Override
     public CompletableFuture<byte[]> readObject(String key, int position, int maxBytes) {
-      return sendRequest(Operation.READ, key, () -> Optional.ofNullable(objects.get(key))).thenApply(found -> {
+      return sendRequest(Operation.READ, key, () -> Optional.ofNullable(selectObjects().get(key))).thenApply(found -> {
         byte[] content = found.orElseThrow(() -> new ArchiveException(ArchiveException.Kind.MISSING, URI, key, ""));
         return Arrays.copyOfRange(content, Math.min(position, content.length),
             Math.min(position + maxBytes, content.length));
@@ -115,7 +125,7 @@ public final class SimulatedObjectStore {
     @Override
     public CompletableFuture<List<String>> listNames(String directory, String afterName, int maxCount) {
       return sendRequest(Operation.LIST, directory,
-          () -> objects.tailMap(directory).keySet().stream().takeWhile(key -> key.startsWith(directory))
+          () -> selectObjects().tailMap(directory).keySet().stream().takeWhile(key -> key.startsWith(directory))
               .map(key -> key.substring(directory.length()).split("/", 2)[0]).distinct().sorted()
               .filter(name -> name.compareTo(afterName) > 0).limit(maxCount).toList());
     }
@@ -123,9 +133,14 @@ public final class SimulatedObjectStore {
     @Override
     public CompletableFuture<Void> deleteObject(String key) {
       return sendRequest(Operation.DELETE, key, () -> {
-        objects.remove(key);
+        selectObjects().remove(key);
         return ++deletionCount;
       }).thenAccept(_ -> {});
+    }
+
+    private NavigableMap<String, byte[]> selectObjects() {
+      long number = process == null ? -1 : appliedCount++;
+      return replacementStart <= number && number < replacementEnd ? replacementObjects : objects;
     }
 
     private <T> CompletableFuture<T> sendRequest(Operation operation, String key, Supplier<T> effect) {

@@ -15,6 +15,7 @@ import io.tidemark.protocol.message.ArchiveMessage;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
@@ -36,6 +37,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log with an archive under faults of its nodes and its store. {@code ArchiveIsComplete} checks every step. */
@@ -53,9 +55,9 @@ class ArchiveTest extends Scenario {
     updateSettings(Map.of("max-bytes", "1MiB"));
     commitCommand(new ConsumerCommand.RegisterConsumer("indexer", 0, true, "", ""));
 
-    appendLargeRecords(60);
+    appendAndArchive(60);
 
-    assertThat(getStatus(nodeB).usedBytes()).isLessThan(512 << 10);
+    assertThat(getStatus(nodeB).usedBytes()).isLessThan(256 << 10);
     assertThat(readRecords(nodeB, 0)).hasSize(60);
     assertThat(getCommittedLog().getDecisions()).extracting(Decision::type).containsOnly(Decision.Type.POLICY_CHANGE);
   }
@@ -173,6 +175,66 @@ class ArchiveTest extends Scenario {
     awaitArchive();
     assertThat(verifyArchive().endOffset()).isEqualTo(8);
     assertThat(readRecords(nodeB, 0)).hasSize(8);
+  }
+
+  /** The replacement lasts from request {@code firstRequest} of the first commit for {@code requestCount} requests. */
+  @ParameterizedTest
+  @CsvSource({"1,1", "2,1", "2,2", "2,12", "5,3", "6,1", "7,1", "8,1", "9,2", "10,1", "11,1", "12,4", "14,1", "16,12"})
+  void storeThatIsReplacedDuringTheFirstUploadLosesNothing(int firstRequest, int requestCount) {
+    appendAndArchive(1);
+    updateSettings(Map.of("archive-uri", "", "retain-bytes", "1MiB"));
+    appendLargeRecords(2);
+    store.refuseRequests((operation, _) -> operation == Operation.PUT);
+    updateSettings(Map.of("archive-uri", SimulatedObjectStore.URI, "retain-bytes", "32KiB"));
+    runUntil("the store's id", () -> getCommittedLog().getRetention().archive().orElseThrow().storeId() != 0);
+    store.refuseRequests((_, _) -> false);
+    store.replaceContent(firstRequest, requestCount);
+
+    awaitArchive();
+    appendAndArchive(4);
+
+    assertThat(verifyArchive().endOffset()).isEqualTo(7);
+    assertThat(readRecords(nodeB, 0)).hasSize(7);
+  }
+
+  @Test
+  void newLogUploadsNothingToAStoreThatReplacesTheOneOfOtherLogs() {
+    appendAndArchive(1);
+    cluster.runFor(TIMEOUT);
+    store.replaceContent(0, Integer.MAX_VALUE);
+    long putCount = store.getRequestCount(Operation.PUT);
+
+    cluster.createLog("other", Map.of("archive-uri", SimulatedObjectStore.URI));
+    cluster.runFor(TIMEOUT);
+
+    assertThat(store.getRequestCount(Operation.PUT)).isEqualTo(putCount);
+    store.replaceContent(0, 0);
+    runUntil("the new log's manifest", () -> listKeys("/manifests/").stream().anyMatch(key -> key.startsWith("other")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionWaitsUntilItIsArchivedOrTheArchiveIsGivenUp(boolean isGivenUp) {
+    Response.LogLocation other = cluster.createLog("other", Map.of("archive-uri", SimulatedObjectStore.URI));
+    cluster.runFor(OBSERVATION_TIME);
+    store.refuseRequests((_, _) -> true);
+    new Producer(cluster, client, other).appendRecord();
+
+    var deletion = client.getAsyncClient().deleteLog(other, ofSeconds(8));
+    assertThatThrownBy(() -> cluster.awaitResult(deletion)).hasMessageContaining("waits for the last upload");
+    restartNode(cluster.awaitLeader(other.logId()));
+    if (isGivenUp) {
+      cluster.awaitResult(client.getAsyncClient().commitCommand(other,
+          new PolicyCommand.UpdateSettings(Map.of("archive-uri", "")), TIMEOUT));
+    } else {
+      store.refuseRequests((_, _) -> false);
+    }
+
+    runUntil("the removal",
+        () -> cluster.getNodes().stream().allMatch(node -> node.findReplica(other.logId()).isEmpty()));
+    ArchiveReader reader = new ArchiveReader(store.getDirectView());
+    assertThat(reader.isDeleted(List.of("other"))).isEqualTo(!isGivenUp);
+    assertThat(reader.selectManifest("other", "").getRange().endOffset()).isEqualTo(isGivenUp ? 0 : 1);
   }
 
   @Test
